@@ -1,0 +1,1 @@
+//! Replay of past states, explanation and verification.

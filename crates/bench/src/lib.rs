@@ -1,0 +1,1 @@
+//! The load generator, fault injection and the output checker.

@@ -1,0 +1,3 @@
+//! The replicated log node.
+
+pub mod service;

@@ -1,0 +1,95 @@
+//! The interface between a lane, which replicates groups, and the service of one group.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    ConnectionId, Digest, Error, GroupId, LogIndex, MonotonicTime, NodeId, Now, RequestId, Term,
+    Timestamp,
+    cluster::ClusterMap,
+    machine::{Executor, Network},
+    message::Message,
+};
+
+/// The remote end of a connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Session {
+    pub connection: ConnectionId,
+    pub peer: NodeId,
+    /// From `Message::Authenticate`.
+    pub token_hash: Option<Digest>,
+}
+
+/// One group's consensus, as its service uses it.
+pub trait Consensus {
+    /// Returns the term if this replica leads and has applied an entry of that term.
+    fn get_leading_term(&self) -> Option<Term>;
+    fn get_leader(&self) -> Option<NodeId>;
+    fn list_voters(&self) -> Vec<NodeId>;
+
+    /// Returns whether a proposal would be accepted. False during a leadership transfer.
+    fn can_propose(&self) -> bool;
+
+    /// Appends an entry and returns its index. Requires [`Self::can_propose`]. The entry is either
+    /// applied at that index or [`Service::handle_leadership_change`] is called first.
+    fn propose_entry(&mut self, data: Bytes) -> LogIndex;
+
+    /// Starts a read-index round. [`Service::handle_read_barrier`] follows with `barrier_id` once
+    /// a majority has confirmed the leadership and the read index is applied, unless the
+    /// leadership changes first. `barrier_id` must increase.
+    fn request_read_barrier(&mut self, barrier_id: u64);
+
+    /// Returns the latest time that the clocks of a majority of voters have reached, or `None`
+    /// while too few clocks are known.
+    fn get_majority_time(&self, now: Now) -> Option<Timestamp>;
+
+    /// Returns a node whose disk is too full for new inputs, if that prevents a majority.
+    fn find_full_disk(&self) -> Option<NodeId>;
+}
+
+pub struct Context<'a> {
+    pub now: Now,
+    pub node: NodeId,
+    pub group: GroupId,
+    pub network: &'a mut dyn Network,
+    pub consensus: &'a mut dyn Consensus,
+    pub executor: &'a Arc<dyn Executor>,
+    /// The newest map that this node knows.
+    pub cluster_map: &'a Arc<ClusterMap>,
+}
+
+impl Context<'_> {
+    pub fn send_response(
+        &mut self,
+        connection: ConnectionId,
+        id: RequestId,
+        result: Result<tailfold_protocol::message::Response, Error>,
+    ) {
+        self.network.send(connection, &Message::Response { id, result });
+    }
+}
+
+/// The replicated state of one group and the handling of its requests.
+pub trait Service {
+    /// Applies a committed entry that a service proposed. Entries arrive in index order.
+    fn apply_entry(&mut self, context: &mut Context<'_>, index: LogIndex, data: &[u8]);
+
+    /// Encodes the replicated state that is not in the store, for a checkpoint.
+    fn encode_state(&self) -> Vec<u8>;
+
+    /// Handles a `Message::Request` or `Message::Agent` for this group, or a `Message::Response`
+    /// on an outbound connection that the lane did not open itself.
+    fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message);
+
+    /// Reports a closed connection to every service of the lane.
+    fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId);
+
+    /// Reports a change of [`Consensus::get_leading_term`], before any further entry is applied.
+    fn handle_leadership_change(&mut self, context: &mut Context<'_>);
+
+    /// Completes every read barrier up to `barrier_id`.
+    fn handle_read_barrier(&mut self, context: &mut Context<'_>, barrier_id: u64);
+
+    /// Runs in each lane poll, after committed entries are applied and before proposals are sent.
+    fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime>;
+}

@@ -1,0 +1,111 @@
+//! Tokens and the permissions that they grant. Log nodes and gateways share these checks.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Error};
+
+/// A bearer token. `Debug` does not print it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token(pub String);
+
+impl Token {
+    pub fn compute_hash(&self) -> Digest {
+        Digest::from_content(self.0.as_bytes())
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Token(redacted)")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenRole {
+    Admin,
+    Producer,
+    Consumer,
+    Auditor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Append,
+    /// Read outputs and subscribe.
+    ReadOutputs,
+    /// Read inputs, snapshots, modules and states.
+    Audit,
+    /// Read the positions of workloads and the health of the cluster.
+    Describe,
+    /// Deploy modules and change the cluster.
+    Administer,
+}
+
+/// What an action touches.
+#[derive(Clone, Copy, Debug)]
+pub enum Scope<'a> {
+    Cluster,
+    /// An application's deployments, but no workload's data.
+    Application(&'a str),
+    /// Every workload of an application whose key starts with `key_prefix`.
+    Workloads {
+        app: &'a str,
+        key_prefix: &'a str,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Identifies the token in the administration log and for revocation.
+    pub name: String,
+    pub role: TokenRole,
+    /// `None` grants every application.
+    pub app: Option<String>,
+    /// Empty grants every key.
+    pub key_prefix: String,
+}
+
+impl Grant {
+    pub fn new_admin(name: impl Into<String>) -> Self {
+        Self { name: name.into(), role: TokenRole::Admin, app: None, key_prefix: String::new() }
+    }
+
+    pub fn is_unscoped(&self) -> bool {
+        self.app.is_none() && self.key_prefix.is_empty()
+    }
+
+    pub fn authorize_action(&self, action: Action, scope: Scope<'_>) -> Result<(), Error> {
+        let role_permits = matches!(
+            (self.role, action),
+            (TokenRole::Admin, _)
+                | (_, Action::Describe)
+                | (TokenRole::Producer, Action::Append)
+                | (TokenRole::Consumer, Action::ReadOutputs)
+                | (TokenRole::Auditor, Action::ReadOutputs | Action::Audit)
+        );
+        let covers_app = |app: &str| self.app.as_deref().is_none_or(|granted| granted == app);
+        let scope_permits = match scope {
+            Scope::Cluster => self.is_unscoped(),
+            // A deployment changes every workload of its application.
+            Scope::Application(app) => {
+                covers_app(app) && (action != Action::Administer || self.key_prefix.is_empty())
+            }
+            Scope::Workloads { app, key_prefix } => {
+                covers_app(app) && key_prefix.starts_with(&self.key_prefix)
+            }
+        };
+        if role_permits && scope_permits {
+            return Ok(());
+        }
+        Err(Error::PermissionDenied(format!(
+            "token {:?} (role={:?}, app={}, key_prefix={:?}) does not permit {action:?} on {scope:?}",
+            self.name,
+            self.role,
+            self.app.as_deref().unwrap_or("*"),
+            self.key_prefix,
+        )))
+    }
+}

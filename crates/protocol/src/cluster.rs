@@ -1,0 +1,110 @@
+//! The cluster map: the metadata group's state, which every node caches.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role, access::Grant,
+    machine::Target,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// 1 for the map that `init` writes; increases with each change.
+    pub version: u64,
+    /// The number of shard lanes on each log node. The metadata group has one more.
+    pub lane_count: u16,
+    pub replica_count: u8,
+    pub retention: Retention,
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
+    /// The desired placement of each shard, by shard id. Its length never changes.
+    pub shards: Vec<GroupPlacement>,
+    pub metadata_group: GroupPlacement,
+    /// By application id.
+    pub applications: Vec<Application>,
+    /// By token hash.
+    pub tokens: BTreeMap<Digest, Grant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub audit_horizon: Duration,
+    pub idempotency_key_lifetime: Duration,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        let day = Duration::from_secs(24 * 60 * 60);
+        Self { audit_horizon: 400 * day, idempotency_key_lifetime: day }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// `host:port` of the native protocol.
+    pub address: String,
+    /// The failure domain.
+    pub zone: String,
+    /// A draining node hands over its replicas or workloads and receives no new ones.
+    pub is_draining: bool,
+}
+
+/// Where a group should run. The group's own Raft configuration is authoritative, and its leader
+/// moves that configuration toward this one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupPlacement {
+    /// The first replica is the preferred leader.
+    pub replicas: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub name: String,
+    pub latest_deployment: DeploymentId,
+}
+
+impl ClusterMap {
+    /// Returns the shard whose hash range contains the workload.
+    #[inline]
+    pub fn locate_shard(&self, app: AppId, key: &str) -> GroupId {
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), app.0.into());
+        GroupId(((u128::from(hash) * self.shards.len() as u128) >> 64) as u32)
+    }
+
+    pub fn get_lane(&self, group: GroupId) -> LaneId {
+        match group {
+            GroupId::METADATA => LaneId(self.lane_count),
+            shard => LaneId((shard.0 % u32::from(self.lane_count)) as u16),
+        }
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.shards.len() as u32).map(GroupId)
+    }
+
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
+        let range = NodeId::new(role, 0)..=NodeId::new(role, u32::MAX);
+        self.nodes.range(range).map(|(id, info)| (*id, info))
+    }
+
+    pub fn get_placement(&self, group: GroupId) -> Option<&GroupPlacement> {
+        match group {
+            GroupId::METADATA => Some(&self.metadata_group),
+            shard => self.shards.get(shard.0 as usize),
+        }
+    }
+
+    pub fn get_target(&self, node: NodeId, lane: LaneId) -> Option<Target> {
+        Some(Target { node, address: self.nodes.get(&node)?.address.clone(), lane })
+    }
+
+    pub fn find_application(&self, name: &str) -> Result<AppId, Error> {
+        let index = self.applications.iter().position(|application| application.name == name);
+        index.map(|index| AppId(index as u32)).ok_or_else(|| Error::UnknownApplication(name.into()))
+    }
+
+    pub fn find_grant(&self, token_hash: &Digest) -> Result<&Grant, Error> {
+        self.tokens.get(token_hash).ok_or(Error::Unauthenticated)
+    }
+}

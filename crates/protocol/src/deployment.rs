@@ -1,0 +1,72 @@
+//! Deployments and each workload's migrations between them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DeploymentId, Digest, InputOffset, Timestamp, codec::encode_value};
+
+/// Deterministic resource limits. An input that exceeds one is rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestLimits {
+    pub gas_per_input: u64,
+    pub memory_bytes: u64,
+    /// In the instrumenter's stack units.
+    pub stack_size: u32,
+    /// The total size of one input's outputs.
+    pub output_bytes_per_input: u32,
+    pub output_count_per_input: u32,
+}
+
+impl Default for GuestLimits {
+    fn default() -> Self {
+        Self {
+            gas_per_input: 10_000_000,
+            memory_bytes: 256 << 20,
+            stack_size: 16 << 10,
+            output_bytes_per_input: 1 << 20,
+            output_count_per_input: 1024,
+        }
+    }
+}
+
+/// A module and its limits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deployment {
+    pub id: DeploymentId,
+    /// The hash of the instrumented module, which is the code that runs.
+    pub module_hash: Digest,
+    /// The hash of the module as the user submitted it.
+    pub source_hash: Digest,
+    pub limits: GuestLimits,
+    pub created_at: Timestamp,
+}
+
+impl Deployment {
+    /// Returns the hash of everything that determines execution. The digest of a workload's first
+    /// deployment is its initial chain hash.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::from_content(&encode_value(&(self.id, self.module_hash, self.limits)))
+    }
+}
+
+/// The result of moving one workload's state to a deployment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MigrationVerdict {
+    Migrated,
+    /// The workload continues on the module that it ran before.
+    Failed {
+        reason: String,
+    },
+}
+
+/// A deployment boundary in one workload's input log.
+///
+/// The migration runs immediately before the input at `input_offset`, so the state at
+/// `input_offset` and any snapshot of it precede the migration. Deployments with no input between
+/// them share an `input_offset` and run in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Boundary {
+    pub deployment: DeploymentId,
+    pub input_offset: InputOffset,
+    /// `None` until the step that consumes `input_offset` commits.
+    pub verdict: Option<MigrationVerdict>,
+}

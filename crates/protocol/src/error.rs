@@ -1,0 +1,63 @@
+//! Errors that cross the wire.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, NodeId, Timestamp, codec::DecodeError};
+
+/// The refusal of one request. An error other than `OutcomeUnknown` means that this transmission
+/// had no effect; an earlier transmission of the same request may have had one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("the node does not lead group {group}")]
+    NotLeader { group: GroupId, leader: Option<NodeId> },
+    #[error("the outcome is unknown: {0}")]
+    OutcomeUnknown(String),
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    #[error("overloaded: {0}")]
+    Overloaded(String),
+    #[error("the disk of {node} is full; new inputs are refused until space is freed")]
+    DiskFull { node: NodeId },
+    #[error("the token is missing, unknown or revoked")]
+    Unauthenticated,
+    #[error("permission denied: {0}")]
+    PermissionDenied(String),
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("{name} is too large: size_bytes={size_bytes}, limit_bytes={limit_bytes}")]
+    TooLarge { name: String, size_bytes: u64, limit_bytes: u64 },
+    #[error("unknown application {0:?}; deploy a module to create it")]
+    UnknownApplication(String),
+    #[error("{0} was not found")]
+    NotFound(String),
+    #[error("the producer session has expired")]
+    ProducerExpired,
+    #[error("sequence gap: expected_sequence={expected}, actual_sequence={actual}")]
+    SequenceGap { expected: u64, actual: u64 },
+    #[error("sequence {sequence} was already used for another batch")]
+    SequenceReused { sequence: u64 },
+    #[error("offset {requested} is past the audit horizon; the first retained offset is {first}")]
+    Trimmed { requested: u64, first: u64 },
+    #[error("time {requested} is before the audit horizon; the valid range is {start} to {end}")]
+    BeforeHorizon { requested: Timestamp, start: Timestamp, end: Timestamp },
+    #[error("time {requested} is in the future; the valid range is {start} to {end}")]
+    InFuture { requested: Timestamp, start: Timestamp, end: Timestamp },
+}
+
+impl Error {
+    /// Returns `TooLarge` if `size_bytes` exceeds `limit_bytes`.
+    #[inline]
+    pub fn check_size(name: &str, size_bytes: usize, limit_bytes: usize) -> Result<(), Self> {
+        if size_bytes <= limit_bytes {
+            return Ok(());
+        }
+        let (size_bytes, limit_bytes) = (size_bytes as u64, limit_bytes as u64);
+        Err(Self::TooLarge { name: name.to_owned(), size_bytes, limit_bytes })
+    }
+}
+
+impl From<DecodeError> for Error {
+    fn from(error: DecodeError) -> Self {
+        Self::InvalidRequest(error.to_string())
+    }
+}

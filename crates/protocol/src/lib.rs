@@ -1,0 +1,22 @@
+//! Identifiers, records, messages and their codec. This crate performs no I/O.
+
+pub mod access;
+pub mod agent;
+pub mod cluster;
+pub mod codec;
+pub mod deployment;
+pub mod error;
+pub mod ids;
+pub mod limits;
+pub mod machine;
+pub mod message;
+pub mod metadata;
+pub mod records;
+pub mod replication;
+pub mod shard;
+pub mod step;
+pub mod time;
+
+pub use error::Error;
+pub use ids::*;
+pub use time::{MonotonicTime, Now, Timestamp};

@@ -1,0 +1,85 @@
+//! The interface between state machines without I/O and their drivers.
+//!
+//! Log lanes, agents and clients implement [`StateMachine`]. The transport drives them with real
+//! sockets and threads, and the simulator with virtual ones. A state machine reads no clock, draws
+//! randomness only from a seed, and never depends on the iteration order of a randomly keyed map.
+
+use crate::{ConnectionId, LaneId, MonotonicTime, NodeId, Now, message::Message};
+
+/// The destination of an outbound connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// The identity that the peer's certificate must prove.
+    pub node: NodeId,
+    /// `host:port`.
+    pub address: String,
+    /// The peer's event loop. Lane 0 for an agent.
+    pub lane: LaneId,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// An inbound or outbound connection completed its handshake. Precedes its messages.
+    Connected { connection: ConnectionId, peer: NodeId, is_inbound: bool },
+    /// Messages of one connection arrive in order, without gaps.
+    Message { connection: ConnectionId, peer: NodeId, message: Message },
+    /// The last event of a connection, including one that never connected. Not delivered after
+    /// [`Network::close`].
+    Disconnected { connection: ConnectionId, reason: String },
+}
+
+pub trait Network {
+    /// Starts a connection. Messages sent before it is established are queued.
+    fn connect(&mut self, target: &Target) -> ConnectionId;
+
+    /// Queues `message`, or discards it if `connection` is closed. All messages queued for one
+    /// connection are written together after [`StateMachine::poll`] returns.
+    fn send(&mut self, connection: ConnectionId, message: &Message);
+
+    /// Writes the queued messages without waiting for [`StateMachine::poll`] to return.
+    fn flush(&mut self);
+
+    /// Closes `connection` after one attempt to write its queued messages.
+    fn close(&mut self, connection: ConnectionId);
+
+    /// Returns the bytes queued and not yet accepted by the kernel. Senders bound this value.
+    fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
+}
+
+pub trait StateMachine {
+    fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network);
+
+    /// Runs after each batch of events, after each wake-up and at the returned deadline.
+    /// A deadline that is not after `now` requests another call without blocking.
+    fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime>;
+
+    /// Starts a graceful stop. The driver continues until [`Self::is_stopped`] or a timeout.
+    fn begin_shutdown(&mut self, now: Now);
+
+    fn is_stopped(&self) -> bool;
+}
+
+/// Selects the threads for a job, so that a long job never delays a more urgent class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobClass {
+    /// WAL writes.
+    Commit,
+    /// Work that a request or a takeover waits for: reads, restores and compilation.
+    Foreground,
+    /// Flushes and snapshot compression.
+    Background,
+    /// Merges, trimming, scrubbing and archiving.
+    Maintenance,
+}
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs blocking work outside the event loop. A job returns its result through a channel that the
+/// state machine drains in `poll`; the executor wakes the event loop after each job. A job must
+/// not wait for another job, because the simulator runs them one at a time.
+pub trait Executor: Send + Sync {
+    fn spawn(&self, class: JobClass, job: Job);
+
+    /// Returns a waker that schedules a `poll` of this executor's event loop.
+    fn get_waker(&self) -> std::task::Waker;
+}

@@ -1,0 +1,92 @@
+//! Requests to the metadata group's leader.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AppId, DeploymentId, Digest, GroupId, NodeId, Timestamp,
+    access::Grant,
+    cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
+    deployment::{Deployment, GuestLimits},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MetadataRequest {
+    /// Returns `ClusterMap`, linearizably.
+    GetClusterMap,
+    /// Returns `Changed`.
+    Change {
+        /// A random value that makes a retry take effect once.
+        change_id: u128,
+        /// The token name that a gateway acts for. Ignored from other peers.
+        actor: Option<String>,
+        change: Change,
+    },
+    /// Returns `Deployment`. Shard leaders use it to install deployments.
+    GetDeployment { app: AppId, deployment: DeploymentId },
+    /// Returns `AdminLog`.
+    ReadAdminLog { from: u64, limit: u32 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Creates the application if necessary. `module` is already instrumented. Has no effect if
+    /// the module and limits equal those of the latest deployment.
+    Deploy {
+        app: String,
+        module: Bytes,
+        source_hash: Digest,
+        limits: GuestLimits,
+    },
+    /// Adds a node or updates its address and zone; an existing node keeps its `is_draining`.
+    /// A node may register itself.
+    RegisterNode {
+        node: NodeId,
+        info: NodeInfo,
+    },
+    SetDraining {
+        node: NodeId,
+        is_draining: bool,
+    },
+    /// Refused for a log node that is still in a placement.
+    RemoveNode {
+        node: NodeId,
+    },
+    SetPlacements(Vec<(GroupId, GroupPlacement)>),
+    SetReplicaCount(u8),
+    /// A shorter audit horizon is refused unless `confirm_deletion` is set.
+    SetRetention {
+        retention: Retention,
+        confirm_deletion: bool,
+    },
+    CreateToken {
+        token_hash: Digest,
+        grant: Grant,
+    },
+    RevokeToken {
+        name: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MetadataResponse {
+    ClusterMap(std::sync::Arc<ClusterMap>),
+    /// The map after the change.
+    Changed(std::sync::Arc<ClusterMap>),
+    Deployment {
+        app: AppId,
+        app_name: String,
+        deployment: Deployment,
+        module: Bytes,
+    },
+    AdminLog(Vec<AdminLogRecord>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminLogRecord {
+    pub offset: u64,
+    pub timestamp: Timestamp,
+    /// A token name or a node id.
+    pub actor: String,
+    pub description: String,
+}

@@ -1,0 +1,89 @@
+//! Input and output records as clients send and receive them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, define_batch, limits,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendRecord<'a> {
+    pub app: AppId,
+    pub key: &'a str,
+    /// Empty if the record has no idempotency key.
+    #[serde(with = "serde_bytes")]
+    pub idempotency_key: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub data: &'a [u8],
+}
+
+impl AppendRecord<'_> {
+    #[inline]
+    pub fn check_limits(&self) -> Result<(), Error> {
+        if self.key.is_empty() {
+            return Err(Error::InvalidRequest("the workload key is empty".into()));
+        }
+        Error::check_size("the workload key", self.key.len(), limits::MAX_KEY_BYTES)?;
+        let key_limit_bytes = limits::MAX_IDEMPOTENCY_KEY_BYTES;
+        Error::check_size("the idempotency key", self.idempotency_key.len(), key_limit_bytes)?;
+        Error::check_size("the record", self.data.len(), limits::MAX_RECORD_BYTES)
+    }
+}
+
+define_batch!(AppendBatch of AppendRecord);
+
+/// The result for one record of an [`AppendBatch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendOutcome {
+    /// Saved with the batch's timestamp.
+    Saved { offset: InputOffset },
+    /// An earlier record has the same idempotency key and payload.
+    Duplicate { offset: InputOffset, timestamp: Timestamp },
+    /// Not saved: the record at `offset` has the same idempotency key and another payload.
+    KeyConflict { offset: InputOffset },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputRecord<'a> {
+    pub offset: InputOffset,
+    pub timestamp: Timestamp,
+    #[serde(with = "serde_bytes")]
+    pub data: &'a [u8],
+}
+
+define_batch!(InputBatch of InputRecord);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputBody<'a> {
+    Data(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The only output of a rejected input.
+    Rejected {
+        reason: &'a str,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputRecord<'a> {
+    pub offset: OutputOffset,
+    pub input_offset: InputOffset,
+    /// The prefix of the chain hash after `input_offset`. Present on the last output of a step
+    /// whose last input has an output.
+    pub chain_check: Option<[u8; 4]>,
+    #[serde(borrow)]
+    pub body: OutputBody<'a>,
+}
+
+define_batch!(OutputBatch of OutputRecord);
+
+/// An output in an application's subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyedOutput<'a> {
+    pub sequence: OutputSequence,
+    pub key: &'a str,
+    pub offset: OutputOffset,
+    pub input_offset: InputOffset,
+    #[serde(borrow)]
+    pub body: OutputBody<'a>,
+}
+
+define_batch!(KeyedOutputBatch of KeyedOutput);

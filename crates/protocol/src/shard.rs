@@ -1,0 +1,164 @@
+//! Requests to a shard's leader. Every read is linearizable and returns committed data only.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AppId, ChunkOffset, DeploymentId, InputOffset, NodeId, OutputOffset, OutputSequence,
+    ProducerId, RequestId, Timestamp, WorkloadIndex,
+    cluster::Retention,
+    deployment::{Boundary, Deployment},
+    records::{AppendBatch, AppendOutcome, InputBatch, KeyedOutputBatch, OutputBatch},
+    step::{Position, SnapshotRecord},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShardRequest {
+    /// Returns `Producer`.
+    OpenProducer,
+    /// Returns `Appended`.
+    Append(Append),
+    /// A workload without inputs has empty logs, and `Describe` returns `Workload(None)`.
+    Read { workload: WorkloadRef, query: WorkloadQuery },
+    /// Returns `Deployments`, oldest first.
+    ListDeployments { app: AppId },
+    /// Returns the instrumented module as `Bytes`.
+    GetModule { app: AppId, deployment: DeploymentId },
+    /// Returns `Workloads` in index order from `start`; none at the end.
+    ListWorkloads { app: AppId, key_prefix: String, start: WorkloadIndex, limit: u32 },
+    /// Returns `Status`.
+    GetStatus,
+    /// Streams `Subscription` responses while the sum of their batch sizes is below the credit.
+    /// The first response is sent at once and can be empty.
+    Subscribe { app: AppId, key_prefix: String, start: SubscriptionStart, credit_bytes: u32 },
+    /// Has no response.
+    AddCredit { subscription: RequestId, credit_bytes: u32 },
+    /// Has no response.
+    Unsubscribe { subscription: RequestId },
+}
+
+/// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
+/// original result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub producer: ProducerId,
+    /// Contiguous from 0 for each producer.
+    pub sequence: u64,
+    /// The producer has the results of all lower sequences, so the shard discards them.
+    pub first_unacknowledged_sequence: u64,
+    pub records: AppendBatch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendResult {
+    pub timestamp: Timestamp,
+    /// One for each record, in order.
+    pub outcomes: Vec<AppendOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkloadRef {
+    Key {
+        app: AppId,
+        key: String,
+    },
+    /// For agents only.
+    Index(WorkloadIndex),
+}
+
+/// Reads return at least one record if one exists, and at most `limit` records or about 1 MiB.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WorkloadQuery {
+    /// Returns `Workload`.
+    Describe,
+    /// Returns `Inputs`.
+    Inputs { from: InputOffset, limit: u32 },
+    /// Returns `Outputs`. At the tail, waits up to `wait` for an output.
+    Outputs { from: OutputOffset, limit: u32, wait: Duration },
+    /// Returns `Outputs`, from the first retained one whose input offset is at least `from`.
+    OutputsOfInputs { from: InputOffset, limit: u32 },
+    /// Returns `Offset`: the final count of inputs stamped at or before `time`. They may not all
+    /// be processed yet. `None` selects the start of the audit horizon.
+    OffsetAtTime { time: Option<Timestamp> },
+    /// Returns `Snapshot`: the latest whose `next_input_offset` is at most `offset`.
+    SnapshotAtOrBefore { offset: InputOffset },
+    /// Returns `Snapshot`: the earliest whose `next_input_offset` is at least `offset`.
+    SnapshotAtOrAfter { offset: InputOffset },
+    /// Returns `Bytes`.
+    Chunk { offset: ChunkOffset },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SubscriptionStart {
+    /// The oldest retained output.
+    Earliest,
+    /// The next output to commit.
+    Latest,
+    At(OutputSequence),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShardResponse {
+    Producer(ProducerId),
+    Appended(AppendResult),
+    Workload(Option<Box<WorkloadInfo>>),
+    Inputs(InputBatch),
+    Outputs(OutputBatch),
+    Offset(InputOffset),
+    Snapshot(Option<SnapshotRecord>),
+    Bytes(Bytes),
+    Deployments(Vec<Deployment>),
+    Workloads(Vec<WorkloadInfo>),
+    Status(Box<ShardStatus>),
+    /// `next_sequence` resumes after `outputs`.
+    Subscription {
+        outputs: KeyedOutputBatch,
+        next_sequence: OutputSequence,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkloadInfo {
+    pub app: AppId,
+    pub key: String,
+    pub index: WorkloadIndex,
+    pub input_tail: InputOffset,
+    pub position: Position,
+    /// The deployment that governs input 0.
+    pub initial_deployment: DeploymentId,
+    pub boundaries: Vec<Boundary>,
+    /// The `next_input_offset` of the latest snapshot, or 0.
+    pub snapshot_offset: InputOffset,
+    /// The last commit of a step, or the input that ended the last idle period if that is later.
+    pub last_progress_at: Timestamp,
+    pub shard_time: Timestamp,
+    pub owner: Option<NodeId>,
+    pub standby: Option<NodeId>,
+    pub log_leader: NodeId,
+    pub log_replicas: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard_time: Timestamp,
+    pub horizon_start: Timestamp,
+    pub retention: Retention,
+    /// The latest installed deployment, by application id.
+    pub deployments: Vec<DeploymentId>,
+    pub workload_count: u64,
+    pub input_count: u64,
+    pub processed_input_count: u64,
+    pub output_count: u64,
+    pub rejection_count: u64,
+    pub refused_step_count: u64,
+    /// Refused steps whose chain hash differed from the committed one at the same offset.
+    pub divergence_count: u64,
+    pub failed_migration_count: u64,
+    /// Agents that hold a lease.
+    pub agents: Vec<NodeId>,
+    /// Up to ten workloads with waiting inputs, longest without progress first. Empty for a
+    /// scoped token.
+    pub lagging_workloads: Vec<WorkloadInfo>,
+}

@@ -1,0 +1,112 @@
+//! Conditional steps and snapshots: everything that an agent writes to a shard.
+//!
+//! # Invariants
+//!
+//! - A step commits only if `expected` equals the workload's committed [`Position`].
+//! - A step commits whole or not at all, and consumes at least one input.
+//! - No lease, epoch or clock is part of the condition.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ChunkOffset, DeploymentId, Digest, InputOffset, OutputOffset, Timestamp, WorkloadIndex,
+    codec::{DecodeError, decode_sequence},
+    define_batch,
+    deployment::{Deployment, MigrationVerdict},
+    records::OutputBody,
+};
+
+/// How far a workload has been folded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub next_input_offset: InputOffset,
+    pub output_tail: OutputOffset,
+    /// Covers every input, output and migration verdict so far, record by record.
+    pub chain_hash: Digest,
+    /// The last deployment boundary passed, whether or not its migration succeeded.
+    pub deployment: DeploymentId,
+}
+
+impl Position {
+    /// Returns the position of a workload whose first input `deployment` governs.
+    pub fn new_initial(deployment: &Deployment) -> Self {
+        Self {
+            next_input_offset: InputOffset(0),
+            output_tail: OutputOffset(0),
+            chain_hash: deployment.compute_digest(),
+            deployment: deployment.id,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step<'a> {
+    pub workload: WorkloadIndex,
+    pub expected: Position,
+    /// One verdict for each boundary at `expected.next_input_offset`. No other boundary may lie
+    /// within the consumed inputs.
+    pub migrations: Vec<MigrationVerdict>,
+    pub input_count: u32,
+    /// The chain hash after the last consumed input.
+    pub chain_hash: Digest,
+    /// Makes the shard remember the resulting position, so that it can accept a snapshot of that
+    /// position after later steps have committed.
+    pub is_snapshot_point: bool,
+    /// Concatenated [`StepOutput`] encodings in order.
+    #[serde(with = "serde_bytes")]
+    pub outputs: &'a [u8],
+}
+
+impl<'a> Step<'a> {
+    #[inline]
+    pub fn decode_outputs(&self) -> impl Iterator<Item = Result<StepOutput<'a>, DecodeError>> {
+        decode_sequence(self.outputs)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepOutput<'a> {
+    /// The input's index within the step, in `0..input_count`.
+    pub input_index: u32,
+    #[serde(borrow)]
+    pub body: OutputBody<'a>,
+}
+
+define_batch!(StepBatch of Step);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepVerdict {
+    Committed,
+    /// `expected` differs from the committed position.
+    PositionMismatch,
+    /// The step consumes inputs that do not exist, crosses a boundary or has malformed outputs.
+    Invalid,
+}
+
+/// Describes a snapshot. The concatenation of its chunks is the runtime's snapshot encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotManifest {
+    pub position: Position,
+    /// The deployment whose module the state belongs to. Differs from `position.deployment` after
+    /// a failed migration.
+    pub running_deployment: DeploymentId,
+    pub state_digest: Digest,
+    pub chunk_hashes: Vec<Digest>,
+}
+
+/// An accepted snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRecord {
+    pub manifest: SnapshotManifest,
+    /// The location of each of `manifest.chunk_hashes`.
+    pub chunk_offsets: Vec<ChunkOffset>,
+    pub size_bytes: u64,
+    pub committed_at: Timestamp,
+}
+
+/// One part of a snapshot upload: its chunks in any order, then its manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotPart {
+    Chunk(bytes::Bytes),
+    Manifest(SnapshotManifest),
+}

@@ -1,0 +1,3 @@
+//! The write-ahead log, segments and the archive.
+
+pub mod fs;
