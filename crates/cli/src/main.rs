@@ -1,1 +1,38 @@
-fn main() {}
+//! The `tailfold` binary. Data goes to stdout; diagnostics and progress bars go to stderr.
+
+#![allow(dead_code)] // Until every command has landed.
+
+mod commands;
+mod connection;
+mod failure;
+mod logging;
+mod output;
+mod progress;
+mod record_reader;
+mod time;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Deterministic WebAssembly folds over a replicated log, with no lost or repeated output.
+#[derive(Parser)]
+#[command(name = "tailfold", version, after_help = "Start with `tailfold demo` or `tailfold dev`.")]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::LoggingArguments,
+}
+
+fn main() -> ExitCode {
+    let command_line = CommandLine::parse();
+    command_line.logging.install_subscriber(command_line.command.is_node());
+    match command_line.command.run_command() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => failure::report_failure(&error),
+    }
+}

@@ -15,6 +15,7 @@ pub mod records;
 pub mod replication;
 pub mod shard;
 pub mod step;
+pub mod text;
 pub mod time;
 
 pub use error::Error;

@@ -1,0 +1,181 @@
+//! Reads records from a file or stdin, in constant memory.
+//!
+//! In line formats, LF and CRLF end a line, blank lines are skipped, and a byte order mark is not
+//! part of the first record. No other byte changes.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read},
+    path::Path,
+};
+
+use anyhow::{Context, bail, ensure};
+use base64::prelude::*;
+use tailfold_protocol::limits::MAX_RECORD_BYTES;
+
+/// Leaves room for a record of the maximum size in base64 or as an escaped JSON string.
+const MAX_LINE_BYTES: usize = 8 * MAX_RECORD_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum RecordFormat {
+    /// One record per line
+    Lines,
+    /// One base64-encoded record per line
+    Base64,
+    /// The whole input is one record
+    Raw,
+}
+
+pub struct RecordReader {
+    source: BufReader<Box<dyn Read + Send>>,
+    name: String,
+    format: RecordFormat,
+    line: Vec<u8>,
+    decoded: Vec<u8>,
+    line_number: u64,
+    size_bytes: Option<u64>,
+    position_bytes: u64,
+}
+
+impl RecordReader {
+    /// Opens `path`, or stdin if it is `None` or `-`.
+    pub fn open(path: Option<&Path>, format: RecordFormat) -> anyhow::Result<Self> {
+        let Some(path) = path.filter(|path| *path != Path::new("-")) else {
+            return Ok(Self::new(Box::new(io::stdin()), "stdin".into(), None, format));
+        };
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let size_bytes =
+            Some(file.metadata()?).filter(|file| file.is_file()).map(|file| file.len());
+        Ok(Self::new(Box::new(file), path.display().to_string(), size_bytes, format))
+    }
+
+    fn new(
+        source: Box<dyn Read + Send>,
+        name: String,
+        size_bytes: Option<u64>,
+        format: RecordFormat,
+    ) -> Self {
+        let source = BufReader::with_capacity(1 << 20, source);
+        let (line, decoded) = (Vec::new(), Vec::new());
+        Self { source, name, format, line, decoded, line_number: 0, size_bytes, position_bytes: 0 }
+    }
+
+    /// Returns the next record, or `None` at the end. Errors name the file and the line.
+    pub fn read_record(&mut self) -> anyhow::Result<Option<&[u8]>> {
+        let has_record = match self.format {
+            RecordFormat::Raw => self.read_whole_input(),
+            RecordFormat::Lines | RecordFormat::Base64 => self.read_nonblank_line(),
+        };
+        if !has_record.with_context(|| self.format_location())? {
+            return Ok(None);
+        }
+        if self.format != RecordFormat::Base64 {
+            return Ok(Some(&self.line));
+        }
+        self.decoded.clear();
+        let result = BASE64_STANDARD.decode_vec(self.line.trim_ascii(), &mut self.decoded);
+        result.with_context(|| format!("{}: invalid base64", self.format_location()))?;
+        Ok(Some(&self.decoded))
+    }
+
+    /// Returns the file and line of the last record, for error messages.
+    pub fn format_location(&self) -> String {
+        match self.format {
+            RecordFormat::Raw => self.name.clone(),
+            _ => format!("{}, line {}", self.name, self.line_number),
+        }
+    }
+
+    pub fn get_line_number(&self) -> u64 {
+        self.line_number
+    }
+
+    /// Returns `None` for a pipe.
+    pub fn get_size_bytes(&self) -> Option<u64> {
+        self.size_bytes
+    }
+
+    pub fn get_position_bytes(&self) -> u64 {
+        self.position_bytes
+    }
+
+    /// Returns whether the next `read_record` may block on the source.
+    pub fn is_buffer_empty(&self) -> bool {
+        !self.source.buffer().trim_ascii_start().contains(&b'\n')
+    }
+
+    fn read_whole_input(&mut self) -> anyhow::Result<bool> {
+        if std::mem::replace(&mut self.line_number, 1) == 1 {
+            return Ok(false);
+        }
+        let mut source = self.source.by_ref().take(MAX_RECORD_BYTES as u64 + 1);
+        self.position_bytes = source.read_to_end(&mut self.line)? as u64;
+        ensure!(
+            self.line.len() <= MAX_RECORD_BYTES,
+            "the record is too large: limit_bytes={MAX_RECORD_BYTES}"
+        );
+        Ok(true)
+    }
+
+    fn read_nonblank_line(&mut self) -> anyhow::Result<bool> {
+        loop {
+            self.line.clear();
+            self.line_number += 1;
+            let mut source = self.source.by_ref().take(MAX_LINE_BYTES as u64 + 1);
+            let size_bytes = source.read_until(b'\n', &mut self.line)?;
+            if size_bytes == 0 {
+                return Ok(false);
+            }
+            ensure!(
+                size_bytes <= MAX_LINE_BYTES,
+                "the record is too large: limit_bytes={MAX_RECORD_BYTES}"
+            );
+            self.position_bytes += size_bytes as u64;
+            if self.line_number == 1 {
+                match self.line.as_slice() {
+                    [0xef, 0xbb, 0xbf, ..] => drop(self.line.drain(..3)),
+                    [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+                        bail!("the input is UTF-16; save it as UTF-8")
+                    }
+                    _ => {}
+                }
+            }
+            self.line.pop_if(|byte| *byte == b'\n');
+            self.line.pop_if(|byte| *byte == b'\r');
+            if !self.line.trim_ascii().is_empty() {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_all(content: &[u8], format: RecordFormat) -> anyhow::Result<Vec<Vec<u8>>> {
+        let source = Box::new(io::Cursor::new(content.to_vec()));
+        let mut reader = RecordReader::new(source, "test".into(), None, format);
+        std::iter::from_fn(|| {
+            reader.read_record().map(|record| record.map(<[u8]>::to_vec)).transpose()
+        })
+        .collect()
+    }
+
+    #[test]
+    fn ignores_bom_crlf_and_blank_lines() {
+        let records = read_all(b"\xef\xbb\xbfa\r\n\r\n \n b\nc", RecordFormat::Lines).unwrap();
+        assert_eq!(records, [&b"a"[..], b" b", b"c"]);
+    }
+
+    #[test]
+    fn raw_format_keeps_every_byte() {
+        assert_eq!(read_all(b"\xff\xfe\r\n", RecordFormat::Raw).unwrap(), [b"\xff\xfe\r\n"]);
+    }
+
+    #[test]
+    fn errors_name_the_line() {
+        let error = read_all(b"/wA=\n\n!\n", RecordFormat::Base64).unwrap_err();
+        assert_eq!(error.to_string(), "test, line 3: invalid base64");
+    }
+}

@@ -1,0 +1,149 @@
+//! Durations and times as users type them, on the command line and in URLs.
+
+use std::time::Duration;
+
+use jiff::{
+    SignedDuration, Span, SpanRelativeTo,
+    fmt::temporal::Pieces,
+    tz::{AmbiguousOffset, TimeZone},
+};
+
+use crate::{Error, Timestamp};
+
+/// Parses a duration such as `500ms`, `20s`, `1h30m` or `400d`. A day is 24 hours.
+pub fn parse_duration(text: &str) -> Result<Duration, Error> {
+    let parse_span = || {
+        let span: Span = text.trim().parse().ok()?;
+        let duration: SignedDuration =
+            span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?;
+        duration.try_into().ok()
+    };
+    parse_span().ok_or_else(|| {
+        Error::InvalidRequest(format!(
+            "invalid duration {text:?}: expected a number and a unit (us, ms, s, m, h, d or w), \
+             such as 500ms, 20s or 400d"
+        ))
+    })
+}
+
+/// Formats `duration` in the largest unit that represents it exactly, as `parse_duration` accepts.
+pub fn format_duration(duration: Duration) -> String {
+    const UNITS: [(&str, u128); 5] = [
+        ("d", 86_400_000_000),
+        ("h", 3_600_000_000),
+        ("m", 60_000_000),
+        ("s", 1_000_000),
+        ("ms", 1000),
+    ];
+    let total_us = duration.as_micros();
+    if total_us == 0 {
+        return "0s".to_owned();
+    }
+    let exact_unit = UNITS.into_iter().find(|(_, unit_us)| total_us.is_multiple_of(*unit_us));
+    let (unit, unit_us) = exact_unit.unwrap_or(("us", 1));
+    format!("{}{unit}", total_us / unit_us)
+}
+
+/// Parses an RFC 3339 time, or a local time such as `2027-01-07 10:31` in `timezone`.
+///
+/// An offset in `text` takes precedence over `timezone`. A local time that a daylight saving
+/// transition skips or repeats is an error.
+pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
+    let create_error =
+        |reason: String| Error::InvalidRequest(format!("invalid time {text:?}: {reason}"));
+    let trimmed = text.trim();
+    let zone = timezone.map(parse_timezone).transpose()?;
+    let pieces = Pieces::parse(trimmed).map_err(|_| {
+        create_error(
+            "expected RFC 3339, such as 2027-01-07T10:31:00Z, or a local time, such as \
+             \"2027-01-07 10:31\", with a timezone"
+                .into(),
+        )
+    })?;
+    let local_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+    let offset = match (pieces.to_numeric_offset(), zone) {
+        (Some(offset), _) => offset,
+        (None, None) => {
+            return Err(create_error(
+                "it has no time zone; add Z or an offset such as +01:00, or pass --timezone \
+                 (over HTTP: timezone=), such as Europe/Berlin"
+                    .into(),
+            ));
+        }
+        (None, Some(zone)) => match zone.to_ambiguous_timestamp(local_time).offset() {
+            AmbiguousOffset::Unambiguous { offset } => offset,
+            AmbiguousOffset::Gap { before, after } | AmbiguousOffset::Fold { before, after } => {
+                return Err(create_error(format!(
+                    "the time zone skips or repeats it when its offset changes from {before} to \
+                     {after}; add one of these offsets"
+                )));
+            }
+        },
+    };
+    let timestamp =
+        offset.to_timestamp(local_time).map_err(|error| create_error(error.to_string()))?;
+    Ok(Timestamp(timestamp.as_microsecond()))
+}
+
+fn parse_timezone(name: &str) -> Result<TimeZone, Error> {
+    jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name).map_err(|_| {
+        Error::InvalidRequest(format!(
+            "unknown timezone {name:?}: expected UTC, a name such as Europe/Berlin, or an offset \
+             such as +01:00"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn durations_round_trip() {
+        for (text, expected_ms) in
+            [("500ms", 500), ("20s", 20_000), ("90m", 5_400_000), ("400d", 34_560_000_000)]
+        {
+            let duration = parse_duration(text).unwrap();
+            assert_eq!(duration, Duration::from_millis(expected_ms));
+            assert_eq!(format_duration(duration), text);
+        }
+        assert_eq!(parse_duration("1.5s").unwrap(), Duration::from_millis(1500));
+    }
+
+    #[test]
+    fn rejects_durations_without_a_fixed_positive_length() {
+        for text in ["20", "", "-5s", "3 months", "fast"] {
+            assert!(parse_duration(text).is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn parses_offsets_and_local_times() {
+        for (text, timezone) in [
+            ("2027-01-07T09:31:00Z", None),
+            ("2027-01-07T10:31:00+01:00", Some("Asia/Tokyo")),
+            ("2027-01-07 10:31", Some("Europe/Berlin")),
+            ("2027-01-07 10:31", Some("+01:00")),
+            (" 2027-01-07t09:31:00.000000z ", None),
+        ] {
+            assert_eq!(
+                parse_time(text, timezone).unwrap().to_string(),
+                "2027-01-07T09:31:00.000000Z"
+            );
+        }
+    }
+
+    #[test]
+    fn rejects_ambiguous_times() {
+        for (text, timezone, expected_reason) in [
+            ("2027-01-07 10:31", None, "no time zone"),
+            ("2027-03-28 02:30", Some("Europe/Berlin"), "skips or repeats"),
+            ("2027-10-31 02:30", Some("Europe/Berlin"), "skips or repeats"),
+            ("01/07/2027 10:31", Some("UTC"), "expected RFC 3339"),
+            ("2027-01-07 10:31", Some("Mars/Olympus"), "unknown timezone"),
+        ] {
+            let message = parse_time(text, timezone).unwrap_err().to_string();
+            assert!(message.contains(expected_reason), "{message}");
+        }
+    }
+}
