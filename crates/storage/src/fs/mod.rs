@@ -1,7 +1,16 @@
 //! The file system interface. Storage code performs all I/O through it, so that tests and the
 //! simulator can lose unsynced writes and inject errors.
 
+mod aligned;
+mod memory;
+mod memory_inode;
+mod os;
+
 use std::{io, path::Path, sync::Arc};
+
+pub use aligned::AlignedBuffer;
+pub use memory::{DiskImage, MemoryFileSystem};
+pub use os::OsFileSystem;
 
 /// The alignment of offsets, lengths and buffer addresses for [`WriteMode::Direct`].
 pub const BLOCK_SIZE_BYTES: usize = 4096;
