@@ -1,10 +1,152 @@
 //! Messages between a shard's leader and its agents.
+//!
+//! The leader opens one connection to each agent of the shard and pushes committed inputs. A push
+//! is only an optimization: the leader skips inputs for a slow agent, an agent discards inputs
+//! that it cannot buffer, and the agent reads any gap from the shard's store. Large transfers use
+//! a second connection, which the agent opens.
+//!
+//! Nothing in this module is part of a step's condition, so a lost or stale assignment affects
+//! availability, never output content.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AgentMessage {}
+use crate::{
+    AppId, DeploymentId, Error, InputOffset, LaneId, NodeId, Term, WorkloadIndex, define_batch,
+    deployment::{Boundary, Deployment},
+    records::{InputBatch, InputRecord},
+    step::{Position, SnapshotPart, SnapshotRecord, StepBatch},
+};
 
-/// A shard's replicated choice of agents. It affects availability, never output content.
+/// The longest time between two reports of an agent to a leader.
+pub const LEASE_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AgentMessage {
+    /// From the leader, first on its connection. Ends every earlier assignment in the shard.
+    /// `address` and `lane` are the target of the agent's bulk connection.
+    Hello { term: Term, address: String, lane: LaneId },
+    /// From the leader: deployments that it has not yet sent on this connection, oldest first.
+    Deployments(Vec<(AppId, Deployment)>),
+    /// From the leader.
+    Feed(FeedBatch),
+    /// From the leader: the answer to one [`Notice::HistoryRequest`].
+    History { workload: WorkloadIndex, result: Result<Box<History>, Error> },
+    /// From the agent. Renews its lease.
+    Report(Report),
+    /// From the agent, on either connection.
+    Upload { workload: WorkloadIndex, part: SnapshotPart },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedItem<'a> {
+    /// A committed input of an assigned workload.
+    Input {
+        workload: WorkloadIndex,
+        #[serde(borrow)]
+        input: InputRecord<'a>,
+    },
+    /// The recipient's own step committed.
+    StepCommitted {
+        workload: WorkloadIndex,
+        next_input_offset: InputOffset,
+    },
+    /// The recipient's own step was refused. `position` is the committed position.
+    StepRefused {
+        workload: WorkloadIndex,
+        position: Position,
+    },
+    /// Another agent's step committed.
+    Progress {
+        workload: WorkloadIndex,
+        position: Position,
+        is_snapshot_point: bool,
+    },
+    /// Starts or updates an assignment. The agent answers with [`Notice::Ready`].
+    Assign(Box<Assignment>),
+    Release(WorkloadIndex),
+    /// Asks for a snapshot regardless of replay cost, because the latest one is old.
+    SnapshotRequest(WorkloadIndex),
+    /// One of the recipient's snapshot chunks committed.
+    ChunkStored {
+        size_bytes: u32,
+    },
+}
+
+define_batch!(FeedBatch of FeedItem);
+
+/// What an agent does for one workload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    /// An owner sends steps. Any other assignee folds up to the committed position only.
+    pub is_owner: bool,
+    pub takes_snapshots: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub workload: WorkloadIndex,
+    pub duty: Duty,
+    pub app: AppId,
+    /// The deployment that governs input 0.
+    pub initial_deployment: DeploymentId,
+    /// Every boundary below `input_tail`. A new boundary causes a new assignment.
+    pub boundaries: Vec<Boundary>,
+    /// The committed position.
+    pub position: Position,
+    pub input_tail: InputOffset,
+}
+
+/// The start of what an agent needs to reach a workload's input tail.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// The latest snapshot, if restoring it is cheaper than replay from the agent's offset.
+    pub snapshot: Option<SnapshotRecord>,
+    /// The snapshot's chunks if it is small, otherwise none.
+    pub chunks: Vec<Bytes>,
+    /// The first inputs after the snapshot, or from the agent's offset.
+    pub inputs: InputBatch,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// The total size of the feed batches that the agent has handled on this connection.
+    pub acknowledged_bytes: u64,
+    pub steps: StepBatch,
+    pub notices: Vec<Notice>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The agent has folded the workload up to its committed position.
+    Ready(WorkloadIndex),
+    /// `instance_offset` is the next input offset of the instance that the agent holds.
+    HistoryRequest {
+        workload: WorkloadIndex,
+        instance_offset: Option<InputOffset>,
+    },
+    /// A restore and replay of the workload would take too long for a takeover.
+    StandbyNeeded(WorkloadIndex),
+    Load(Load),
+    /// The agent stops when the leader closes the connection.
+    Stopping,
+}
+
+/// Fold time in microseconds per second.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {}
+pub struct Load {
+    /// The sum over all shards of the agent.
+    pub total: u32,
+    /// The costliest workloads that the agent owns in this shard, costliest first.
+    pub hottest: Vec<(WorkloadIndex, u32)>,
+}
+
+/// A shard's replicated choice of agents, which lets a new leader keep every workload where it
+/// is. It affects availability, never output content.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The agents that hold a lease, in ascending order.
+    pub agents: Vec<NodeId>,
+    /// Workloads that were moved away from their rendezvous owner because of load.
+    pub overrides: std::collections::BTreeMap<WorkloadIndex, NodeId>,
+}
