@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod agent;
+pub mod archive;
 pub mod cluster;
 pub mod codec;
 pub mod deployment;

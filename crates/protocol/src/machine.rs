@@ -68,8 +68,10 @@ pub enum JobClass {
     Foreground,
     /// Flushes and snapshot compression.
     Background,
-    /// Merges, trimming, scrubbing and archiving.
+    /// Merges, trimming and scrubbing.
     Maintenance,
+    /// Requests to the archive, which can block until a timeout.
+    Archive,
 }
 
 pub type Job = Box<dyn FnOnce() + Send>;

@@ -1,0 +1,69 @@
+//! Thresholds of the group store. Replicas with equal values write identical segments.
+
+use std::time::Duration;
+
+/// The measurements behind the defaults are in `journal/segment-layout.md`.
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// The mean size of the buffered records at a seal.
+    pub seal_size_bytes: usize,
+    /// The uncompressed size at which a block ends.
+    pub block_size_bytes: usize,
+    /// The number of segments of one level that are merged into one.
+    pub merge_fan_in: usize,
+    /// The uncompressed size from which a segment is not merged again.
+    pub final_segment_size_bytes: u64,
+    /// Thinning creates no gap between snapshots that is longer than this number of inputs.
+    pub max_thinned_gap_inputs: u64,
+    /// The capacity of the node's cache of decompressed blocks and indexes.
+    pub cache_size_bytes: u64,
+    /// The node's memory limit for the filters of idempotency keys. A filter beyond the limit is
+    /// read from its file in each lookup.
+    pub key_filter_size_bytes: u64,
+    /// The scrub rate of each group.
+    pub scrub_bytes_per_second: u64,
+    /// The delay between two scrub passes of a group.
+    pub scrub_interval: Duration,
+    /// The delay before a failed job is retried.
+    pub retry_delay: Duration,
+    /// The age at which a segment moves to the archive, if the node has one.
+    pub archive_after: Duration,
+    /// The delay between trimming an archived segment and deleting its object, during which
+    /// lagging replicas can still read it.
+    pub archive_deletion_delay: Duration,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            seal_size_bytes: 16 << 20,
+            block_size_bytes: 32 << 10,
+            merge_fan_in: 16,
+            final_segment_size_bytes: 128 << 20,
+            max_thinned_gap_inputs: 50_000,
+            cache_size_bytes: 256 << 20,
+            key_filter_size_bytes: 8 << 30,
+            scrub_bytes_per_second: 512 << 10,
+            scrub_interval: Duration::from_secs(60),
+            retry_delay: Duration::from_secs(1),
+            archive_after: tailfold_protocol::archive::DEFAULT_ARCHIVE_AFTER,
+            archive_deletion_delay: Duration::from_secs(24 * 60 * 60),
+        }
+    }
+}
+
+impl StoreConfig {
+    /// Returns thresholds at which a few kilobytes of records exercise every kind of job.
+    pub fn new_for_tests() -> Self {
+        Self {
+            seal_size_bytes: 4 << 10,
+            block_size_bytes: 256,
+            merge_fan_in: 3,
+            final_segment_size_bytes: 16 << 10,
+            cache_size_bytes: 64 << 10,
+            scrub_interval: Duration::from_secs(5),
+            retry_delay: Duration::from_millis(100),
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Errors of the group store, classified by the caller's next action.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The record is no longer retained. `requested` and `first` are offsets or sequences.
+    #[error("offset {requested} was trimmed; the first retained offset is {first}")]
+    Trimmed { requested: u64, first: u64 },
+    /// The file is damaged, unreadable or missing. Repair it from a peer.
+    #[error("{path} is corrupt: {reason}")]
+    Corrupt { path: PathBuf, reason: String },
+    /// The file was written by a newer release.
+    #[error("{path} has format version {actual}, and this release reads {expected}; upgrade it")]
+    UnsupportedVersion { path: PathBuf, expected: u32, actual: u32 },
+    /// Nothing was lost, and a retry can succeed, for example after space is freed.
+    #[error("cannot {operation} {path}: {source}")]
+    Io { operation: &'static str, path: PathBuf, source: io::Error },
+    /// The durable content of the file is undefined. Stop the node.
+    #[error("fsync of {path} failed: {source}; check the disk before restarting the node")]
+    SyncFailed { path: PathBuf, source: io::Error },
+    /// Retry later.
+    #[error("the archive is unavailable: object={object}: {reason}")]
+    ArchiveUnavailable { object: String, reason: String },
+}
+
+impl StorageError {
+    /// Returns whether the node must stop.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::SyncFailed { .. })
+    }
+
+    pub(crate) fn new_corrupt(path: &Path, reason: impl ToString) -> Self {
+        Self::Corrupt { path: path.to_owned(), reason: reason.to_string() }
+    }
+
+    /// Returns a converter for `map_err`.
+    pub(crate) fn wrap_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::Io { operation, path: path.to_owned(), source }
+    }
+
+    /// Returns a converter for `map_err`.
+    pub(crate) fn wrap_sync(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::SyncFailed { path: path.to_owned(), source }
+    }
+
+    /// Returns a converter for `map_err` on a read of a file that a manifest references.
+    pub(crate) fn wrap_read(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| {
+            let is_media_error =
+                source.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+            if is_media_error
+                || matches!(source.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+            {
+                Self::new_corrupt(path, source)
+            } else {
+                Self::wrap_io("read", path)(source)
+            }
+        }
+    }
+}
+
+impl From<StorageError> for tailfold_protocol::Error {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Trimmed { requested, first } => Self::Trimmed { requested, first },
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The queries that a group store answers, and their results.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    ChunkOffset, Digest, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    define_batch,
+    records::{InputBatch, OutputBatch, OutputRecord},
+    step::SnapshotRecord,
+};
+
+/// A batch ends with the record that reaches this size.
+pub const MAX_READ_BYTES: usize = 1 << 20;
+
+/// A batch has at least one record if one exists and `limit` is positive. It can have fewer than
+/// `limit` although more exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    /// Returns `Inputs`.
+    Inputs { workload: WorkloadIndex, from: InputOffset, limit: u32 },
+    /// Returns `Outputs`.
+    Outputs { workload: WorkloadIndex, from: OutputOffset, limit: u32 },
+    /// Returns `Outputs`, from the first retained one whose input offset is at least `from`.
+    OutputsOfInputs { workload: WorkloadIndex, from: InputOffset, limit: u32 },
+    /// Returns `Offset`: the first input stamped after `time`, or the input tail. `time` must not
+    /// precede the horizon.
+    OffsetAtTime { workload: WorkloadIndex, time: Timestamp },
+    /// Returns `Snapshot`: the latest retained one whose `next_input_offset` is at most `offset`.
+    SnapshotAtOrBefore { workload: WorkloadIndex, offset: InputOffset },
+    /// Returns `Snapshot`: the earliest retained one whose `next_input_offset` is at least `offset`.
+    SnapshotAtOrAfter { workload: WorkloadIndex, offset: InputOffset },
+    /// Returns `Bytes`; `None` at or past the tail. Fails with `Trimmed` if the chunk's snapshot
+    /// was thinned or trimmed.
+    Chunk { workload: WorkloadIndex, offset: ChunkOffset },
+    /// Returns `Bytes`.
+    Blob { digest: Digest },
+    /// Returns `SequencedOutputs`: the outputs of all workloads in sequence order, without gaps.
+    OutputsBySequence { from: OutputSequence, limit: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadResult {
+    Inputs(InputBatch),
+    Outputs(OutputBatch),
+    Offset(InputOffset),
+    Snapshot(Option<SnapshotRecord>),
+    Bytes(Option<Bytes>),
+    SequencedOutputs(SequencedOutputBatch),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequencedOutput<'a> {
+    pub sequence: OutputSequence,
+    pub workload: WorkloadIndex,
+    #[serde(borrow)]
+    pub record: OutputRecord<'a>,
+}
+
+define_batch!(SequencedOutputBatch of SequencedOutput);
