@@ -12,6 +12,7 @@ pub mod limits;
 pub mod machine;
 pub mod message;
 pub mod metadata;
+pub mod placement;
 pub mod records;
 pub mod replication;
 pub mod shard;
