@@ -1,0 +1,167 @@
+//! The SDK for Tailfold workloads written in Rust.
+//!
+//! A workload is a struct and one method:
+//!
+//! ```
+//! use serde::{Deserialize, Serialize};
+//! use tailfold_guest::{Input, Outputs, Rejection, Workload, export_workload};
+//!
+//! #[derive(Default, Serialize, Deserialize)]
+//! struct Total {
+//!     sum: i64,
+//! }
+//!
+//! impl Workload for Total {
+//!     fn apply(&mut self, input: Input<'_>, outputs: &mut Outputs) -> Result<(), Rejection> {
+//!         self.sum += input.parse_json::<i64>()?;
+//!         outputs.emit_json(&self.sum)
+//!     }
+//! }
+//!
+//! export_workload!(Total);
+//! ```
+//!
+//! The same code compiles natively, where [`Outputs`] collects the records for a test.
+
+#[cfg(target_arch = "wasm32")]
+#[doc(hidden)]
+pub mod abi;
+
+use std::fmt;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The state of one workload. It starts as `Self::default()`.
+pub trait Workload: Default + Serialize + DeserializeOwned {
+    /// Folds one input into the state.
+    ///
+    /// An error or a panic rejects the input: the sandbox restores the previous state, drops the
+    /// outputs of this call and records the message. A native call has no such rollback.
+    fn apply(&mut self, input: Input<'_>, outputs: &mut Outputs) -> Result<(), Rejection>;
+
+    /// Emits the JSON that `tailfold state` shows. The default is the whole struct.
+    fn query(&self, _argument: &[u8], outputs: &mut Outputs) -> Result<(), Rejection> {
+        outputs.emit_json(self)
+    }
+
+    /// Emits the bytes that the next deployment imports. The default is the struct as JSON.
+    fn export_state(&self, outputs: &mut Outputs) -> Result<(), Rejection> {
+        outputs.emit_json(self)
+    }
+
+    /// Builds the state from the previous deployment's export. After an error the workload
+    /// continues on the previous module.
+    fn import_state(state: &[u8]) -> Result<Self, Rejection> {
+        Ok(serde_json::from_slice(state)?)
+    }
+}
+
+/// One record of the input log. Every field is the same in every replay.
+#[derive(Clone, Copy, Debug)]
+pub struct Input<'a> {
+    pub data: &'a [u8],
+    pub offset: u64,
+    /// Microseconds since the Unix epoch. Never decreases within a workload.
+    pub timestamp_us: i64,
+}
+
+impl<'a> Input<'a> {
+    pub fn parse_json<T: serde::Deserialize<'a>>(&self) -> Result<T, Rejection> {
+        Ok(serde_json::from_slice(self.data)?)
+    }
+}
+
+/// The reason for rejecting an input. `?` converts any error into it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rejection(String);
+
+impl Rejection {
+    pub fn new(reason: impl Into<String>) -> Self {
+        Self(reason.into())
+    }
+}
+
+impl<E: std::error::Error> From<E> for Rejection {
+    fn from(error: E) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl fmt::Display for Rejection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+/// The destination of output records: the host in WebAssembly, a buffer in native code.
+#[derive(Debug, Default)]
+pub struct Outputs {
+    #[cfg(not(target_arch = "wasm32"))]
+    bytes: Vec<u8>,
+    #[cfg(not(target_arch = "wasm32"))]
+    ranges: Vec<std::ops::Range<usize>>,
+}
+
+impl Outputs {
+    /// Appends one output record.
+    #[inline]
+    pub fn emit(&mut self, record: &[u8]) {
+        #[cfg(target_arch = "wasm32")]
+        abi::emit_record(record);
+        #[cfg(not(target_arch = "wasm32"))]
+        {
+            self.ranges.push(self.bytes.len()..self.bytes.len() + record.len());
+            self.bytes.extend_from_slice(record);
+        }
+    }
+
+    /// Appends `value` as one JSON record.
+    pub fn emit_json<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Rejection> {
+        self.emit(&serde_json::to_vec(value)?);
+        Ok(())
+    }
+}
+
+#[cfg(not(target_arch = "wasm32"))]
+impl Outputs {
+    /// Returns the records emitted since the last [`Self::clear`].
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.ranges.iter().map(|range| &self.bytes[range.clone()])
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ranges.clear();
+    }
+}
+
+/// Exports a [`Workload`] type through the guest ABI. Expands to nothing in native builds.
+#[macro_export]
+macro_rules! export_workload {
+    ($workload:ty) => {
+        #[cfg(target_arch = "wasm32")]
+        const _: () = {
+            static GUEST: $crate::abi::Guest<$workload> = $crate::abi::Guest::new();
+
+            #[unsafe(no_mangle)]
+            extern "C" fn apply(length: usize, offset: u64, timestamp_us: i64) {
+                GUEST.apply_input(length, offset, timestamp_us);
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn query(length: usize) {
+                GUEST.run_query(length);
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn export_state() {
+                GUEST.export_state();
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn import_state(length: usize) {
+                GUEST.import_state(length);
+            }
+        };
+    };
+}
