@@ -10,6 +10,7 @@ use tailfold_protocol::{
     machine::{Executor, Network},
     message::Message,
 };
+use tailfold_storage::{GroupStore, StorageError};
 
 /// The remote end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +28,8 @@ pub trait Consensus {
     fn get_leader(&self) -> Option<NodeId>;
     fn list_voters(&self) -> Vec<NodeId>;
 
-    /// Returns whether a proposal would be accepted. False during a leadership transfer.
+    /// Returns whether a proposal would be accepted. False during a leadership transfer and while
+    /// too many entries are unapplied.
     fn can_propose(&self) -> bool;
 
     /// Appends an entry and returns its index. Requires [`Self::can_propose`]. The entry is either
@@ -71,8 +73,22 @@ impl Context<'_> {
 
 /// The replicated state of one group and the handling of its requests.
 pub trait Service {
-    /// Applies a committed entry that a service proposed. Entries arrive in index order.
-    fn apply_entry(&mut self, context: &mut Context<'_>, index: LogIndex, data: &[u8]);
+    /// Applies a committed entry that a service proposed. Entries arrive in index order. After an
+    /// error the lane drops the service and restores it from a checkpoint.
+    fn apply_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        index: LogIndex,
+        data: &[u8],
+    ) -> Result<(), StorageError>;
+
+    /// Returns the group's store. The lane seals and polls it.
+    fn get_store(&mut self) -> &mut GroupStore;
+
+    /// Returns the applied cluster map if this is the metadata group.
+    fn get_cluster_map(&self) -> Option<&Arc<ClusterMap>> {
+        None
+    }
 
     /// Encodes the replicated state that is not in the store, for a checkpoint.
     fn encode_state(&self) -> Vec<u8>;
