@@ -36,6 +36,7 @@ impl Kind {
 /// | 4..8 | `amount` |
 /// | 8..16 | `payment_id` |
 /// | 16..128 | details for auditors, which the ledger ignores |
+/// | 128.. | an optional memo |
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payment {
     #[serde(rename = "type")]
@@ -63,9 +64,9 @@ impl Payment {
 
     #[inline]
     pub fn decode_binary(record: &[u8]) -> Result<Self, Rejection> {
-        if record.len() != BINARY_RECORD_BYTES {
+        if record.len() < BINARY_RECORD_BYTES {
             return Err(Rejection::new(format!(
-                "invalid binary record: size_bytes={}, expected_bytes={BINARY_RECORD_BYTES}",
+                "invalid binary record: size_bytes={}, minimum_bytes={BINARY_RECORD_BYTES}",
                 record.len()
             )));
         }

@@ -1,0 +1,231 @@
+//! The requests and the serializable results of audits.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use serde::{Serialize, Serializer, ser::SerializeMap};
+use serde_json::{Value, value::RawValue};
+use tailfold_protocol::{
+    DeploymentId, Digest, InputOffset, OutputOffset, Timestamp, deployment::GuestLimits,
+    records::OutputBody,
+};
+
+/// Selects one state of a workload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StatePoint {
+    /// The oldest state inside the audit horizon.
+    Earliest,
+    /// The state after the last processed input.
+    Latest,
+    /// The state after this many inputs.
+    Offset(InputOffset),
+    /// The state after every input stamped at or before this time.
+    Time(Timestamp),
+}
+
+/// The inputs that lead from the state at `from` to the state at `to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Period {
+    pub from: StatePoint,
+    pub to: StatePoint,
+}
+
+impl Period {
+    /// Every processed input inside the audit horizon.
+    pub const HORIZON: Self = Self { from: StatePoint::Earliest, to: StatePoint::Latest };
+
+    pub fn from_input(offset: InputOffset) -> Self {
+        let end = InputOffset(offset.0.saturating_add(1));
+        Self { from: StatePoint::Offset(offset), to: StatePoint::Offset(end) }
+    }
+}
+
+fn serialize_time<S: Serializer>(time: &Timestamp, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(time)
+}
+
+/// Record bytes. Serializes as `{"encoding": "utf8" | "base64", "data": TEXT}`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payload(pub Vec<u8>);
+
+impl Serialize for Payload {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(Some(2))?;
+        if let Ok(text) = std::str::from_utf8(&self.0) {
+            map.serialize_entry("encoding", "utf8")?;
+            map.serialize_entry("data", text)?;
+        } else {
+            map.serialize_entry("encoding", "base64")?;
+            map.serialize_entry("data", &BASE64_STANDARD.encode(&self.0))?;
+        }
+        map.end()
+    }
+}
+
+/// One output: a [`Payload`] or `{"rejected": {"reason": TEXT}}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Output {
+    Rejected {
+        reason: String,
+    },
+    #[serde(untagged)]
+    Data(Payload),
+}
+
+impl From<OutputBody<'_>> for Output {
+    fn from(body: OutputBody<'_>) -> Self {
+        match body {
+            OutputBody::Data(data) => Self::Data(Payload(data.to_vec())),
+            OutputBody::Rejected { reason } => Self::Rejected { reason: reason.to_owned() },
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StateReport {
+    pub offset: InputOffset,
+    /// The hash of the guest's memory and globals.
+    pub digest: Digest,
+    /// What the guest's `query` emits. `None` if the module does not export `query`.
+    pub state: Option<Box<RawValue>>,
+    pub chain_hash: Digest,
+    /// The deployment whose module holds the state.
+    pub deployment: DeploymentId,
+    pub module_hash: Digest,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Explanation {
+    pub from_offset: InputOffset,
+    /// The end of the period. If `inputs` stops earlier, continue from `next_offset`.
+    pub to_offset: InputOffset,
+    pub next_offset: InputOffset,
+    pub inputs: Vec<ExplainedInput>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ExplainedInput {
+    pub offset: InputOffset,
+    #[serde(serialize_with = "serialize_time")]
+    pub timestamp: Timestamp,
+    #[serde(flatten)]
+    pub data: Payload,
+    /// The migrations that ran immediately before the input.
+    pub migrations: Vec<MigrationReport>,
+    /// The deployment whose module processed the input.
+    pub deployment: DeploymentId,
+    pub module_hash: Digest,
+    pub gas_used: u64,
+    /// The output log offset of `outputs[0]`.
+    pub output_offset: OutputOffset,
+    pub outputs: Vec<Output>,
+    /// The differences in the guest's `query` result, including those of `migrations`. `None` if
+    /// the module does not export `query` or if the query failed.
+    pub changes: Option<Vec<StateChange>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MigrationReport {
+    pub deployment: DeploymentId,
+    /// If present, the workload continued on its previous module.
+    pub failure: Option<String>,
+}
+
+/// One changed value. An absent side means that the value was added or removed.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct StateChange {
+    /// A JSON Pointer, such as `/balances/merchant`.
+    pub path: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub before: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<Value>,
+}
+
+/// The result of replaying one period of one workload.
+#[derive(Clone, Debug, Serialize)]
+pub struct WorkloadVerification {
+    pub app: String,
+    pub key: String,
+    pub from_offset: InputOffset,
+    pub to_offset: InputOffset,
+    pub output_count: u64,
+    pub snapshot_count: u64,
+    /// The chain hash and the state digest at `to_offset`.
+    pub chain_hash: Digest,
+    pub state_digest: Digest,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Verification {
+    pub workload_count: u64,
+    pub input_count: u64,
+    pub output_count: u64,
+    pub snapshot_count: u64,
+    /// The first mismatch of each workload that has one. Empty if the history is verified.
+    pub mismatches: Vec<Mismatch>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Mismatch {
+    pub key: String,
+    pub offset: InputOffset,
+    pub description: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct DeploymentReport {
+    pub id: DeploymentId,
+    #[serde(serialize_with = "serialize_time")]
+    pub created_at: Timestamp,
+    pub module_hash: Digest,
+    pub source_hash: Digest,
+    pub limits: GuestLimits,
+    /// Present if a key was given and the deployment governs that workload from this offset.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub input_offset: Option<InputOffset>,
+    /// Present if that workload's migration to the deployment failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub migration_failure: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DryRunOptions {
+    pub limits: GuestLimits,
+    /// The workloads to replay. If empty, the first `workload_limit` of the application.
+    pub keys: Vec<String>,
+    pub workload_limit: usize,
+    /// The number of latest inputs to replay in each workload.
+    pub input_limit: u64,
+}
+
+impl Default for DryRunOptions {
+    fn default() -> Self {
+        Self { limits: GuestLimits::default(), keys: Vec::new(), workload_limit: 100, input_limit: 1000 }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct DryRunReport {
+    pub workload_count: u64,
+    pub input_count: u64,
+    pub differing_input_count: u64,
+    /// The first few differing inputs of each workload.
+    pub differences: Vec<OutputDifference>,
+    /// Workloads that would continue on their current module.
+    pub failed_migrations: Vec<FailedMigration>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct OutputDifference {
+    pub key: String,
+    pub offset: InputOffset,
+    pub input: Payload,
+    pub committed: Vec<Output>,
+    pub candidate: Vec<Output>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FailedMigration {
+    pub key: String,
+    pub reason: String,
+}
