@@ -1,3 +1,7 @@
 //! The replicated log node.
 
+pub mod dispatch;
+pub mod metadata;
+mod request;
 pub mod service;
+pub mod shard;

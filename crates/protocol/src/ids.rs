@@ -113,8 +113,7 @@ impl Role {
 }
 
 /// A node's identity, written as `log-0` or `agent-17`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(into = "NodeIdText", try_from = "NodeIdText")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
     pub role: Role,
     pub index: u32,
@@ -126,20 +125,23 @@ impl NodeId {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct NodeIdText(String);
-
-impl From<NodeId> for NodeIdText {
-    fn from(id: NodeId) -> Self {
-        Self(id.to_string())
+impl Serialize for NodeId {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            (self.role, self.index).serialize(serializer)
+        }
     }
 }
 
-impl TryFrom<NodeIdText> for NodeId {
-    type Error = Error;
-
-    fn try_from(text: NodeIdText) -> Result<Self, Error> {
-        text.0.parse()
+impl<'de> Deserialize<'de> for NodeId {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+        } else {
+            Deserialize::deserialize(deserializer).map(|(role, index)| Self { role, index })
+        }
     }
 }
 

@@ -75,7 +75,7 @@ pub enum MetadataResponse {
     Changed(std::sync::Arc<ClusterMap>),
     Deployment {
         app: AppId,
-        app_name: String,
+       
         deployment: Deployment,
         module: Bytes,
     },

@@ -156,9 +156,32 @@ pub struct ShardStatus {
     /// Refused steps whose chain hash differed from the committed one at the same offset.
     pub divergence_count: u64,
     pub failed_migration_count: u64,
+    /// The inputs that this leader saw processed, by the time from their timestamp to the commit
+    /// of their step. Bucket `i` ends at [`get_latency_bucket_bound`]`(i)` and excludes lower ones.
+    pub latency_counts: Vec<u64>,
+    /// The most processed inputs after any workload's latest snapshot.
+    pub max_snapshot_lag: u64,
+    /// The age of the oldest latest snapshot that has processed inputs after it.
+    pub oldest_snapshot_age: Duration,
     /// Agents that hold a lease.
     pub agents: Vec<NodeId>,
     /// Up to ten workloads with waiting inputs, longest without progress first. Empty for a
     /// scoped token.
     pub lagging_workloads: Vec<WorkloadInfo>,
+}
+
+pub const LATENCY_BUCKET_COUNT: usize = 40;
+const FIRST_LATENCY_BOUND_US: u64 = 100;
+
+/// Returns the upper bound of a latency bucket: 100 us times 2^(`index` / 2).
+pub fn get_latency_bucket_bound(index: usize) -> Duration {
+    Duration::from_micros(FIRST_LATENCY_BOUND_US).mul_f64((index as f64 / 2.0).exp2())
+}
+
+/// Returns the first bucket whose bound is at least `latency`, or the last bucket.
+#[inline]
+pub fn select_latency_bucket(latency: Duration) -> usize {
+    let latency_us = latency.as_micros().min(u32::MAX.into()) as u64;
+    let squared_ratio = latency_us.pow(2).div_ceil(FIRST_LATENCY_BOUND_US.pow(2));
+    (squared_ratio.next_power_of_two().ilog2() as usize).min(LATENCY_BUCKET_COUNT - 1)
 }

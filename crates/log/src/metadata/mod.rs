@@ -1,0 +1,276 @@
+//! The metadata group: membership, placement, applications, tokens and the administration log.
+//!
+//! It is on neither the data path nor the takeover path. It has a lane of its own, so it reads
+//! modules and the administration log from its store synchronously.
+
+mod state;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    ConnectionId, Digest, Error, InputOffset, LogIndex, MonotonicTime, Role, Timestamp,
+    WorkloadIndex,
+    access::{Action, Scope},
+    cluster::ClusterMap,
+    codec::{DecodeError, decode_value, encode_value},
+    limits::MAX_MODULE_BYTES,
+    message::{Message, Request, Response},
+    metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
+    records::InputRecord,
+};
+use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
+
+use self::state::MetadataState;
+use crate::{
+    request::Requester,
+    service::{Context, Service, Session},
+};
+
+/// The administration log is the input log of this workload in the group's store.
+const ADMIN_LOG: WorkloadIndex = WorkloadIndex(0);
+const REMEMBERED_CHANGE_COUNT: usize = 4096;
+const MAX_PENDING_REQUESTS: usize = 4096;
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+enum Command {
+    /// Replicas can be configured with different maps, so the first one is taken from the log.
+    Initialize(Arc<ClusterMap>),
+    Change { change_id: u128, actor: String, time: Timestamp, change: Change },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct ReplicatedState {
+    metadata: Option<MetadataState>,
+    recent_results: VecDeque<(u128, Result<(), Error>)>,
+    admin_log_tail: InputOffset,
+    time: Timestamp,
+}
+
+pub struct Metadata {
+    state: ReplicatedState,
+    store: GroupStore,
+    initial_map: Arc<ClusterMap>,
+    has_proposed_initialization: bool,
+    proposed: VecDeque<(LogIndex, Session, Requester)>,
+    reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
+    last_barrier_id: u64,
+}
+
+impl Metadata {
+    pub fn restore(
+        store: GroupStore,
+        state: Option<&[u8]>,
+        initial_map: Arc<ClusterMap>,
+    ) -> Result<Self, DecodeError> {
+        Ok(Self {
+            state: state.map(decode_value).transpose()?.unwrap_or_default(),
+            store,
+            initial_map,
+            has_proposed_initialization: false,
+            proposed: VecDeque::new(),
+            reads: VecDeque::new(),
+            last_barrier_id: 0,
+        })
+    }
+
+    fn accept_request(
+        &mut self,
+        context: &mut Context<'_>,
+        session: Session,
+        requester: Requester,
+        request: Request,
+    ) -> Result<(), Error> {
+        let Request::Metadata(request) = request else {
+            return Err(Error::InvalidRequest("the metadata group is not a shard".into()));
+        };
+        let map = self.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
+        let map = map.ok_or_else(|| context.build_not_leader_error())?;
+        let actor = authorize_request(map, &session, &request)?;
+        if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
+            return Err(Error::Overloaded("the metadata group has too many requests waiting".into()));
+        }
+        let MetadataRequest::Change { change_id, change, .. } = request else {
+            self.last_barrier_id += 1;
+            self.reads.push_back((self.last_barrier_id, session, requester, request));
+            context.consensus.request_read_barrier(self.last_barrier_id);
+            return Ok(());
+        };
+        if let Change::Deploy { module, .. } = &change {
+            Error::check_size("the instrumented module", module.len(), MAX_MODULE_BYTES)?;
+        }
+        let time = context.consensus.get_majority_time(context.now);
+        let time = time.filter(|_| context.consensus.can_propose());
+        let time = time.ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
+        let command = Command::Change { change_id, actor, time, change };
+        let index = context.consensus.propose_entry(encode_value(&command).into());
+        self.proposed.push_back((index, session, requester));
+        Ok(())
+    }
+
+    fn apply_change(&mut self, change_id: u128, actor: &str, change: Change) -> Result<(), Error> {
+        let state = &mut self.state;
+        if let Some((_, result)) = state.recent_results.iter().find(|(id, _)| *id == change_id) {
+            return result.clone();
+        }
+        let metadata = state.metadata.as_mut().expect("a change follows the initialization");
+        let result = metadata.apply_change(&change, state.time).map(|description| {
+            let Some(description) = description else { return };
+            if let Change::Deploy { module, .. } = change {
+                self.store.put_blob(Digest::from_content(&module), module);
+            }
+            let (offset, data) = (state.admin_log_tail, encode_value(&(actor, description)));
+            self.store.append_input(ADMIN_LOG, &InputRecord { offset, timestamp: state.time, data: &data });
+            state.admin_log_tail = offset + 1;
+        });
+        if state.recent_results.len() == REMEMBERED_CHANGE_COUNT {
+            state.recent_results.pop_front();
+        }
+        state.recent_results.push_back((change_id, result.clone()));
+        result
+    }
+
+    fn answer_read(&self, session: &Session, request: MetadataRequest) -> Result<MetadataResponse, Error> {
+        let metadata = self.state.metadata.as_ref().expect("a read follows the initialization");
+        match request {
+            MetadataRequest::GetClusterMap => {
+                Ok(MetadataResponse::ClusterMap(session.filter_map(&metadata.map)))
+            }
+            MetadataRequest::GetDeployment { app, deployment: id } => {
+                let not_found = || Error::NotFound(format!("deployment {id} of application id {app}"));
+                let deployment = metadata.get_deployment(app, id).ok_or_else(not_found)?.clone();
+                match self.store.plan_read(Query::Blob { digest: deployment.module_hash }).execute()? {
+                    ReadResult::Bytes(Some(module)) => {
+                        Ok(MetadataResponse::Deployment { app, deployment, module })
+                    }
+                    _ => Err(not_found()),
+                }
+            }
+            MetadataRequest::ReadAdminLog { from, limit } => {
+                let query = Query::Inputs { workload: ADMIN_LOG, from: InputOffset(from), limit };
+                let ReadResult::Inputs(inputs) = self.store.plan_read(query).execute()? else {
+                    unreachable!("Query::Inputs returns Inputs");
+                };
+                let records = inputs.iter().map(|input| {
+                    let InputRecord { offset, timestamp, data } = input?;
+                    let (actor, description) = decode_value(data)?;
+                    Ok(AdminLogRecord { offset: offset.0, timestamp, actor, description })
+                });
+                records.collect::<Result<_, Error>>().map(MetadataResponse::AdminLog)
+            }
+            MetadataRequest::Change { .. } => unreachable!("a change is proposed, not read"),
+        }
+    }
+}
+
+/// Returns the name that the administration log records for the request.
+fn authorize_request(
+    map: &ClusterMap,
+    session: &Session,
+    request: &MetadataRequest,
+) -> Result<String, Error> {
+    let peer = session.peer;
+    let own_name = session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
+    match request {
+        MetadataRequest::GetClusterMap => {}
+        MetadataRequest::GetDeployment { .. } | MetadataRequest::ReadAdminLog { .. } => {
+            session.authorize_action(map, Action::Audit, Scope::Cluster)?;
+        }
+        MetadataRequest::Change { actor, change, .. } => {
+            match change {
+                Change::RegisterNode { node, .. } if *node == peer => {}
+                Change::SetPlacements(_) | Change::SetDraining { .. } if peer.role == Role::Log => {}
+                Change::Deploy { app, .. } => {
+                    session.authorize_action(map, Action::Administer, Scope::Application(app))?;
+                }
+                _ => session.authorize_action(map, Action::Administer, Scope::Cluster)?,
+            }
+            return Ok(actor.clone().filter(|_| peer.role == Role::Gateway).unwrap_or(own_name));
+        }
+    }
+    Ok(own_name)
+}
+
+impl Service for Metadata {
+    fn apply_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        index: LogIndex,
+        data: &[u8],
+    ) -> Result<(), StorageError> {
+        match decode_value(data).expect("entries are checksummed, and the leader encoded them") {
+            Command::Initialize(map) => {
+                self.state.metadata.get_or_insert_with(|| MetadataState::new(map));
+            }
+            Command::Change { change_id, actor, time, change } => {
+                self.state.time = self.state.time.max(time);
+                // The horizon stays at the start of time, so that nothing is trimmed.
+                self.store.set_times(self.state.time, Timestamp(0), Timestamp(0));
+                let result = self.apply_change(change_id, &actor, change);
+                let waiter = self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
+                if let Some(((_, session, requester), map)) = waiter.zip(self.get_cluster_map()) {
+                    let response = result.map(|()| MetadataResponse::Changed(session.filter_map(map)));
+                    requester.send_result(context, response.map(Response::Metadata));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_store(&mut self) -> &mut GroupStore {
+        &mut self.store
+    }
+
+    fn get_cluster_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.state.metadata.as_ref().map(|metadata| &metadata.map)
+    }
+
+    fn encode_state(&self) -> Vec<u8> {
+        encode_value(&self.state)
+    }
+
+    fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {
+        if let Message::Request { id, request, .. } = message {
+            let requester = Requester { connection: session.connection, id };
+            if let Err(error) = self.accept_request(context, session, requester, request) {
+                requester.send_error(context, error);
+            }
+        }
+    }
+
+    fn handle_disconnection(&mut self, _context: &mut Context<'_>, connection: ConnectionId) {
+        self.reads.retain(|(_, session, ..)| session.connection != connection);
+    }
+
+    fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
+        self.has_proposed_initialization = false;
+        for (.., requester) in self.proposed.drain(..) {
+            let error = context.build_lost_leadership_error();
+            requester.send_error(context, error);
+        }
+        for (_, _, requester, _) in self.reads.drain(..) {
+            let error = context.build_not_leader_error();
+            requester.send_error(context, error);
+        }
+    }
+
+    fn handle_read_barrier(&mut self, context: &mut Context<'_>, barrier_id: u64) {
+        while let Some((_, session, requester, request)) = self.reads.pop_front_if(|read| read.0 <= barrier_id) {
+            requester.send_result(context, self.answer_read(&session, request).map(Response::Metadata));
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        context.consensus.get_leading_term()?;
+        if self.state.metadata.is_some() || self.has_proposed_initialization {
+            return None;
+        } else if !context.consensus.can_propose() {
+            return Some(context.now.monotonic + RETRY_INTERVAL);
+        }
+        let command = Command::Initialize(self.initial_map.clone());
+        context.consensus.propose_entry(encode_value(&command).into());
+        self.has_proposed_initialization = true;
+        None
+    }
+}

@@ -1,0 +1,215 @@
+//! The metadata group's replicated state and the changes to it.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, DeploymentId, Digest, Error, GroupId, NodeId, Role, Timestamp,
+    access::{Grant, TokenRole},
+    cluster::{Application, ClusterMap, GroupPlacement, NodeInfo, Retention},
+    deployment::{Deployment, GuestLimits},
+    limits::{MAX_KEY_BYTES, MAX_NAME_BYTES},
+    metadata::Change,
+};
+
+const MIN_RETENTION: Duration = Duration::from_secs(1);
+const MAX_ADDRESS_BYTES: usize = 300;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MetadataState {
+    pub map: Arc<ClusterMap>,
+    /// By application id, then by deployment id minus 1.
+    deployments: Vec<Vec<Deployment>>,
+}
+
+impl MetadataState {
+    pub fn new(map: Arc<ClusterMap>) -> Self {
+        Self { map, deployments: Vec::new() }
+    }
+
+    pub fn get_deployment(&self, app: AppId, id: DeploymentId) -> Option<&Deployment> {
+        self.deployments.get(app.0 as usize)?.get((id.0 as usize).checked_sub(1)?)
+    }
+
+    /// Applies `change` whole or not at all. Returns its description, or `None` if it has no effect.
+    pub fn apply_change(&mut self, change: &Change, time: Timestamp) -> Result<Option<String>, Error> {
+        let mut map = ClusterMap::clone(&self.map);
+        let description = match change {
+            Change::Deploy { app, module, source_hash, limits } => {
+                self.add_deployment(&mut map, app, module, *source_hash, *limits, time)?
+            }
+            Change::RegisterNode { node, info } => register_node(&mut map, *node, info)?,
+            Change::SetDraining { node, is_draining } => {
+                let info = map.nodes.get_mut(node).ok_or_else(|| build_not_found_error(*node))?;
+                info.is_draining = *is_draining;
+                format!("set is_draining={is_draining} on {node}")
+            }
+            Change::RemoveNode { node } => remove_node(&mut map, *node)?,
+            Change::SetPlacements(placements) => set_placements(&mut map, placements)?,
+            Change::SetReplicaCount(count) => set_replica_count(&mut map, *count)?,
+            Change::SetRetention { retention, confirm_deletion } => {
+                set_retention(&mut map, *retention, *confirm_deletion)?
+            }
+            Change::CreateToken { token_hash, grant } => create_token(&mut map, *token_hash, grant)?,
+            Change::RevokeToken { name } => revoke_token(&mut map, name)?,
+        };
+        if map == *self.map {
+            return Ok(None);
+        }
+        map.version += 1;
+        self.map = Arc::new(map);
+        Ok(Some(description))
+    }
+
+    fn add_deployment(
+        &mut self,
+        map: &mut ClusterMap,
+        name: &str,
+        module: &[u8],
+        source_hash: Digest,
+        limits: GuestLimits,
+        created_at: Timestamp,
+    ) -> Result<String, Error> {
+        check_name("application", name)?;
+        let app = map.find_application(name).unwrap_or_else(|_| {
+            let application = Application { name: name.into(), latest_deployment: DeploymentId(0) };
+            map.applications.push(application);
+            self.deployments.push(Vec::new());
+            AppId(self.deployments.len() as u32 - 1)
+        });
+        let history = &mut self.deployments[app.0 as usize];
+        let latest = &mut map.applications[app.0 as usize].latest_deployment;
+        let module_hash = Digest::from_content(module);
+        if history.last().is_none_or(|last| (last.module_hash, last.limits) != (module_hash, limits)) {
+            *latest = *latest + 1;
+            history.push(Deployment { id: *latest, module_hash, source_hash, limits, created_at });
+        }
+        Ok(format!("deployed module {module_hash} to {name} as deployment {latest}"))
+    }
+}
+
+fn register_node(map: &mut ClusterMap, node: NodeId, info: &NodeInfo) -> Result<String, Error> {
+    if node.role == Role::Client {
+        return Err(Error::InvalidRequest(format!("{node} is not a log node, agent or gateway")));
+    }
+    Error::check_size("the address", info.address.len(), MAX_ADDRESS_BYTES)?;
+    Error::check_size("the zone", info.zone.len(), MAX_NAME_BYTES)?;
+    let is_draining = map.nodes.get(&node).unwrap_or(info).is_draining;
+    map.nodes.insert(node, NodeInfo { is_draining, ..info.clone() });
+    Ok(format!("registered {node} at {:?} in zone {:?}", info.address, info.zone))
+}
+
+fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<String, Error> {
+    let placements = map.shards.iter().chain([&map.metadata_group]);
+    let replica_count = placements.filter(|placement| placement.replicas.contains(&node)).count();
+    if replica_count > 0 {
+        return Err(Error::InvalidRequest(format!(
+            "{node} still holds {replica_count} replicas; drain it first"
+        )));
+    }
+    map.nodes.remove(&node).ok_or_else(|| build_not_found_error(node))?;
+    Ok(format!("removed {node}"))
+}
+
+fn set_placements(
+    map: &mut ClusterMap,
+    placements: &[(GroupId, GroupPlacement)],
+) -> Result<String, Error> {
+    let mut descriptions = Vec::new();
+    for (group, placement) in placements {
+        let names: Vec<_> = placement.replicas.iter().map(NodeId::to_string).collect();
+        let names = names.join(",");
+        let log_nodes: BTreeSet<_> = (placement.replicas.iter())
+            .filter(|node| node.role == Role::Log && map.nodes.contains_key(node))
+            .collect();
+        if log_nodes.is_empty() || log_nodes.len() != placement.replicas.len() {
+            return Err(Error::InvalidRequest(format!(
+                "the replicas [{names}] of group {group} are not distinct registered log nodes"
+            )));
+        }
+        let current = match *group {
+            GroupId::METADATA => Some(&mut map.metadata_group),
+            shard => map.shards.get_mut(shard.0 as usize),
+        };
+        *current.ok_or_else(|| Error::NotFound(format!("group {group}")))? = placement.clone();
+        descriptions.push(format!("placed group {group} on {names}"));
+    }
+    Ok(descriptions.join("; "))
+}
+
+fn set_replica_count(map: &mut ClusterMap, count: u8) -> Result<String, Error> {
+    let node_count = map.list_nodes(Role::Log).filter(|(_, info)| !info.is_draining).count();
+    if !matches!(count, 3 | 5) || usize::from(count) > node_count {
+        return Err(Error::InvalidRequest(format!(
+            "replica_count={count} must be 3 or 5, and at most the {node_count} active log nodes"
+        )));
+    }
+    map.replica_count = count;
+    Ok(format!("set replica_count={count}"))
+}
+
+fn set_retention(
+    map: &mut ClusterMap,
+    retention: Retention,
+    confirm_deletion: bool,
+) -> Result<String, Error> {
+    let (current, requested) = (map.retention.audit_horizon, retention.audit_horizon);
+    if requested.min(retention.idempotency_key_lifetime) < MIN_RETENTION {
+        return Err(Error::InvalidRequest(format!(
+            "audit_horizon and idempotency_key_lifetime must be at least {MIN_RETENTION:?}"
+        )));
+    }
+    if requested < current && !confirm_deletion {
+        return Err(Error::InvalidRequest(format!(
+            "shortening audit_horizon from {current:?} to {requested:?} deletes history \
+             permanently; confirm the deletion to proceed"
+        )));
+    }
+    map.retention = retention;
+    Ok(format!(
+        "set audit_horizon={requested:?} and idempotency_key_lifetime={:?}",
+        retention.idempotency_key_lifetime
+    ))
+}
+
+fn create_token(map: &mut ClusterMap, token_hash: Digest, grant: &Grant) -> Result<String, Error> {
+    let Grant { name, role, app, key_prefix } = grant;
+    check_name("token", name)?;
+    app.as_ref().map_or(Ok(()), |app| check_name("application", app))?;
+    Error::check_size("the key prefix", key_prefix.len(), MAX_KEY_BYTES)?;
+    if map.tokens.contains_key(&token_hash) || map.tokens.values().any(|other| other.name == *name) {
+        return Err(Error::InvalidRequest(format!("token {name:?} already exists")));
+    }
+    map.tokens.insert(token_hash, grant.clone());
+    let app = app.as_deref().unwrap_or("*");
+    Ok(format!("created token {name} with role={role:?}, app={app}, key_prefix={key_prefix:?}"))
+}
+
+fn revoke_token(map: &mut ClusterMap, name: &str) -> Result<String, Error> {
+    if !map.tokens.values().any(|grant| grant.name == name) {
+        return Err(Error::NotFound(format!("token {name:?}")));
+    }
+    map.tokens.retain(|_, grant| grant.name != name);
+    if !map.tokens.values().any(|grant| grant.role == TokenRole::Admin && grant.is_unscoped()) {
+        return Err(Error::InvalidRequest(format!(
+            "token {name:?} is the last unscoped admin token; create another first"
+        )));
+    }
+    Ok(format!("revoked token {name}"))
+}
+
+fn check_name(kind: &str, name: &str) -> Result<(), Error> {
+    Error::check_size(&format!("the {kind} name"), name.len(), MAX_NAME_BYTES)?;
+    let is_permitted = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+    if name.starts_with(|first: char| first.is_ascii_alphanumeric()) && name.chars().all(is_permitted) {
+        return Ok(());
+    }
+    Err(Error::InvalidRequest(format!(
+        "invalid {kind} name {name:?}: start with a letter or digit, and use only ASCII letters, \
+         digits, '-', '_' and '.'"
+    )))
+}
+
+fn build_not_found_error(node: NodeId) -> Error {
+    Error::NotFound(format!("node {node}"))
+}

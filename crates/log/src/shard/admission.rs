@@ -1,0 +1,121 @@
+//! The checks that a leader makes before it accepts a request.
+
+use tailfold_protocol::{
+    AppId, Error, Role,
+    access::{Action, Scope},
+    cluster::ClusterMap,
+    limits::MAX_APPEND_BATCH_BYTES,
+    shard::{Append, ShardRequest, WorkloadQuery, WorkloadRef},
+};
+
+use super::state::ShardState;
+use crate::{
+    request::get_application_name,
+    service::{Context, Session},
+};
+
+pub fn check_request(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    request: &ShardRequest,
+) -> Result<(), Error> {
+    let map = context.cluster_map;
+    let grant = session.find_grant(map)?;
+    match request {
+        ShardRequest::OpenProducer => {
+            // A session holds no records, so the token's own scope suffices.
+            let app = grant.and_then(|grant| grant.app.as_deref()).unwrap_or_default();
+            let key_prefix = grant.map_or("", |grant| &grant.key_prefix);
+            session.authorize_action(map, Action::Append, Scope::Workloads { app, key_prefix })
+        }
+        ShardRequest::Append(append) => check_append(context, state, session, append),
+        ShardRequest::Read { workload: WorkloadRef::Key { app, key }, query } => {
+            session.authorize_workloads(map, select_action(query), *app, key)?;
+            check_shard(context, *app, key)
+        }
+        ShardRequest::Read { workload: WorkloadRef::Index(_), .. } => match session.peer.role {
+            Role::Agent => Ok(()),
+            _ => Err(Error::PermissionDenied("only agents address workloads by index".into())),
+        },
+        ShardRequest::ListDeployments { app } => {
+            authorize_application(map, session, Action::Describe, *app)
+        }
+        ShardRequest::GetModule { app, .. } => {
+            authorize_application(map, session, Action::Audit, *app)
+        }
+        ShardRequest::ListWorkloads { app, key_prefix, .. } => {
+            session.authorize_workloads(map, Action::Describe, *app, key_prefix)
+        }
+        ShardRequest::Subscribe { app, key_prefix, .. } => {
+            session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix)
+        }
+        ShardRequest::GetStatus
+        | ShardRequest::AddCredit { .. }
+        | ShardRequest::Unsubscribe { .. } => Ok(()),
+    }
+}
+
+/// An agent's request does not consult the map, because a takeover must not depend on the
+/// metadata group.
+fn authorize_application(
+    map: &ClusterMap,
+    session: &Session,
+    action: Action,
+    app: AppId,
+) -> Result<(), Error> {
+    if session.peer.role == Role::Agent {
+        return Ok(());
+    }
+    session.authorize_action(map, action, Scope::Application(get_application_name(map, app)?))
+}
+
+fn select_action(query: &WorkloadQuery) -> Action {
+    match query {
+        WorkloadQuery::Describe => Action::Describe,
+        WorkloadQuery::Outputs { .. } | WorkloadQuery::OutputsOfInputs { .. } => Action::ReadOutputs,
+        WorkloadQuery::Inputs { .. }
+        | WorkloadQuery::OffsetAtTime { .. }
+        | WorkloadQuery::SnapshotAtOrBefore { .. }
+        | WorkloadQuery::SnapshotAtOrAfter { .. }
+        | WorkloadQuery::Chunk { .. } => Action::Audit,
+    }
+}
+
+fn check_append(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    append: &Append,
+) -> Result<(), Error> {
+    Error::check_size("the batch", append.records.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
+    let map = context.cluster_map;
+    let has_key_prefix = session.find_grant(map)?.is_some_and(|grant| !grant.key_prefix.is_empty());
+    let mut checked_app = None;
+    for record in append.records.iter() {
+        let record = record?;
+        record.check_limits()?;
+        check_shard(context, record.app, record.key)?;
+        if has_key_prefix || checked_app != Some(record.app) {
+            session.authorize_workloads(map, Action::Append, record.app, record.key)?;
+            if state.list_deployments(record.app).is_empty() {
+                return Err(Error::Unavailable(format!(
+                    "application id {} is not yet installed in shard {}",
+                    record.app, context.group
+                )));
+            }
+            checked_app = Some(record.app);
+        }
+    }
+    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+}
+
+#[inline]
+fn check_shard(context: &Context<'_>, app: AppId, key: &str) -> Result<(), Error> {
+    let shard = context.cluster_map.locate_shard(app, key);
+    if shard == context.group {
+        return Ok(());
+    }
+    let message = format!("key {key:?} belongs to shard {shard}, not to shard {}", context.group);
+    Err(Error::InvalidRequest(message))
+}

@@ -1,0 +1,151 @@
+//! Decides how to answer a read that has passed its barrier.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    access::Grant,
+    records::{InputBatch, OutputBatch},
+    shard::{ShardRequest, ShardResponse, SubscriptionStart, WorkloadQuery, WorkloadRef},
+};
+use tailfold_storage::{GroupStore, Query};
+
+use super::{
+    reads::{PendingRead, WaitCondition},
+    state::ShardState,
+    status::Describer,
+};
+
+pub enum Answer {
+    Response(ShardResponse),
+    Query(Query),
+    WaitForOutput(WaitCondition, Duration),
+    Subscribe { app: AppId, key_prefix: String, from: OutputSequence, credit_bytes: u32 },
+}
+
+pub fn select_answer(
+    describer: &Describer<'_, '_>,
+    store: &GroupStore,
+    read: &PendingRead,
+) -> Result<Answer, Error> {
+    let state = describer.state;
+    let response = match &read.request {
+        ShardRequest::Read { workload, query } => {
+            let index = match workload {
+                WorkloadRef::Key { app, key } => state.find_workload(*app, key),
+                WorkloadRef::Index(index) => state.get_workload(*index).map(|_| *index),
+            };
+            return select_workload_answer(describer, index, query);
+        }
+        ShardRequest::ListDeployments { app } => {
+            ShardResponse::Deployments(state.list_deployments(*app).to_vec())
+        }
+        ShardRequest::GetModule { app, deployment } => {
+            let found = state.get_deployment(*app, *deployment).ok_or_else(|| {
+                Error::NotFound(format!("deployment {deployment} of application id {app}"))
+            })?;
+            return Ok(Answer::Query(Query::Blob { digest: found.module_hash }));
+        }
+        ShardRequest::ListWorkloads { app, key_prefix, start, limit } => {
+            ShardResponse::Workloads(describer.list_workloads(*app, key_prefix, *start, *limit))
+        }
+        ShardRequest::GetStatus => {
+            let grant = read.session.find_grant(describer.context.cluster_map)?;
+            let status = describer.describe_shard(grant.is_none_or(Grant::is_unscoped));
+            ShardResponse::Status(Box::new(status))
+        }
+        ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
+            let from = resolve_start(*start, store, state)?;
+            let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
+            return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
+        }
+        ShardRequest::OpenProducer
+        | ShardRequest::Append(_)
+        | ShardRequest::AddCredit { .. }
+        | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
+    };
+    Ok(Answer::Response(response))
+}
+
+fn select_workload_answer(
+    describer: &Describer<'_, '_>,
+    index: Option<WorkloadIndex>,
+    query: &WorkloadQuery,
+) -> Result<Answer, Error> {
+    let state = describer.state;
+    let output_tail = (index.and_then(|index| state.get_workload(index)))
+        .map_or(OutputOffset(0), |workload| workload.position.output_tail);
+    let (store_query, empty_response) = match *query {
+        WorkloadQuery::Describe => {
+            let info = index.and_then(|index| describer.describe_workload(index));
+            (None, Ok(ShardResponse::Workload(info.map(Box::new))))
+        }
+        WorkloadQuery::Outputs { from, wait, .. } if from >= output_tail && !wait.is_zero() => {
+            return Ok(Answer::WaitForOutput(index, wait));
+        }
+        WorkloadQuery::Inputs { from, limit } => (
+            index.map(|workload| Query::Inputs { workload, from, limit }),
+            Ok(ShardResponse::Inputs(InputBatch::default())),
+        ),
+        WorkloadQuery::Outputs { from, limit, .. } => (
+            index.filter(|_| from < output_tail).map(|workload| Query::Outputs { workload, from, limit }),
+            Ok(ShardResponse::Outputs(OutputBatch::default())),
+        ),
+        WorkloadQuery::OutputsOfInputs { from, limit } => (
+            index.map(|workload| Query::OutputsOfInputs { workload, from, limit }),
+            Ok(ShardResponse::Outputs(OutputBatch::default())),
+        ),
+        WorkloadQuery::OffsetAtTime { time } => {
+            let time = time.map_or(Ok(state.horizon_start), |time| check_time(state, time))?;
+            (
+                index.map(|workload| Query::OffsetAtTime { workload, time }),
+                Ok(ShardResponse::Offset(InputOffset(0))),
+            )
+        }
+        WorkloadQuery::SnapshotAtOrBefore { offset } => (
+            index.map(|workload| Query::SnapshotAtOrBefore { workload, offset }),
+            Ok(ShardResponse::Snapshot(None)),
+        ),
+        WorkloadQuery::SnapshotAtOrAfter { offset } => (
+            index.map(|workload| Query::SnapshotAtOrAfter { workload, offset }),
+            Ok(ShardResponse::Snapshot(None)),
+        ),
+        WorkloadQuery::Chunk { offset } => (
+            index.map(|workload| Query::Chunk { workload, offset }),
+            Err(Error::NotFound(format!("chunk {offset}"))),
+        ),
+    };
+    store_query.map_or(empty_response.map(Answer::Response), |query| Ok(Answer::Query(query)))
+}
+
+/// Every later input is stamped after `state.time`, so the inputs up to a valid time are final.
+fn check_time(state: &ShardState, requested: Timestamp) -> Result<Timestamp, Error> {
+    let (start, end) = (state.horizon_start, state.time);
+    if requested < start {
+        Err(Error::BeforeHorizon { requested, start, end })
+    } else if requested > end {
+        Err(Error::InFuture { requested, start, end })
+    } else {
+        Ok(requested)
+    }
+}
+
+fn resolve_start(
+    start: SubscriptionStart,
+    store: &GroupStore,
+    state: &ShardState,
+) -> Result<OutputSequence, Error> {
+    let (first, tail) = (store.get_first_output_sequence(), state.next_output_sequence);
+    match start {
+        SubscriptionStart::Earliest => Ok(first),
+        SubscriptionStart::Latest => Ok(tail),
+        SubscriptionStart::At(sequence) if sequence < first => {
+            Err(Error::Trimmed { requested: sequence.0, first: first.0 })
+        }
+        SubscriptionStart::At(sequence) if sequence > tail => Err(Error::InvalidRequest(format!(
+            "the cursor's position {sequence} is past the shard's tail {tail}; it belongs to \
+             another cluster"
+        ))),
+        SubscriptionStart::At(sequence) => Ok(sequence),
+    }
+}

@@ -1,0 +1,256 @@
+//! Applies committed entries to a shard's state and store.
+//!
+//! The result depends only on the entries, so every replica computes the same one. The only error
+//! is a node-local read failure, after which the replica's state must be discarded.
+
+use tailfold_protocol::{
+    Error, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
+    codec::{decode_prefix, decode_sequence},
+    deployment::MigrationVerdict,
+    records::{AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
+    shard::{Append, AppendResult},
+    step::{SnapshotPart, Step, StepVerdict},
+};
+use tailfold_storage::{GroupStore, KeyRecord, StorageError};
+
+use super::{
+    command::Command,
+    state::ShardState,
+    workload::{SnapshotRefusal, Workload},
+};
+
+/// The result of a command that a client waits for.
+pub enum CommandResult<'a> {
+    TimeAdvanced,
+    ProducerOpened(ProducerId),
+    Appended(Result<&'a AppendResult, Error>),
+}
+
+/// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
+#[expect(unused_variables, reason = "the default methods ignore their parameters")]
+pub trait ApplyObserver {
+    fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {}
+
+    fn handle_output(
+        &mut self,
+        workload: &Workload,
+        sequence: OutputSequence,
+        output: &OutputRecord<'_>,
+    ) {
+    }
+
+    fn handle_step(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        verdict: StepVerdict,
+        workload: &Workload,
+    ) {
+    }
+
+    /// Reports the verdict on a manifest.
+    fn handle_snapshot(
+        &mut self,
+        agent: NodeId,
+        index: WorkloadIndex,
+        verdict: Result<(), SnapshotRefusal>,
+        workload: &Workload,
+    ) {
+    }
+
+    fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {}
+
+    /// Called once for each `AdvanceTime`, `OpenProducer` and `Append` command.
+    fn handle_result(&mut self, result: CommandResult<'_>) {}
+}
+
+/// A follower observes nothing.
+impl ApplyObserver for () {}
+
+const VALIDATED: &str = "entries are checksummed, and the leader validated them before proposing";
+
+impl ShardState {
+    pub fn apply_entry(
+        &mut self,
+        mut entry: &[u8],
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        self.advance_time(decode_prefix(&mut entry).expect(VALIDATED), store);
+        for command in decode_sequence(entry) {
+            match command.expect(VALIDATED) {
+                Command::AdvanceTime => observer.handle_result(CommandResult::TimeAdvanced),
+                Command::OpenProducer => {
+                    let producer = self.producers.open_session(self.time);
+                    observer.handle_result(CommandResult::ProducerOpened(producer));
+                }
+                Command::Append(append) => self.apply_append(&append, store, observer)?,
+                Command::Steps { agent, steps } => {
+                    for step in steps.iter().map_while(Result::ok) {
+                        self.apply_step(agent, &step, store, observer);
+                    }
+                }
+                Command::Snapshot { agent, workload, part } => {
+                    self.apply_snapshot_part(agent, workload, part, store, observer);
+                }
+                Command::Deploy { app, deployment, module } => {
+                    if deployment.id == self.get_latest_deployment(app) + 1 {
+                        let app_count = self.deployments.len().max(app.0 as usize + 1);
+                        self.deployments.resize_with(app_count, Vec::new);
+                        store.put_blob(deployment.module_hash, module);
+                        self.deployments[app.0 as usize].push(deployment);
+                    }
+                }
+                Command::SetRetention { map_version, retention } => {
+                    if map_version > self.retention_map_version {
+                        (self.retention_map_version, self.retention) = (map_version, retention);
+                    }
+                }
+                Command::SetPlacement(placement) => self.placement = placement,
+            }
+        }
+        Ok(())
+    }
+
+    /// Time increases strictly, so one entry after time T makes the set of inputs stamped at or
+    /// before T final, also while the clocks are behind the shard time.
+    fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
+        self.time = proposed.max(Timestamp(self.time.0 + 1));
+        let horizon_start = self.time.saturating_sub(self.retention.audit_horizon);
+        self.horizon_start = self.horizon_start.max(horizon_start);
+        let key_expiry = self.time.saturating_sub(self.retention.idempotency_key_lifetime);
+        self.key_expiry = self.key_expiry.max(key_expiry);
+        self.producers.expire_sessions(self.time);
+        store.set_times(self.time, self.horizon_start, self.key_expiry);
+    }
+
+    fn apply_append(
+        &mut self,
+        append: &Append,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        let result = match self.producers.check_sequence(append).transpose() {
+            Some(retry_or_refusal) => retry_or_refusal,
+            None => {
+                let mut outcomes = Vec::new();
+                for record in append.records.iter() {
+                    outcomes.push(self.apply_record(&record.expect(VALIDATED), store, observer)?);
+                }
+                let result = AppendResult { timestamp: self.time, outcomes };
+                Ok(self.producers.record_result(append, result))
+            }
+        };
+        observer.handle_result(CommandResult::Appended(result));
+        Ok(())
+    }
+
+    #[inline]
+    fn apply_record(
+        &mut self,
+        record: &AppendRecord<'_>,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<AppendOutcome, StorageError> {
+        let index = self.find_workload(record.app, record.key);
+        let index = index.unwrap_or_else(|| self.create_workload(record.app, record.key));
+        let deployment = self.get_latest_deployment(record.app);
+        let workload = &mut self.workloads[index.0 as usize];
+        if !record.idempotency_key.is_empty() {
+            let key_hash = hash_idempotency_key(index, record.idempotency_key);
+            let payload_hash = xxhash_rust::xxh3::xxh3_64(record.data);
+            if let Some(original) = store.find_key(key_hash, self.key_expiry)? {
+                let KeyRecord { offset, timestamp, .. } = original;
+                return Ok(if original.payload_hash == payload_hash {
+                    AppendOutcome::Duplicate { offset, timestamp }
+                } else {
+                    AppendOutcome::KeyConflict { offset }
+                });
+            }
+            let (offset, timestamp) = (workload.input_tail, self.time);
+            store.insert_key(key_hash, KeyRecord { offset, timestamp, payload_hash });
+        }
+        let offset = workload.add_input(deployment, self.time);
+        let input = InputRecord { offset, timestamp: self.time, data: record.data };
+        store.append_input(index, &input);
+        self.counters.input_count += 1;
+        observer.handle_input(index, workload, &input);
+        Ok(AppendOutcome::Saved { offset })
+    }
+
+    #[inline]
+    fn apply_step(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let Some(workload) = self.workloads.get_mut(step.workload.0 as usize) else {
+            self.counters.refused_step_count += 1;
+            return;
+        };
+        let output_count = match workload.check_step(step) {
+            Ok(output_count) => output_count,
+            Err(verdict) => {
+                let is_divergent = verdict == StepVerdict::PositionMismatch
+                    && step.expected.next_input_offset == workload.position.next_input_offset;
+                self.counters.refused_step_count += 1;
+                self.counters.divergence_count += u64::from(is_divergent);
+                return observer.handle_step(agent, step, verdict, workload);
+            }
+        };
+        workload.commit_step(step, output_count, self.time);
+        for (output_index, output) in (0..).zip(step.decode_outputs().map_while(Result::ok)) {
+            let ends_step =
+                output_index + 1 == output_count && output.input_index + 1 == step.input_count;
+            let record = OutputRecord {
+                offset: step.expected.output_tail + output_index,
+                input_offset: step.expected.next_input_offset + u64::from(output.input_index),
+                chain_check: ends_step.then(|| step.chain_hash.get_prefix()),
+                body: output.body,
+            };
+            let sequence = self.next_output_sequence;
+            self.next_output_sequence = sequence + 1;
+            let is_rejection = matches!(output.body, OutputBody::Rejected { .. });
+            self.counters.rejection_count += u64::from(is_rejection);
+            store.append_output(step.workload, sequence, &record);
+            observer.handle_output(workload, sequence, &record);
+        }
+        let failures = step.migrations.iter().filter(|v| **v != MigrationVerdict::Migrated);
+        self.counters.failed_migration_count += failures.count() as u64;
+        self.counters.processed_input_count += u64::from(step.input_count);
+        observer.handle_step(agent, step, StepVerdict::Committed, workload);
+    }
+
+    fn apply_snapshot_part(
+        &mut self,
+        agent: NodeId,
+        index: WorkloadIndex,
+        part: SnapshotPart,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let Some(workload) = self.workloads.get_mut(index.0 as usize) else { return };
+        match part {
+            SnapshotPart::Chunk(chunk) => {
+                store.append_chunk(index, workload.add_chunk(&chunk, self.time), &chunk);
+                observer.handle_chunk(agent, chunk.len());
+            }
+            SnapshotPart::Manifest(manifest) => {
+                let record = workload.accept_snapshot(manifest, self.time, self.horizon_start);
+                let verdict = record.map(|record| store.append_snapshot(index, &record));
+                observer.handle_snapshot(agent, index, verdict, workload);
+            }
+        }
+    }
+}
+
+/// Scopes `key` to its workload. The hash is cryptographic, so that no producer can construct a
+/// collision with another workload's key.
+fn hash_idempotency_key(workload: WorkloadIndex, key: &[u8]) -> u128 {
+    let mut scope = [0; blake3::KEY_LEN];
+    scope[..4].copy_from_slice(&workload.0.to_le_bytes());
+    let hash = blake3::keyed_hash(&scope, key);
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}

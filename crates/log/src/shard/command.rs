@@ -1,0 +1,31 @@
+//! The commands of a shard's Raft log.
+//!
+//! An entry is a proposed [`Timestamp`] followed by concatenated [`Command`] encodings.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, NodeId, WorkloadIndex,
+    agent::Placement,
+    cluster::Retention,
+    deployment::Deployment,
+    shard::Append,
+    step::{SnapshotPart, StepBatch},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Has no effect beyond its entry's timestamp.
+    AdvanceTime,
+    OpenProducer,
+    /// The leader has checked each record's encoding, limits, shard and application.
+    Append(Append),
+    /// `agent` receives the verdicts. It is not part of any condition.
+    Steps { agent: NodeId, steps: StepBatch },
+    Snapshot { agent: NodeId, workload: WorkloadIndex, part: SnapshotPart },
+    /// Ignored unless `deployment` is the next one of `app`.
+    Deploy { app: AppId, deployment: Deployment, module: Bytes },
+    /// Ignored unless `map_version` exceeds that of the current retention.
+    SetRetention { map_version: u64, retention: Retention },
+    SetPlacement(Placement),
+}

@@ -1,0 +1,112 @@
+//! Copies deployments and the retention from the metadata group into a shard's own log.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    AppId, ConnectionId, DeploymentId, Error, GroupId, MonotonicTime, NodeId, RequestId,
+    message::{Message, Request, Response},
+    metadata::{MetadataRequest, MetadataResponse},
+};
+
+use super::{command::Command, proposals::Proposals, state::ShardState};
+use crate::service::Context;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct ConfigurationSync {
+    /// The connection of the fetch in progress.
+    connection: Option<ConnectionId>,
+    /// The end of the fetch's timeout, or of the delay before the next fetch.
+    deadline: MonotonicTime,
+    leader_hint: Option<NodeId>,
+    attempt_count: usize,
+    proposed_deployment: Option<(AppId, DeploymentId)>,
+    proposed_retention_version: u64,
+    /// The newest map version whose deployments are all installed.
+    installed_version: u64,
+}
+
+impl ConfigurationSync {
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        proposals: &mut Proposals,
+    ) -> Option<MonotonicTime> {
+        let map = context.cluster_map;
+        let known_version = state.retention_map_version.max(self.proposed_retention_version);
+        if map.retention != state.retention && map.version > known_version {
+            self.proposed_retention_version = map.version;
+            let (map_version, retention) = (map.version, map.retention);
+            proposals.push_command(Command::SetRetention { map_version, retention });
+        }
+        if self.installed_version == map.version {
+            return None;
+        }
+        let missing = (0..).map(AppId).zip(&map.applications).find_map(|(app, application)| {
+            let installed = state.get_latest_deployment(app);
+            (installed < application.latest_deployment).then_some((app, installed + 1))
+        });
+        let Some((app, deployment)) = missing else {
+            self.installed_version = map.version;
+            return None;
+        };
+        if self.proposed_deployment == missing {
+            return None;
+        }
+        if context.now.monotonic >= self.deadline {
+            self.start_fetch(context, MetadataRequest::GetDeployment { app, deployment });
+        }
+        Some(self.deadline)
+    }
+
+    fn start_fetch(&mut self, context: &mut Context<'_>, request: MetadataRequest) {
+        self.close_connection(context);
+        let map = context.cluster_map;
+        let replicas = &map.metadata_group.replicas;
+        let node = self.leader_hint.take().unwrap_or(replicas[self.attempt_count % replicas.len()]);
+        self.attempt_count += 1;
+        let Some(target) = map.get_target(node, map.get_lane(GroupId::METADATA)) else { return };
+        let connection = context.network.connect(&target);
+        let (id, request) = (RequestId(0), Request::Metadata(request));
+        context.network.send(connection, &Message::Request { id, group: GroupId::METADATA, request });
+        self.connection = Some(connection);
+        self.deadline = context.now.monotonic + FETCH_TIMEOUT;
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        result: Result<Response, Error>,
+        proposals: &mut Proposals,
+    ) {
+        if self.connection != Some(connection) {
+            return;
+        }
+        self.close_connection(context);
+        match result {
+            Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module })) => {
+                self.proposed_deployment = Some((app, deployment.id));
+                proposals.push_command(Command::Deploy { app, deployment, module });
+            }
+            Err(Error::NotLeader { leader, .. }) => self.leader_hint = leader,
+            unexpected => tracing::warn!(?unexpected, "failed to fetch a deployment"),
+        }
+    }
+
+    pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        if self.connection == Some(connection) {
+            self.close_connection(context);
+        }
+    }
+
+    pub fn close_connection(&mut self, context: &mut Context<'_>) {
+        if let Some(connection) = self.connection.take() {
+            context.network.close(connection);
+        }
+        self.deadline = context.now.monotonic + RETRY_INTERVAL;
+    }
+}

@@ -1,0 +1,282 @@
+//! Serves a shard during one leadership. Nothing here is replicated.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    ConnectionId, Error, MonotonicTime, NodeId, OutputSequence, Term, Timestamp, WorkloadIndex,
+    message::{Message, Request},
+    records::{InputRecord, OutputRecord},
+    shard::{ShardRequest, ShardResponse, WorkloadQuery},
+    step::{Step, StepVerdict},
+    time::select_earliest,
+};
+use tailfold_storage::{GroupStore, StorageError};
+
+use super::{
+    admission::check_request,
+    answers::{Answer, select_answer},
+    apply::{ApplyObserver, CommandResult},
+    command::Command,
+    configuration::ConfigurationSync,
+    latency::LatencyRecorder,
+    proposals::{Proposals, Waiter},
+    reads::{PendingRead, Reads},
+    state::ShardState,
+    status::Describer,
+    subscriptions::Subscriptions,
+    workload::{SnapshotRefusal, Workload},
+};
+use crate::{
+    dispatch::{Dispatcher, ShardAccess},
+    request::Requester,
+    service::{Context, Session},
+};
+
+/// The longest time for which an idle shard's time, and with it trimming, does not advance.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(10 * 60);
+
+pub struct Leader {
+    dispatcher: Dispatcher,
+    proposals: Proposals,
+    reads: Reads,
+    subscriptions: Subscriptions,
+    configuration: ConfigurationSync,
+    latency: LatencyRecorder,
+    last_entry_at: MonotonicTime,
+}
+
+impl Leader {
+    pub fn new(context: &mut Context<'_>, state: &ShardState, term: Term, seed: u64) -> Self {
+        Self {
+            dispatcher: Dispatcher::new(context, state, term, seed),
+            proposals: Proposals::default(),
+            reads: Reads::default(),
+            subscriptions: Subscriptions::default(),
+            configuration: ConfigurationSync::default(),
+            latency: LatencyRecorder::default(),
+            last_entry_at: context.now.monotonic,
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &mut GroupStore,
+        session: Session,
+        message: Message,
+    ) {
+        let proposals = &mut self.proposals;
+        match message {
+            Message::Request { id, request, .. } => {
+                let requester = Requester { connection: session.connection, id };
+                if let Err(error) = self.accept_request(context, state, session, requester, request) {
+                    requester.send_error(context, error);
+                }
+            }
+            Message::Agent { message, .. } => {
+                let shard = ShardAccess { state, store, proposals };
+                self.dispatcher.handle_message(context, shard, session, message);
+            }
+            Message::Response { result, .. } => {
+                self.configuration.handle_response(context, session.connection, result, proposals);
+            }
+            _ => {}
+        }
+    }
+
+    fn accept_request(
+        &mut self,
+        context: &Context<'_>,
+        state: &ShardState,
+        session: Session,
+        requester: Requester,
+        request: Request,
+    ) -> Result<(), Error> {
+        let Request::Shard(request) = request else {
+            return Err(Error::InvalidRequest(format!("group {} is a shard", context.group)));
+        };
+        check_request(context, state, &session, &request)?;
+        match request {
+            ShardRequest::OpenProducer => self.proposals.push_append(Command::OpenProducer, requester)?,
+            ShardRequest::Append(append) => {
+                self.proposals.push_append(Command::Append(append), requester)?;
+            }
+            ShardRequest::AddCredit { subscription: id, credit_bytes } => {
+                self.subscriptions.add_credit(Requester { id, ..requester }, credit_bytes);
+            }
+            ShardRequest::Unsubscribe { subscription: id } => {
+                self.reads.cancel_reads(|other| other == Requester { id, ..requester });
+                self.subscriptions.remove_subscription(Requester { id, ..requester });
+            }
+            // The commit is the read's barrier, and it also moves the shard time and the horizon.
+            ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { .. }, .. } => {
+                self.proposals.push_time_barrier(PendingRead { requester, session, request })?;
+            }
+            _ => self.reads.wait_for_barrier(PendingRead { requester, session, request })?,
+        }
+        Ok(())
+    }
+
+    pub fn apply_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &mut ShardState,
+        store: &mut GroupStore,
+        entry: &[u8],
+    ) -> Result<(), StorageError> {
+        let workload_count = state.workloads.len();
+        let applied_at = context.consensus.get_majority_time(context.now).unwrap_or(state.time);
+        state.apply_entry(entry, store, &mut LeaderObserver { leader: self, context, applied_at })?;
+        self.proposals.record_applied_entry();
+        self.last_entry_at = context.now.monotonic;
+        if state.workloads.len() > workload_count {
+            self.reads.notify_waiting(context.now.monotonic, None);
+        }
+        Ok(())
+    }
+
+    pub fn handle_read_barrier(&mut self, barrier_id: u64) {
+        self.reads.complete_barrier(barrier_id);
+    }
+
+    pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        self.dispatcher.handle_disconnection(context, connection);
+        self.configuration.handle_disconnection(context, connection);
+        self.subscriptions.handle_disconnection(connection);
+        self.reads.cancel_reads(|requester| requester.connection == connection);
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &mut GroupStore,
+        last_barrier_id: &mut u64,
+    ) -> Option<MonotonicTime> {
+        let now = context.now.monotonic;
+        let shard = ShardAccess { state, store, proposals: &mut self.proposals };
+        let dispatch_deadline = self.dispatcher.poll(context, shard);
+        self.reads.start_barrier(context, last_barrier_id);
+        self.reads.expire_waiting(now);
+        while let Some(read) = self.reads.take_ready() {
+            let requester = read.requester;
+            if let Err(error) = self.answer_read(context, state, store, read) {
+                requester.send_error(context, error);
+            }
+        }
+        let admits_appends = !store.is_backlogged() && !self.dispatcher.is_backlogged();
+        let deadlines = [
+            self.reads.poll_queries(context, store).then_some(now),
+            self.reads.get_next_deadline(),
+            self.subscriptions.poll(context, state, store),
+            self.configuration.poll(context, state, &mut self.proposals),
+            self.advance_idle_time(now, state),
+            self.proposals.propose_entries(context, admits_appends),
+        ];
+        deadlines.into_iter().fold(dispatch_deadline, select_earliest)
+    }
+
+    fn advance_idle_time(&mut self, now: MonotonicTime, state: &ShardState) -> Option<MonotonicTime> {
+        let interval = MAX_IDLE_INTERVAL.min(state.retention.audit_horizon / 4);
+        if state.workloads.is_empty() {
+            return None;
+        } else if now >= self.last_entry_at + interval {
+            self.last_entry_at = now;
+            self.proposals.push_idle_entry();
+        }
+        Some(self.last_entry_at + interval)
+    }
+
+    fn answer_read(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+        read: PendingRead,
+    ) -> Result<(), Error> {
+        let describer =
+            Describer { context, state, dispatcher: &self.dispatcher, latency: &self.latency };
+        match select_answer(&describer, store, &read)? {
+            Answer::Response(response) => read.requester.send_shard_result(context, Ok(response)),
+            Answer::Query(query) => self.reads.queue_query(&read, query),
+            Answer::WaitForOutput(condition, wait) => {
+                self.reads.wait_for_output(context.now.monotonic, condition, wait, read);
+            }
+            Answer::Subscribe { app, key_prefix, from, credit_bytes } => {
+                self.subscriptions.add_subscription(&read, app, key_prefix, from, credit_bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers every open request when the leadership ends.
+    pub fn close(mut self, context: &mut Context<'_>) {
+        self.dispatcher.close(context);
+        self.configuration.close_connection(context);
+        self.proposals.fail_waiters(context);
+        for requester in self.reads.into_requesters().chain(self.subscriptions.into_requesters()) {
+            let error = context.build_not_leader_error();
+            requester.send_error(context, error);
+        }
+    }
+}
+
+/// Routes the effects of an applied entry to the parts of a leader.
+struct LeaderObserver<'a, 'b> {
+    leader: &'a mut Leader,
+    context: &'a mut Context<'b>,
+    applied_at: Timestamp,
+}
+
+impl ApplyObserver for LeaderObserver<'_, '_> {
+    #[inline]
+    fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+        self.leader.latency.record_input(index, input);
+        self.leader.dispatcher.handle_input(index, workload, input);
+    }
+
+    #[inline]
+    fn handle_output(&mut self, workload: &Workload, sequence: OutputSequence, output: &OutputRecord<'_>) {
+        self.leader.subscriptions.handle_output(workload, sequence, output);
+    }
+
+    #[inline]
+    fn handle_step(&mut self, agent: NodeId, step: &Step<'_>, verdict: StepVerdict, workload: &Workload) {
+        if verdict == StepVerdict::Committed {
+            self.leader.latency.record_committed_step(step, self.applied_at);
+            self.leader.reads.notify_waiting(self.context.now.monotonic, Some(step.workload));
+        }
+        self.leader.dispatcher.handle_step(agent, step, verdict, workload);
+    }
+
+    fn handle_snapshot(
+        &mut self,
+        agent: NodeId,
+        index: WorkloadIndex,
+        verdict: Result<(), SnapshotRefusal>,
+        workload: &Workload,
+    ) {
+        self.leader.dispatcher.handle_snapshot(agent, index, verdict, workload);
+    }
+
+    fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {
+        self.leader.dispatcher.handle_chunk(agent, size_bytes);
+    }
+
+    fn handle_result(&mut self, result: CommandResult<'_>) {
+        let response = match result {
+            CommandResult::TimeAdvanced => None,
+            CommandResult::ProducerOpened(producer) => Some(Ok(ShardResponse::Producer(producer))),
+            CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),
+        };
+        match (self.leader.proposals.pop_waiter(), response) {
+            (Waiter::Request(requester), Some(response)) => {
+                requester.send_shard_result(self.context, response);
+            }
+            (Waiter::Read(read), None) => self.leader.reads.push_ready(read),
+            (Waiter::Nobody, None) => {}
+            _ => unreachable!("results arrive in the order of their waiters"),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! A shard: the input logs, output logs, snapshots and deployments of one hash range.
+//!
+//! Every replica runs `apply` on `state`. The other modules serve requests on the leader.
+
+mod admission;
+mod answers;
+pub mod apply;
+pub mod command;
+mod configuration;
+mod latency;
+mod leader;
+mod producers;
+pub mod proposals;
+mod reads;
+pub mod state;
+mod status;
+pub mod store_reader;
+mod subscriptions;
+pub mod workload;
+
+use tailfold_protocol::{
+    ConnectionId, LogIndex, MonotonicTime,
+    codec::{DecodeError, encode_value},
+    message::Message,
+};
+use tailfold_storage::{GroupStore, StorageError};
+
+use self::{leader::Leader, state::ShardState};
+use crate::{
+    request::Requester,
+    service::{Context, Service, Session},
+};
+
+pub struct Shard {
+    state: ShardState,
+    store: GroupStore,
+    leader: Option<Leader>,
+    last_barrier_id: u64,
+    seed: u64,
+}
+
+impl Shard {
+    /// `state` is from the checkpoint at which `store` was opened, if it has one.
+    pub fn restore(store: GroupStore, state: Option<&[u8]>, seed: u64) -> Result<Self, DecodeError> {
+        let state = state.map(ShardState::decode_checkpoint).transpose()?.unwrap_or_default();
+        Ok(Self { state, store, leader: None, last_barrier_id: 0, seed })
+    }
+}
+
+impl Service for Shard {
+    fn apply_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        _index: LogIndex,
+        data: &[u8],
+    ) -> Result<(), StorageError> {
+        let Some(leader) = &mut self.leader else {
+            return self.state.apply_entry(data, &mut self.store, &mut ());
+        };
+        let result = leader.apply_entry(context, &mut self.state, &mut self.store, data);
+        if let Some(leader) = self.leader.take_if(|_| result.is_err()) {
+            leader.close(context);
+        }
+        result
+    }
+
+    fn get_store(&mut self) -> &mut GroupStore {
+        &mut self.store
+    }
+
+    fn encode_state(&self) -> Vec<u8> {
+        encode_value(&self.state)
+    }
+
+    fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_message(context, &self.state, &mut self.store, session, message);
+        } else if let Message::Request { id, .. } = message {
+            let error = context.build_not_leader_error();
+            Requester { connection: session.connection, id }.send_error(context, error);
+        }
+    }
+
+    fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_disconnection(context, connection);
+        }
+    }
+
+    fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
+        if let Some(leader) = self.leader.take() {
+            leader.close(context);
+        }
+        let term = context.consensus.get_leading_term();
+        self.leader = term.map(|term| Leader::new(context, &self.state, term, self.seed ^ term.0));
+    }
+
+    fn handle_read_barrier(&mut self, _context: &mut Context<'_>, barrier_id: u64) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_read_barrier(barrier_id);
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        self.leader.as_mut()?.poll(context, &self.state, &mut self.store, &mut self.last_barrier_id)
+    }
+}

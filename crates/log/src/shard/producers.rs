@@ -1,0 +1,99 @@
+//! Producer sessions: deduplication and ordering of append batches by sequence number.
+//!
+//! The shard assigns each id and never reuses one. A batch from an unknown id therefore belongs to
+//! an expired session, and a late retry of its first batch cannot start a new one.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    Error, ProducerId, Timestamp,
+    limits::MAX_UNACKNOWLEDGED_BATCHES,
+    shard::{Append, AppendResult},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A session expires after this much shard time without an append.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// At this count, the least recently active half of the sessions expires.
+const MAX_SESSION_COUNT: usize = 32_768;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Producers {
+    sessions: BTreeMap<ProducerId, ProducerSession>,
+    next_id: ProducerId,
+    next_expiry_at: Timestamp,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct ProducerSession {
+    /// The sequence of `results[0]`.
+    first_sequence: u64,
+    /// The checksum of each unacknowledged batch, and its result.
+    results: VecDeque<(u64, AppendResult)>,
+    last_active_at: Timestamp,
+}
+
+impl Producers {
+    pub fn open_session(&mut self, time: Timestamp) -> ProducerId {
+        if self.sessions.len() >= MAX_SESSION_COUNT {
+            let mut times: Vec<_> = self.sessions.values().map(|s| s.last_active_at).collect();
+            let median = *times.select_nth_unstable(MAX_SESSION_COUNT / 2).1;
+            self.sessions.retain(|_, session| session.last_active_at > median);
+        }
+        let id = self.next_id;
+        self.next_id = id + 1;
+        self.sessions.insert(id, ProducerSession { last_active_at: time, ..Default::default() });
+        id
+    }
+
+    pub fn expire_sessions(&mut self, time: Timestamp) {
+        if time >= self.next_expiry_at {
+            self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
+            let idle_since = time.saturating_sub(IDLE_TIMEOUT);
+            self.sessions.retain(|_, session| session.last_active_at > idle_since);
+        }
+    }
+
+    /// Returns the original result if `append` is a retry, or `None` if it is the next batch.
+    pub fn check_sequence(&self, append: &Append) -> Result<Option<&AppendResult>, Error> {
+        let session = self.sessions.get(&append.producer).ok_or(Error::ProducerExpired)?;
+        let sequence = append.sequence;
+        let expected = session.first_sequence + session.results.len() as u64;
+        if sequence > expected {
+            return Err(Error::SequenceGap { expected, actual: sequence });
+        }
+        if sequence == expected {
+            let unacknowledged_count = sequence.checked_sub(append.first_unacknowledged_sequence);
+            if unacknowledged_count.is_none_or(|count| count > MAX_UNACKNOWLEDGED_BATCHES as u64) {
+                return Err(Error::InvalidRequest(format!(
+                    "sequence={sequence} must be 0 to {MAX_UNACKNOWLEDGED_BATCHES} above \
+                     first_unacknowledged_sequence={}",
+                    append.first_unacknowledged_sequence
+                )));
+            }
+            return Ok(None);
+        }
+        let index = sequence.checked_sub(session.first_sequence);
+        match index.map(|index| &session.results[index as usize]) {
+            Some((checksum, result)) if *checksum == xxh3_64(&append.records.0) => Ok(Some(result)),
+            _ => Err(Error::SequenceReused { sequence }),
+        }
+    }
+
+    /// Records the result of a batch for which [`Self::check_sequence`] returned `None`.
+    pub fn record_result(&mut self, append: &Append, result: AppendResult) -> &AppendResult {
+        let session = self.sessions.get_mut(&append.producer).expect("the session was checked");
+        while session.first_sequence < append.first_unacknowledged_sequence {
+            session.results.pop_front();
+            session.first_sequence += 1;
+        }
+        session.last_active_at = result.timestamp;
+        session.results.push_back((xxh3_64(&append.records.0), result));
+        &session.results[session.results.len() - 1].1
+    }
+}

@@ -1,0 +1,209 @@
+//! Queues a leader's commands and packs them into Raft entries.
+//!
+//! A replica leads only after it has applied an entry of its term, so every entry that it applies
+//! while leading is its own. Results therefore arrive in the order of `proposed_waiters`.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailfold_protocol::{
+    Error, MonotonicTime, Timestamp,
+    codec::encode_into,
+    step::SnapshotPart,
+};
+
+use super::{command::Command, reads::PendingRead};
+use crate::{request::Requester, service::Context};
+
+/// Each queue contributes up to its budget to an entry, plus one command.
+const STEP_BUDGET_BYTES: usize = 1 << 20;
+const APPEND_BUDGET_BYTES: usize = 512 << 10;
+const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
+/// A client's request is refused while its queue is this large.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+const MAX_UNAPPLIED_BYTES: usize = 8 << 20;
+const MAX_UNAPPLIED_ENTRIES: usize = 16;
+/// While an entry is unapplied, the next one collects commands for at least this long.
+const PIPELINE_INTERVAL: Duration = Duration::from_micros(1000);
+/// The retry interval while consensus cannot take a proposal.
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// The accounted size of a command without its payload.
+const COMMAND_OVERHEAD_BYTES: usize = 128;
+
+/// What waits for the result of a command.
+pub(super) enum Waiter {
+    Request(Requester),
+    Read(PendingRead),
+    Nobody,
+}
+
+impl Waiter {
+    fn get_requester(&self) -> Option<Requester> {
+        match self {
+            Self::Request(requester) => Some(*requester),
+            Self::Read(read) => Some(read.requester),
+            Self::Nobody => None,
+        }
+    }
+}
+
+#[derive(Default)]
+struct CommandQueue {
+    commands: VecDeque<(Command, Option<Waiter>)>,
+    size_bytes: usize,
+}
+
+impl CommandQueue {
+    fn check_capacity(&self) -> Result<(), Error> {
+        if self.size_bytes < MAX_QUEUED_BYTES {
+            return Ok(());
+        }
+        Err(Error::Overloaded(format!("the shard has {MAX_QUEUED_BYTES} bytes waiting")))
+    }
+
+    fn push(&mut self, command: Command, waiter: Option<Waiter>) {
+        self.size_bytes += estimate_size_bytes(&command);
+        self.commands.push_back((command, waiter));
+    }
+
+    fn drain_into(&mut self, entry: &mut Vec<u8>, budget_bytes: usize, waiters: &mut VecDeque<Waiter>) {
+        let limit_bytes = entry.len() + budget_bytes;
+        entry.reserve(self.size_bytes.min(budget_bytes));
+        while entry.len() < limit_bytes
+            && let Some((command, waiter)) = self.commands.pop_front()
+        {
+            self.size_bytes -= estimate_size_bytes(&command);
+            encode_into(&command, entry);
+            waiters.extend(waiter);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Proposals {
+    /// Steps and control commands. They never wait behind appends or snapshots.
+    steps: CommandQueue,
+    appends: CommandQueue,
+    snapshots: CommandQueue,
+    proposed_waiters: VecDeque<Waiter>,
+    unapplied_entry_sizes: VecDeque<usize>,
+    last_proposed_at: MonotonicTime,
+}
+
+impl Proposals {
+    /// Queues a command that no client waits for. Snapshot parts keep their order, and follow the
+    /// steps queued before them.
+    pub fn push_command(&mut self, command: Command) {
+        match command {
+            Command::Snapshot { .. } => self.snapshots.push(command, None),
+            _ => self.steps.push(command, None),
+        }
+    }
+
+    pub(super) fn push_idle_entry(&mut self) {
+        self.steps.push(Command::AdvanceTime, Some(Waiter::Nobody));
+    }
+
+    pub(super) fn push_time_barrier(&mut self, read: PendingRead) -> Result<(), Error> {
+        self.steps.check_capacity()?;
+        self.steps.push(Command::AdvanceTime, Some(Waiter::Read(read)));
+        Ok(())
+    }
+
+    /// Queues an `OpenProducer` or `Append` command.
+    pub(super) fn push_append(&mut self, command: Command, requester: Requester) -> Result<(), Error> {
+        self.appends.check_capacity()?;
+        self.appends.push(command, Some(Waiter::Request(requester)));
+        Ok(())
+    }
+
+    /// Returns the size of the steps and snapshot parts that are not yet proposed.
+    pub fn get_queued_agent_bytes(&self) -> usize {
+        self.steps.size_bytes + self.snapshots.size_bytes
+    }
+
+    pub(super) fn pop_waiter(&mut self) -> Waiter {
+        self.proposed_waiters.pop_front().expect("each proposed command with a result has a waiter")
+    }
+
+    pub(super) fn record_applied_entry(&mut self) {
+        self.unapplied_entry_sizes.pop_front();
+    }
+
+    /// Proposes the queued commands that are due, and returns the time of the next attempt.
+    pub(super) fn propose_entries(
+        &mut self,
+        context: &mut Context<'_>,
+        admits_appends: bool,
+    ) -> Option<MonotonicTime> {
+        let now = context.now.monotonic;
+        loop {
+            let append_bytes = if admits_appends { self.appends.size_bytes } else { 0 };
+            let due_bytes = self.get_queued_agent_bytes() + append_bytes;
+            let unapplied = &self.unapplied_entry_sizes;
+            if due_bytes == 0
+                || unapplied.len() >= MAX_UNAPPLIED_ENTRIES
+                || unapplied.iter().sum::<usize>() >= MAX_UNAPPLIED_BYTES
+            {
+                let is_blocked = self.get_queued_agent_bytes() + self.appends.size_bytes > 0;
+                return is_blocked.then(|| now + RETRY_INTERVAL);
+            }
+            let due_at = self.last_proposed_at + PIPELINE_INTERVAL;
+            let is_full = append_bytes >= APPEND_BUDGET_BYTES
+                || self.steps.size_bytes >= STEP_BUDGET_BYTES;
+            if !unapplied.is_empty() && now < due_at && !is_full {
+                return Some(due_at);
+            }
+            let time = context.consensus.get_majority_time(context.now);
+            let Some(time) = time.filter(|_| context.consensus.can_propose()) else {
+                return Some(now + RETRY_INTERVAL);
+            };
+            let entry = self.build_entry(time, admits_appends);
+            self.unapplied_entry_sizes.push_back(entry.len());
+            self.last_proposed_at = now;
+            context.consensus.propose_entry(entry.into());
+        }
+    }
+
+    fn build_entry(&mut self, time: Timestamp, include_appends: bool) -> Vec<u8> {
+        let mut entry = Vec::new();
+        let waiters = &mut self.proposed_waiters;
+        encode_into(&time, &mut entry);
+        self.steps.drain_into(&mut entry, STEP_BUDGET_BYTES, waiters);
+        if include_appends {
+            self.appends.drain_into(&mut entry, APPEND_BUDGET_BYTES, waiters);
+        }
+        if self.steps.commands.is_empty() {
+            self.snapshots.drain_into(&mut entry, SNAPSHOT_BUDGET_BYTES, waiters);
+        }
+        entry
+    }
+
+    /// Answers every waiter when the leadership ends.
+    pub(super) fn fail_waiters(self, context: &mut Context<'_>) {
+        for waiter in self.proposed_waiters {
+            let error = match waiter {
+                Waiter::Request(_) => context.build_lost_leadership_error(),
+                _ => context.build_not_leader_error(),
+            };
+            if let Some(requester) = waiter.get_requester() {
+                requester.send_error(context, error);
+            }
+        }
+        let queued = self.steps.commands.into_iter().chain(self.appends.commands);
+        for requester in queued.filter_map(|(_, waiter)| waiter?.get_requester()) {
+            let error = context.build_not_leader_error();
+            requester.send_error(context, error);
+        }
+    }
+}
+
+fn estimate_size_bytes(command: &Command) -> usize {
+    COMMAND_OVERHEAD_BYTES
+        + match command {
+            Command::Append(append) => append.records.get_size_bytes(),
+            Command::Steps { steps, .. } => steps.get_size_bytes(),
+            Command::Snapshot { part: SnapshotPart::Chunk(bytes), .. }
+            | Command::Deploy { module: bytes, .. } => bytes.len(),
+            _ => 0,
+        }
+}

@@ -1,0 +1,109 @@
+//! A shard's replicated state, apart from the records in its store.
+
+use std::hash::BuildHasher;
+
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex,
+    agent::Placement,
+    cluster::Retention,
+    codec::{DecodeError, decode_value},
+    deployment::Deployment,
+};
+
+use super::{producers::Producers, workload::Workload};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ShardState {
+    /// The timestamp of the last entry. Increases strictly.
+    pub time: Timestamp,
+    /// Never decreases, so a longer horizon does not claim data that is already trimmed.
+    pub horizon_start: Timestamp,
+    /// Idempotency keys stamped before this time have expired. Never decreases.
+    pub key_expiry: Timestamp,
+    pub retention: Retention,
+    /// The version of the cluster map that `retention` came from.
+    pub retention_map_version: u64,
+    /// By application id, then by deployment id minus 1.
+    pub deployments: Vec<Vec<Deployment>>,
+    pub placement: Placement,
+    pub next_output_sequence: OutputSequence,
+    pub counters: ShardCounters,
+    pub(super) producers: Producers,
+    /// By workload index.
+    pub workloads: Vec<Workload>,
+    #[serde(skip)]
+    index_by_key: HashTable<WorkloadIndex>,
+    /// Random for each process. The table is never iterated, so the seed has no visible effect.
+    #[serde(skip)]
+    key_hasher: foldhash::fast::RandomState,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ShardCounters {
+    pub input_count: u64,
+    pub processed_input_count: u64,
+    pub rejection_count: u64,
+    pub refused_step_count: u64,
+    pub divergence_count: u64,
+    pub failed_migration_count: u64,
+}
+
+impl ShardState {
+    pub fn decode_checkpoint(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut state: Self = decode_value(bytes)?;
+        for index in 0..state.workloads.len() {
+            state.index_workload(WorkloadIndex(index as u32));
+        }
+        Ok(state)
+    }
+
+    #[inline]
+    pub fn get_workload(&self, index: WorkloadIndex) -> Option<&Workload> {
+        self.workloads.get(index.0 as usize)
+    }
+
+    #[inline]
+    pub fn find_workload(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
+        let has_key = |index: &WorkloadIndex| {
+            let workload = &self.workloads[index.0 as usize];
+            workload.app == app && workload.key == key
+        };
+        self.index_by_key.find(self.key_hasher.hash_one((app, key)), has_key).copied()
+    }
+
+    /// Returns the deployments of `app`, oldest first.
+    #[inline]
+    pub fn list_deployments(&self, app: AppId) -> &[Deployment] {
+        self.deployments.get(app.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_deployment(&self, app: AppId, id: DeploymentId) -> Option<&Deployment> {
+        self.list_deployments(app).get((id.0 as usize).checked_sub(1)?)
+    }
+
+    /// Returns `DeploymentId(0)` if `app` is not installed.
+    #[inline]
+    pub fn get_latest_deployment(&self, app: AppId) -> DeploymentId {
+        DeploymentId(self.list_deployments(app).len() as u32)
+    }
+
+    #[cold]
+    pub(super) fn create_workload(&mut self, app: AppId, key: &str) -> WorkloadIndex {
+        let deployment = self.list_deployments(app).last();
+        let deployment = deployment.expect("the leader proposes inputs of installed applications");
+        let index = WorkloadIndex(self.workloads.len() as u32);
+        self.workloads.push(Workload::new(app, key, deployment, self.time));
+        self.index_workload(index);
+        index
+    }
+
+    fn index_workload(&mut self, index: WorkloadIndex) {
+        let hash_key = |index: &WorkloadIndex| {
+            let workload = &self.workloads[index.0 as usize];
+            self.key_hasher.hash_one((workload.app, workload.key.as_str()))
+        };
+        self.index_by_key.insert_unique(hash_key(&index), index, hash_key);
+    }
+}

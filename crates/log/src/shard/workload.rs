@@ -1,0 +1,234 @@
+//! One workload's replicated state, the step condition and the snapshot condition.
+//!
+//! # Invariants
+//!
+//! - `snapshots.latest_offset <= position.next_input_offset <= input_tail`.
+//! - `boundaries` holds each deployment in `initial_deployment + 1..=input_deployment`, in order.
+//! - A boundary has a verdict if and only if its deployment is at most `position.deployment`.
+
+use std::collections::BTreeMap;
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, ChunkOffset, DeploymentId, Digest, InputOffset, Timestamp,
+    deployment::{Boundary, Deployment, MigrationVerdict},
+    limits::MAX_RECORD_BYTES,
+    records::OutputBody,
+    step::{Position, SnapshotManifest, SnapshotRecord, Step, StepVerdict},
+};
+
+/// The number of recent snapshot points at which a snapshot is accepted.
+const MAX_SNAPSHOT_POINTS: usize = 4;
+/// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
+const MAX_PENDING_CHUNKS: usize = 16_384;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Workload {
+    pub app: AppId,
+    pub key: CompactString,
+    pub input_tail: InputOffset,
+    pub position: Position,
+    /// The last commit of a step, or the input that ended the last idle period if that is later.
+    pub last_progress_at: Timestamp,
+    /// The deployment that governs input 0.
+    pub initial_deployment: DeploymentId,
+    /// The deployment that governs the last input.
+    pub input_deployment: DeploymentId,
+    pub boundaries: Vec<Boundary>,
+    /// Boxed to keep the fields that each record touches in few cache lines.
+    pub snapshots: Box<SnapshotState>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotState {
+    /// The `next_input_offset` of the latest snapshot, or 0.
+    pub latest_offset: InputOffset,
+    pub latest_size_bytes: u64,
+    /// The commit time of the latest snapshot, or of the first input.
+    pub latest_at: Timestamp,
+    points: Vec<Position>,
+    chunk_tail: ChunkOffset,
+    /// Chunks stored since the latest snapshot.
+    pending_chunks: BTreeMap<Digest, PendingChunk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct PendingChunk {
+    offset: ChunkOffset,
+    size_bytes: u64,
+    stored_at: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotRefusal {
+    #[error("a snapshot at the same or a later offset exists")]
+    Superseded,
+    #[error("the position is neither the committed position nor a recent snapshot point")]
+    UnknownPosition,
+    #[error("running_deployment is not the deployment that ran at the position")]
+    WrongDeployment,
+    #[error("a chunk is missing")]
+    MissingChunk,
+}
+
+impl Workload {
+    pub fn new(app: AppId, key: &str, deployment: &Deployment, time: Timestamp) -> Self {
+        Self {
+            app,
+            key: key.into(),
+            input_tail: InputOffset(0),
+            position: Position::new_initial(deployment),
+            last_progress_at: time,
+            initial_deployment: deployment.id,
+            input_deployment: deployment.id,
+            boundaries: Vec::new(),
+            snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
+        }
+    }
+
+    pub fn has_waiting_inputs(&self) -> bool {
+        self.position.next_input_offset < self.input_tail
+    }
+
+    /// Assigns the next input offset, and records a boundary for each deployment since the last
+    /// input. A deployment therefore costs nothing for a dormant workload.
+    #[inline]
+    pub(super) fn add_input(&mut self, deployment: DeploymentId, time: Timestamp) -> InputOffset {
+        let input_offset = self.input_tail;
+        while self.input_deployment < deployment {
+            self.input_deployment = self.input_deployment + 1;
+            let deployment = self.input_deployment;
+            self.boundaries.push(Boundary { deployment, input_offset, verdict: None });
+        }
+        if !self.has_waiting_inputs() {
+            self.last_progress_at = time;
+        }
+        self.input_tail = input_offset + 1;
+        input_offset
+    }
+
+    /// Returns the boundaries that have no verdict yet.
+    #[inline]
+    pub fn get_pending_boundaries(&self) -> &[Boundary] {
+        &self.boundaries[self.count_boundaries_through(self.position.deployment)..]
+    }
+
+    /// Returns the deployment whose module runs after the boundary of `deployment` is passed.
+    pub fn find_running_deployment(&self, deployment: DeploymentId) -> DeploymentId {
+        let passed = &self.boundaries[..self.count_boundaries_through(deployment)];
+        let migrated = passed.iter().rfind(|b| b.verdict == Some(MigrationVerdict::Migrated));
+        migrated.map_or(self.initial_deployment, |boundary| boundary.deployment)
+    }
+
+    #[inline]
+    fn count_boundaries_through(&self, deployment: DeploymentId) -> usize {
+        (deployment.0 - self.initial_deployment.0) as usize
+    }
+
+    /// Evaluates the step's condition and returns its output count if it can commit.
+    #[inline]
+    pub(super) fn check_step(&self, step: &Step<'_>) -> Result<u64, StepVerdict> {
+        if step.expected != self.position {
+            return Err(StepVerdict::PositionMismatch);
+        }
+        let start = self.position.next_input_offset;
+        let end = start + u64::from(step.input_count);
+        let pending = self.get_pending_boundaries();
+        let starting_count = pending.iter().take_while(|b| b.input_offset == start).count();
+        let limit = pending.get(starting_count).map_or(self.input_tail, |b| b.input_offset);
+        if end == start || end > limit || step.migrations.len() != starting_count {
+            return Err(StepVerdict::Invalid);
+        }
+        let mut previous_index = 0;
+        let mut output_count = 0;
+        for output in step.decode_outputs() {
+            let output = output.map_err(|_| StepVerdict::Invalid)?;
+            let size_bytes = match output.body {
+                OutputBody::Data(data) => data.len(),
+                OutputBody::Rejected { reason } => reason.len(),
+            };
+            if !(previous_index..step.input_count).contains(&output.input_index)
+                || size_bytes > MAX_RECORD_BYTES
+            {
+                return Err(StepVerdict::Invalid);
+            }
+            previous_index = output.input_index;
+            output_count += 1;
+        }
+        Ok(output_count)
+    }
+
+    /// Advances the position by a step that passed [`Self::check_step`].
+    #[inline]
+    pub(super) fn commit_step(&mut self, step: &Step<'_>, output_count: u64, time: Timestamp) {
+        let passed_count = self.count_boundaries_through(self.position.deployment);
+        for (boundary, verdict) in self.boundaries[passed_count..].iter_mut().zip(&step.migrations) {
+            boundary.verdict = Some(verdict.clone());
+        }
+        self.position = Position {
+            next_input_offset: self.position.next_input_offset + u64::from(step.input_count),
+            output_tail: self.position.output_tail + output_count,
+            chain_hash: step.chain_hash,
+            deployment: self.position.deployment + step.migrations.len() as u32,
+        };
+        self.last_progress_at = time;
+        if step.is_snapshot_point {
+            let points = &mut self.snapshots.points;
+            if points.len() == MAX_SNAPSHOT_POINTS {
+                points.remove(0);
+            }
+            points.push(self.position);
+        }
+    }
+
+    pub(super) fn add_chunk(&mut self, chunk: &[u8], time: Timestamp) -> ChunkOffset {
+        let snapshots = &mut self.snapshots;
+        if snapshots.pending_chunks.len() == MAX_PENDING_CHUNKS {
+            snapshots.pending_chunks.clear();
+        }
+        let offset = snapshots.chunk_tail;
+        snapshots.chunk_tail = offset + 1;
+        let pending = PendingChunk { offset, size_bytes: chunk.len() as u64, stored_at: time };
+        snapshots.pending_chunks.insert(Digest::from_content(chunk), pending);
+        offset
+    }
+
+    /// Accepts `manifest` if it describes a committed position and all its chunks are stored.
+    pub(super) fn accept_snapshot(
+        &mut self,
+        manifest: SnapshotManifest,
+        time: Timestamp,
+        horizon_start: Timestamp,
+    ) -> Result<SnapshotRecord, SnapshotRefusal> {
+        let position = manifest.position;
+        if position.next_input_offset <= self.snapshots.latest_offset {
+            return Err(SnapshotRefusal::Superseded);
+        }
+        if position != self.position && !self.snapshots.points.contains(&position) {
+            return Err(SnapshotRefusal::UnknownPosition);
+        }
+        if manifest.running_deployment != self.find_running_deployment(position.deployment) {
+            return Err(SnapshotRefusal::WrongDeployment);
+        }
+        let snapshots = &mut self.snapshots;
+        // A chunk from before the horizon can be trimmed already, because no snapshot refers to it.
+        let chunks: Vec<PendingChunk> = (manifest.chunk_hashes.iter())
+            .map(|hash| snapshots.pending_chunks.get(hash).filter(|c| c.stored_at > horizon_start))
+            .map(Option::<&PendingChunk>::copied)
+            .collect::<Option<_>>()
+            .filter(|chunks: &Vec<_>| !chunks.is_empty())
+            .ok_or(SnapshotRefusal::MissingChunk)?;
+        snapshots.latest_offset = position.next_input_offset;
+        snapshots.latest_size_bytes = chunks.iter().map(|chunk| chunk.size_bytes).sum();
+        snapshots.latest_at = time;
+        snapshots.points.retain(|point| point.next_input_offset > position.next_input_offset);
+        snapshots.pending_chunks = BTreeMap::new();
+        Ok(SnapshotRecord {
+            manifest,
+            chunk_offsets: chunks.iter().map(|chunk| chunk.offset).collect(),
+            size_bytes: snapshots.latest_size_bytes,
+            committed_at: time,
+        })
+    }
+}
