@@ -22,36 +22,77 @@ impl Auditor {
         Self {}
     }
 
-    pub async fn fetch_state(&self, client: &Client, app: &str, key: &str, point: StatePoint, query_argument: &[u8]) -> Result<StateReport, AuditError> {
+    pub async fn fetch_state(
+        &self,
+        client: &Client,
+        app: &str,
+        key: &str,
+        point: StatePoint,
+        query_argument: &[u8],
+    ) -> Result<StateReport, AuditError> {
         todo!()
     }
 
-    pub async fn explain_period(&self, client: &Client, app: &str, key: &str, period: Period, input_limit: u32) -> Result<Explanation, AuditError> {
+    pub async fn explain_period(
+        &self,
+        client: &Client,
+        app: &str,
+        key: &str,
+        period: Period,
+        input_limit: u32,
+    ) -> Result<Explanation, AuditError> {
         todo!()
     }
 
     /// Verifies one workload, or all of them if `key` is `None`. `report_progress` receives the
     /// number of inputs replayed since its last call.
-    pub async fn verify_history(&self, client: &Client, app: &str, key: Option<&str>, report_progress: impl Fn(u64) + Send + Sync + 'static) -> Result<Verification, AuditError> {
+    pub async fn verify_history(
+        &self,
+        client: &Client,
+        app: &str,
+        key: Option<&str>,
+        report_progress: impl Fn(u64) + Send + Sync + 'static,
+    ) -> Result<Verification, AuditError> {
         todo!()
     }
 
     /// Verifies `period` and writes it to `writer` on a blocking thread. A refusal of the period
     /// precedes the first write.
-    pub async fn export_period(&self, client: &Client, app: &str, key: &str, period: Period, writer: impl Write + Send + 'static) -> Result<WorkloadVerification, AuditError> {
+    pub async fn export_period(
+        &self,
+        client: &Client,
+        app: &str,
+        key: &str,
+        period: Period,
+        writer: impl Write + Send + 'static,
+    ) -> Result<WorkloadVerification, AuditError> {
         todo!()
     }
 
-    pub async fn list_deployments(&self, client: &Client, app: &str, key: Option<&str>) -> Result<Vec<DeploymentReport>, AuditError> {
+    pub async fn list_deployments(
+        &self,
+        client: &Client,
+        app: &str,
+        key: Option<&str>,
+    ) -> Result<Vec<DeploymentReport>, AuditError> {
         todo!()
     }
 
-    pub async fn run_candidate(&self, client: &Client, app: &str, source: Bytes, options: DryRunOptions) -> Result<DryRunReport, AuditError> {
+    pub async fn run_candidate(
+        &self,
+        client: &Client,
+        app: &str,
+        source: Bytes,
+        options: DryRunOptions,
+    ) -> Result<DryRunReport, AuditError> {
         todo!()
     }
 }
 
 /// Verifies an export with no cluster. Blocks.
-pub fn verify_export(runtime: &Runtime, reader: impl Read) -> Result<WorkloadVerification, AuditError> {
+pub fn verify_export(
+    runtime: &Runtime,
+    reader: impl Read,
+) -> Result<WorkloadVerification, AuditError> {
     todo!()
 }

@@ -200,7 +200,12 @@ pub struct DryRunOptions {
 
 impl Default for DryRunOptions {
     fn default() -> Self {
-        Self { limits: GuestLimits::default(), keys: Vec::new(), workload_limit: 100, input_limit: 1000 }
+        Self {
+            limits: GuestLimits::default(),
+            keys: Vec::new(),
+            workload_limit: 100,
+            input_limit: 1000,
+        }
     }
 }
 

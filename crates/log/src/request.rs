@@ -26,7 +26,11 @@ impl Requester {
         context.network.send(self.connection, &Message::Response { id: self.id, result });
     }
 
-    pub fn send_shard_result(self, context: &mut Context<'_>, result: Result<ShardResponse, Error>) {
+    pub fn send_shard_result(
+        self,
+        context: &mut Context<'_>,
+        result: Result<ShardResponse, Error>,
+    ) {
         self.send_result(context, result.map(Response::Shard));
     }
 

@@ -75,7 +75,7 @@ pub enum MetadataResponse {
     Changed(std::sync::Arc<ClusterMap>),
     Deployment {
         app: AppId,
-       
+
         deployment: Deployment,
         module: Bytes,
     },

@@ -37,7 +37,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 enum Command {
     /// Replicas can be configured with different maps, so the first one is taken from the log.
     Initialize(Arc<ClusterMap>),
-    Change { change_id: u128, actor: String, time: Timestamp, change: Change },
+    Change {
+        change_id: u128,
+        actor: String,
+        time: Timestamp,
+        change: Change,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -89,7 +94,9 @@ impl Metadata {
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
         let actor = authorize_request(map, &session, &request)?;
         if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
-            return Err(Error::Overloaded("the metadata group has too many requests waiting".into()));
+            return Err(Error::Overloaded(
+                "the metadata group has too many requests waiting".into(),
+            ));
         }
         let MetadataRequest::Change { change_id, change, .. } = request else {
             self.last_barrier_id += 1;
@@ -102,7 +109,8 @@ impl Metadata {
         }
         let time = context.consensus.get_majority_time(context.now);
         let time = time.filter(|_| context.consensus.can_propose());
-        let time = time.ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
+        let time =
+            time.ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
         let command = Command::Change { change_id, actor, time, change };
         let index = context.consensus.propose_entry(encode_value(&command).into());
         self.proposed.push_back((index, session, requester));
@@ -121,7 +129,10 @@ impl Metadata {
                 self.store.put_blob(Digest::from_content(&module), module);
             }
             let (offset, data) = (state.admin_log_tail, encode_value(&(actor, description)));
-            self.store.append_input(ADMIN_LOG, &InputRecord { offset, timestamp: state.time, data: &data });
+            self.store.append_input(
+                ADMIN_LOG,
+                &InputRecord { offset, timestamp: state.time, data: &data },
+            );
             state.admin_log_tail = offset + 1;
         });
         if state.recent_results.len() == REMEMBERED_CHANGE_COUNT {
@@ -131,16 +142,25 @@ impl Metadata {
         result
     }
 
-    fn answer_read(&self, session: &Session, request: MetadataRequest) -> Result<MetadataResponse, Error> {
+    fn answer_read(
+        &self,
+        session: &Session,
+        request: MetadataRequest,
+    ) -> Result<MetadataResponse, Error> {
         let metadata = self.state.metadata.as_ref().expect("a read follows the initialization");
         match request {
             MetadataRequest::GetClusterMap => {
                 Ok(MetadataResponse::ClusterMap(session.filter_map(&metadata.map)))
             }
             MetadataRequest::GetDeployment { app, deployment: id } => {
-                let not_found = || Error::NotFound(format!("deployment {id} of application id {app}"));
+                let not_found =
+                    || Error::NotFound(format!("deployment {id} of application id {app}"));
                 let deployment = metadata.get_deployment(app, id).ok_or_else(not_found)?.clone();
-                match self.store.plan_read(Query::Blob { digest: deployment.module_hash }).execute()? {
+                match self
+                    .store
+                    .plan_read(Query::Blob { digest: deployment.module_hash })
+                    .execute()?
+                {
                     ReadResult::Bytes(Some(module)) => {
                         Ok(MetadataResponse::Deployment { app, deployment, module })
                     }
@@ -171,7 +191,8 @@ fn authorize_request(
     request: &MetadataRequest,
 ) -> Result<String, Error> {
     let peer = session.peer;
-    let own_name = session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
+    let own_name =
+        session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
     match request {
         MetadataRequest::GetClusterMap => {}
         MetadataRequest::GetDeployment { .. } | MetadataRequest::ReadAdminLog { .. } => {
@@ -180,7 +201,8 @@ fn authorize_request(
         MetadataRequest::Change { actor, change, .. } => {
             match change {
                 Change::RegisterNode { node, .. } if *node == peer => {}
-                Change::SetPlacements(_) | Change::SetDraining { .. } if peer.role == Role::Log => {}
+                Change::SetPlacements(_) | Change::SetDraining { .. } if peer.role == Role::Log => {
+                }
                 Change::Deploy { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;
                 }
@@ -208,9 +230,11 @@ impl Service for Metadata {
                 // The horizon stays at the start of time, so that nothing is trimmed.
                 self.store.set_times(self.state.time, Timestamp(0), Timestamp(0));
                 let result = self.apply_change(change_id, &actor, change);
-                let waiter = self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
+                let waiter =
+                    self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
                 if let Some(((_, session, requester), map)) = waiter.zip(self.get_cluster_map()) {
-                    let response = result.map(|()| MetadataResponse::Changed(session.filter_map(map)));
+                    let response =
+                        result.map(|()| MetadataResponse::Changed(session.filter_map(map)));
                     requester.send_result(context, response.map(Response::Metadata));
                 }
             }
@@ -256,8 +280,11 @@ impl Service for Metadata {
     }
 
     fn handle_read_barrier(&mut self, context: &mut Context<'_>, barrier_id: u64) {
-        while let Some((_, session, requester, request)) = self.reads.pop_front_if(|read| read.0 <= barrier_id) {
-            requester.send_result(context, self.answer_read(&session, request).map(Response::Metadata));
+        while let Some((_, session, requester, request)) =
+            self.reads.pop_front_if(|read| read.0 <= barrier_id)
+        {
+            requester
+                .send_result(context, self.answer_read(&session, request).map(Response::Metadata));
         }
     }
 

@@ -32,7 +32,11 @@ impl MetadataState {
     }
 
     /// Applies `change` whole or not at all. Returns its description, or `None` if it has no effect.
-    pub fn apply_change(&mut self, change: &Change, time: Timestamp) -> Result<Option<String>, Error> {
+    pub fn apply_change(
+        &mut self,
+        change: &Change,
+        time: Timestamp,
+    ) -> Result<Option<String>, Error> {
         let mut map = ClusterMap::clone(&self.map);
         let description = match change {
             Change::Deploy { app, module, source_hash, limits } => {
@@ -50,7 +54,9 @@ impl MetadataState {
             Change::SetRetention { retention, confirm_deletion } => {
                 set_retention(&mut map, *retention, *confirm_deletion)?
             }
-            Change::CreateToken { token_hash, grant } => create_token(&mut map, *token_hash, grant)?,
+            Change::CreateToken { token_hash, grant } => {
+                create_token(&mut map, *token_hash, grant)?
+            }
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
         };
         if map == *self.map {
@@ -80,7 +86,10 @@ impl MetadataState {
         let history = &mut self.deployments[app.0 as usize];
         let latest = &mut map.applications[app.0 as usize].latest_deployment;
         let module_hash = Digest::from_content(module);
-        if history.last().is_none_or(|last| (last.module_hash, last.limits) != (module_hash, limits)) {
+        if history
+            .last()
+            .is_none_or(|last| (last.module_hash, last.limits) != (module_hash, limits))
+        {
             *latest = *latest + 1;
             history.push(Deployment { id: *latest, module_hash, source_hash, limits, created_at });
         }
@@ -177,7 +186,8 @@ fn create_token(map: &mut ClusterMap, token_hash: Digest, grant: &Grant) -> Resu
     check_name("token", name)?;
     app.as_ref().map_or(Ok(()), |app| check_name("application", app))?;
     Error::check_size("the key prefix", key_prefix.len(), MAX_KEY_BYTES)?;
-    if map.tokens.contains_key(&token_hash) || map.tokens.values().any(|other| other.name == *name) {
+    if map.tokens.contains_key(&token_hash) || map.tokens.values().any(|other| other.name == *name)
+    {
         return Err(Error::InvalidRequest(format!("token {name:?} already exists")));
     }
     map.tokens.insert(token_hash, grant.clone());
@@ -200,8 +210,11 @@ fn revoke_token(map: &mut ClusterMap, name: &str) -> Result<String, Error> {
 
 fn check_name(kind: &str, name: &str) -> Result<(), Error> {
     Error::check_size(&format!("the {kind} name"), name.len(), MAX_NAME_BYTES)?;
-    let is_permitted = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
-    if name.starts_with(|first: char| first.is_ascii_alphanumeric()) && name.chars().all(is_permitted) {
+    let is_permitted =
+        |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+    if name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.chars().all(is_permitted)
+    {
         return Ok(());
     }
     Err(Error::InvalidRequest(format!(

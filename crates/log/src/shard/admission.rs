@@ -73,7 +73,9 @@ fn authorize_application(
 fn select_action(query: &WorkloadQuery) -> Action {
     match query {
         WorkloadQuery::Describe => Action::Describe,
-        WorkloadQuery::Outputs { .. } | WorkloadQuery::OutputsOfInputs { .. } => Action::ReadOutputs,
+        WorkloadQuery::Outputs { .. } | WorkloadQuery::OutputsOfInputs { .. } => {
+            Action::ReadOutputs
+        }
         WorkloadQuery::Inputs { .. }
         | WorkloadQuery::OffsetAtTime { .. }
         | WorkloadQuery::SnapshotAtOrBefore { .. }

@@ -88,7 +88,11 @@ fn select_workload_answer(
             Ok(ShardResponse::Inputs(InputBatch::default())),
         ),
         WorkloadQuery::Outputs { from, limit, .. } => (
-            index.filter(|_| from < output_tail).map(|workload| Query::Outputs { workload, from, limit }),
+            index.filter(|_| from < output_tail).map(|workload| Query::Outputs {
+                workload,
+                from,
+                limit,
+            }),
             Ok(ShardResponse::Outputs(OutputBatch::default())),
         ),
         WorkloadQuery::OutputsOfInputs { from, limit } => (

@@ -29,7 +29,8 @@ pub enum CommandResult<'a> {
 /// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
 #[expect(unused_variables, reason = "the default methods ignore their parameters")]
 pub trait ApplyObserver {
-    fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {}
+    fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+    }
 
     fn handle_output(
         &mut self,

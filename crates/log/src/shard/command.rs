@@ -21,11 +21,25 @@ pub enum Command {
     /// The leader has checked each record's encoding, limits, shard and application.
     Append(Append),
     /// `agent` receives the verdicts. It is not part of any condition.
-    Steps { agent: NodeId, steps: StepBatch },
-    Snapshot { agent: NodeId, workload: WorkloadIndex, part: SnapshotPart },
+    Steps {
+        agent: NodeId,
+        steps: StepBatch,
+    },
+    Snapshot {
+        agent: NodeId,
+        workload: WorkloadIndex,
+        part: SnapshotPart,
+    },
     /// Ignored unless `deployment` is the next one of `app`.
-    Deploy { app: AppId, deployment: Deployment, module: Bytes },
+    Deploy {
+        app: AppId,
+        deployment: Deployment,
+        module: Bytes,
+    },
     /// Ignored unless `map_version` exceeds that of the current retention.
-    SetRetention { map_version: u64, retention: Retention },
+    SetRetention {
+        map_version: u64,
+        retention: Retention,
+    },
     SetPlacement(Placement),
 }

@@ -71,7 +71,9 @@ impl ConfigurationSync {
         let Some(target) = map.get_target(node, map.get_lane(GroupId::METADATA)) else { return };
         let connection = context.network.connect(&target);
         let (id, request) = (RequestId(0), Request::Metadata(request));
-        context.network.send(connection, &Message::Request { id, group: GroupId::METADATA, request });
+        context
+            .network
+            .send(connection, &Message::Request { id, group: GroupId::METADATA, request });
         self.connection = Some(connection);
         self.deadline = context.now.monotonic + FETCH_TIMEOUT;
     }

@@ -70,7 +70,8 @@ impl Leader {
         match message {
             Message::Request { id, request, .. } => {
                 let requester = Requester { connection: session.connection, id };
-                if let Err(error) = self.accept_request(context, state, session, requester, request) {
+                if let Err(error) = self.accept_request(context, state, session, requester, request)
+                {
                     requester.send_error(context, error);
                 }
             }
@@ -98,7 +99,9 @@ impl Leader {
         };
         check_request(context, state, &session, &request)?;
         match request {
-            ShardRequest::OpenProducer => self.proposals.push_append(Command::OpenProducer, requester)?,
+            ShardRequest::OpenProducer => {
+                self.proposals.push_append(Command::OpenProducer, requester)?
+            }
             ShardRequest::Append(append) => {
                 self.proposals.push_append(Command::Append(append), requester)?;
             }
@@ -127,7 +130,11 @@ impl Leader {
     ) -> Result<(), StorageError> {
         let workload_count = state.workloads.len();
         let applied_at = context.consensus.get_majority_time(context.now).unwrap_or(state.time);
-        state.apply_entry(entry, store, &mut LeaderObserver { leader: self, context, applied_at })?;
+        state.apply_entry(
+            entry,
+            store,
+            &mut LeaderObserver { leader: self, context, applied_at },
+        )?;
         self.proposals.record_applied_entry();
         self.last_entry_at = context.now.monotonic;
         if state.workloads.len() > workload_count {
@@ -177,7 +184,11 @@ impl Leader {
         deadlines.into_iter().fold(dispatch_deadline, select_earliest)
     }
 
-    fn advance_idle_time(&mut self, now: MonotonicTime, state: &ShardState) -> Option<MonotonicTime> {
+    fn advance_idle_time(
+        &mut self,
+        now: MonotonicTime,
+        state: &ShardState,
+    ) -> Option<MonotonicTime> {
         let interval = MAX_IDLE_INTERVAL.min(state.retention.audit_horizon / 4);
         if state.workloads.is_empty() {
             return None;
@@ -237,12 +248,23 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
     }
 
     #[inline]
-    fn handle_output(&mut self, workload: &Workload, sequence: OutputSequence, output: &OutputRecord<'_>) {
+    fn handle_output(
+        &mut self,
+        workload: &Workload,
+        sequence: OutputSequence,
+        output: &OutputRecord<'_>,
+    ) {
         self.leader.subscriptions.handle_output(workload, sequence, output);
     }
 
     #[inline]
-    fn handle_step(&mut self, agent: NodeId, step: &Step<'_>, verdict: StepVerdict, workload: &Workload) {
+    fn handle_step(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        verdict: StepVerdict,
+        workload: &Workload,
+    ) {
         if verdict == StepVerdict::Committed {
             self.leader.latency.record_committed_step(step, self.applied_at);
             self.leader.reads.notify_waiting(self.context.now.monotonic, Some(step.workload));

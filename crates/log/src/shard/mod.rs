@@ -41,7 +41,11 @@ pub struct Shard {
 
 impl Shard {
     /// `state` is from the checkpoint at which `store` was opened, if it has one.
-    pub fn restore(store: GroupStore, state: Option<&[u8]>, seed: u64) -> Result<Self, DecodeError> {
+    pub fn restore(
+        store: GroupStore,
+        state: Option<&[u8]>,
+        seed: u64,
+    ) -> Result<Self, DecodeError> {
         let state = state.map(ShardState::decode_checkpoint).transpose()?.unwrap_or_default();
         Ok(Self { state, store, leader: None, last_barrier_id: 0, seed })
     }

@@ -5,11 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tailfold_protocol::{
-    Error, MonotonicTime, Timestamp,
-    codec::encode_into,
-    step::SnapshotPart,
-};
+use tailfold_protocol::{Error, MonotonicTime, Timestamp, codec::encode_into, step::SnapshotPart};
 
 use super::{command::Command, reads::PendingRead};
 use crate::{request::Requester, service::Context};
@@ -65,7 +61,12 @@ impl CommandQueue {
         self.commands.push_back((command, waiter));
     }
 
-    fn drain_into(&mut self, entry: &mut Vec<u8>, budget_bytes: usize, waiters: &mut VecDeque<Waiter>) {
+    fn drain_into(
+        &mut self,
+        entry: &mut Vec<u8>,
+        budget_bytes: usize,
+        waiters: &mut VecDeque<Waiter>,
+    ) {
         let limit_bytes = entry.len() + budget_bytes;
         entry.reserve(self.size_bytes.min(budget_bytes));
         while entry.len() < limit_bytes
@@ -110,7 +111,11 @@ impl Proposals {
     }
 
     /// Queues an `OpenProducer` or `Append` command.
-    pub(super) fn push_append(&mut self, command: Command, requester: Requester) -> Result<(), Error> {
+    pub(super) fn push_append(
+        &mut self,
+        command: Command,
+        requester: Requester,
+    ) -> Result<(), Error> {
         self.appends.check_capacity()?;
         self.appends.push(command, Some(Waiter::Request(requester)));
         Ok(())
@@ -148,8 +153,8 @@ impl Proposals {
                 return is_blocked.then(|| now + RETRY_INTERVAL);
             }
             let due_at = self.last_proposed_at + PIPELINE_INTERVAL;
-            let is_full = append_bytes >= APPEND_BUDGET_BYTES
-                || self.steps.size_bytes >= STEP_BUDGET_BYTES;
+            let is_full =
+                append_bytes >= APPEND_BUDGET_BYTES || self.steps.size_bytes >= STEP_BUDGET_BYTES;
             if !unapplied.is_empty() && now < due_at && !is_full {
                 return Some(due_at);
             }

@@ -104,7 +104,8 @@ impl Reads {
     pub fn notify_waiting(&mut self, now: MonotonicTime, condition: WaitCondition) {
         let first_key = (condition, MonotonicTime(0), Requester::MIN);
         while !self.waiting.is_empty()
-            && let Some(&(next, deadline, requester)) = self.waiting_by_condition.range(first_key..).next()
+            && let Some(&(next, deadline, requester)) =
+                self.waiting_by_condition.range(first_key..).next()
             && next == condition
         {
             self.end_wait(now, deadline, requester);
@@ -124,7 +125,9 @@ impl Reads {
         let entry = self.waiting.remove(&(deadline, requester));
         let (condition, mut read) = entry.expect("both indexes hold the same reads");
         self.waiting_by_condition.remove(&(condition, deadline, requester));
-        if let ShardRequest::Read { query: WorkloadQuery::Outputs { wait, .. }, .. } = &mut read.request {
+        if let ShardRequest::Read { query: WorkloadQuery::Outputs { wait, .. }, .. } =
+            &mut read.request
+        {
             *wait = deadline.duration_since(now);
         }
         self.ready.push_back(read);
@@ -190,9 +193,9 @@ fn convert_result(result: ReadResult) -> Result<ShardResponse, Error> {
         ReadResult::Outputs(outputs) => ShardResponse::Outputs(outputs),
         ReadResult::Offset(offset) => ShardResponse::Offset(offset),
         ReadResult::Snapshot(snapshot) => ShardResponse::Snapshot(snapshot),
-        ReadResult::Bytes(bytes) => {
-            ShardResponse::Bytes(bytes.ok_or_else(|| Error::NotFound("the chunk or module".into()))?)
-        }
+        ReadResult::Bytes(bytes) => ShardResponse::Bytes(
+            bytes.ok_or_else(|| Error::NotFound("the chunk or module".into()))?,
+        ),
         ReadResult::SequencedOutputs(_) => unreachable!("only subscriptions read by sequence"),
     })
 }

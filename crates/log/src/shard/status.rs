@@ -57,7 +57,8 @@ impl Describer<'_, '_> {
     pub fn describe_shard(&self, include_workloads: bool) -> ShardStatus {
         let (state, counters) = (self.state, self.state.counters);
         let apps = (0..state.deployments.len() as u32).map(AppId);
-        let get_snapshot_lag = |w: &Workload| w.position.next_input_offset.0 - w.snapshots.latest_offset.0;
+        let get_snapshot_lag =
+            |w: &Workload| w.position.next_input_offset.0 - w.snapshots.latest_offset.0;
         let oldest_snapshot_at = (state.workloads.iter())
             .filter(|workload| get_snapshot_lag(workload) > 0)
             .map(|workload| workload.snapshots.latest_at)
@@ -77,7 +78,9 @@ impl Describer<'_, '_> {
             failed_migration_count: counters.failed_migration_count,
             latency_counts: self.latency.bucket_counts.clone(),
             max_snapshot_lag: state.workloads.iter().map(get_snapshot_lag).max().unwrap_or(0),
-            oldest_snapshot_age: state.time.duration_since(oldest_snapshot_at.unwrap_or(state.time)),
+            oldest_snapshot_age: state
+                .time
+                .duration_since(oldest_snapshot_at.unwrap_or(state.time)),
             agents: self.dispatcher.list_agents(),
             lagging_workloads: if include_workloads { self.list_lagging() } else { Vec::new() },
         }

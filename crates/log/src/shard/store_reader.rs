@@ -28,7 +28,8 @@ impl<T: Send + 'static> StoreReader<T> {
     pub fn start_query(&mut self, context: &Context<'_>, store: &GroupStore, query: Query, tag: T) {
         let sender = self.sender.clone();
         // The receiver is gone after a change of leadership, which has answered the request.
-        let complete = move |result: Result<_, _>| drop(sender.send((tag, result.map_err(Error::from))));
+        let complete =
+            move |result: Result<_, _>| drop(sender.send((tag, result.map_err(Error::from))));
         self.running_count += 1;
         let plan = store.plan_read(query);
         if plan.is_in_memory() {

@@ -49,14 +49,25 @@ struct Subscription {
 
 impl Subscription {
     #[inline]
-    fn offer_output(&mut self, workload: &Workload, sequence: OutputSequence, output: &OutputRecord<'_>) {
+    fn offer_output(
+        &mut self,
+        workload: &Workload,
+        sequence: OutputSequence,
+        output: &OutputRecord<'_>,
+    ) {
         if sequence != self.next_sequence {
             return;
         }
         self.next_sequence = sequence + 1;
         if workload.app == self.app && workload.key.starts_with(&self.key_prefix) {
             let OutputRecord { offset, input_offset, body, .. } = *output;
-            self.unsent.push(&KeyedOutput { sequence, key: &workload.key, offset, input_offset, body });
+            self.unsent.push(&KeyedOutput {
+                sequence,
+                key: &workload.key,
+                offset,
+                input_offset,
+                body,
+            });
         }
     }
 
@@ -66,7 +77,11 @@ impl Subscription {
     }
 
     /// Sends what is due and returns the time at which a cursor update becomes due.
-    fn send_outputs(&mut self, context: &mut Context<'_>, requester: Requester) -> Option<MonotonicTime> {
+    fn send_outputs(
+        &mut self,
+        context: &mut Context<'_>,
+        requester: Requester,
+    ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         if let Some((sent_sequence, sent_at)) = self.last_sent
             && self.unsent.is_empty()
@@ -78,7 +93,8 @@ impl Subscription {
             }
         }
         let size_bytes = self.unsent.get_size_bytes();
-        let outputs = mem::replace(&mut self.unsent, KeyedOutputBatch(Vec::with_capacity(size_bytes)));
+        let outputs =
+            mem::replace(&mut self.unsent, KeyedOutputBatch(Vec::with_capacity(size_bytes)));
         self.credit_bytes -= size_bytes as i64;
         self.last_sent = Some((self.next_sequence, now));
         let response = ShardResponse::Subscription { outputs, next_sequence: self.next_sequence };
@@ -104,7 +120,9 @@ impl Subscriptions {
         credit_bytes: u32,
     ) -> Result<(), Error> {
         if self.by_requester.len() >= MAX_SUBSCRIPTIONS {
-            return Err(Error::Overloaded(format!("the shard has {MAX_SUBSCRIPTIONS} subscriptions")));
+            return Err(Error::Overloaded(format!(
+                "the shard has {MAX_SUBSCRIPTIONS} subscriptions"
+            )));
         }
         let subscription = Subscription {
             session: read.session,
@@ -124,7 +142,8 @@ impl Subscriptions {
 
     pub fn add_credit(&mut self, requester: Requester, credit_bytes: u32) {
         if let Some(subscription) = self.by_requester.get_mut(&requester) {
-            subscription.credit_bytes = subscription.credit_bytes.saturating_add(credit_bytes.into());
+            subscription.credit_bytes =
+                subscription.credit_bytes.saturating_add(credit_bytes.into());
         }
     }
 
@@ -137,7 +156,12 @@ impl Subscriptions {
     }
 
     #[inline]
-    pub fn handle_output(&mut self, workload: &Workload, sequence: OutputSequence, output: &OutputRecord<'_>) {
+    pub fn handle_output(
+        &mut self,
+        workload: &Workload,
+        sequence: OutputSequence,
+        output: &OutputRecord<'_>,
+    ) {
         for subscription in self.by_requester.values_mut() {
             if subscription.has_capacity() {
                 subscription.offer_output(workload, sequence, output);
@@ -168,15 +192,16 @@ impl Subscriptions {
         let now = context.now.monotonic;
         let mut deadline = None;
         for (requester, subscription) in &mut self.by_requester {
-            let next_poll = if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_BYTES {
-                Some(now + RETRY_INTERVAL)
-            } else {
-                let cursor_deadline = subscription.send_outputs(context, *requester);
-                let can_read = subscription.next_sequence < state.next_output_sequence
-                    && subscription.has_capacity()
-                    && !subscription.is_reading;
-                can_read.then_some(now).or(cursor_deadline)
-            };
+            let next_poll =
+                if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_BYTES {
+                    Some(now + RETRY_INTERVAL)
+                } else {
+                    let cursor_deadline = subscription.send_outputs(context, *requester);
+                    let can_read = subscription.next_sequence < state.next_output_sequence
+                        && subscription.has_capacity()
+                        && !subscription.is_reading;
+                    can_read.then_some(now).or(cursor_deadline)
+                };
             deadline = select_earliest(deadline, next_poll);
         }
         deadline

@@ -163,7 +163,8 @@ impl Workload {
     #[inline]
     pub(super) fn commit_step(&mut self, step: &Step<'_>, output_count: u64, time: Timestamp) {
         let passed_count = self.count_boundaries_through(self.position.deployment);
-        for (boundary, verdict) in self.boundaries[passed_count..].iter_mut().zip(&step.migrations) {
+        for (boundary, verdict) in self.boundaries[passed_count..].iter_mut().zip(&step.migrations)
+        {
             boundary.verdict = Some(verdict.clone());
         }
         self.position = Position {
