@@ -1,9 +1,10 @@
 //! Locates the cluster and the token. Secrets come from files or the environment, never from argv.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
-use tailfold_protocol::access::Token;
+use tailfold_client::{Client, ClientConfig};
+use tailfold_protocol::{access::Token, text::parse_duration};
 
 /// The default `--data-dir` of `dev`, and so the default cluster of every other command.
 pub const DEFAULT_CLUSTER_DIRECTORY: &str = "tailfold-data";
@@ -17,9 +18,26 @@ pub struct ClusterArguments {
     /// A file that contains the token [default: $TAILFOLD_TOKEN, or the cluster directory's token]
     #[arg(long, env = "TAILFOLD_TOKEN_FILE", value_name = "PATH")]
     token_file: Option<PathBuf>,
+    /// How long to retry a request while the cluster is unavailable
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
+    timeout: Duration,
 }
 
 impl ClusterArguments {
+    pub fn load_client_config(&self) -> anyhow::Result<ClientConfig> {
+        let mut config = ClientConfig::load(&self.cluster).with_context(|| {
+            let path = self.cluster.display();
+            format!("no cluster at {path}; start one with `tailfold dev`, or pass --cluster")
+        })?;
+        config.token = self.read_token_override()?.or(config.token);
+        config.timeout = self.timeout;
+        Ok(config)
+    }
+
+    pub async fn connect_client(&self) -> anyhow::Result<Client> {
+        Client::connect(self.load_client_config()?).await.context("cannot connect to the cluster")
+    }
+
     /// Returns the token that overrides the cluster directory's, if any.
     pub fn read_token_override(&self) -> anyhow::Result<Option<Token>> {
         let text = match &self.token_file {

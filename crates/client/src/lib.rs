@@ -1,1 +1,54 @@
 //! The Rust client.
+//!
+//! [`Client`] is a cloneable handle to event-loop threads that run a [`core::ClientCore`]. Its
+//! futures work on any executor.
+//!
+//! ```no_run
+//! # async fn run_example() -> Result<(), Box<dyn std::error::Error>> {
+//! use tailfold_client::{Client, ClientConfig, SubscribeOptions};
+//! use tailfold_protocol::records::AppendRecord;
+//!
+//! let client = Client::connect(ClientConfig::load("tailfold-data".as_ref())?).await?;
+//! let app = client.find_application("ledger").await?;
+//! let mut subscription = client.subscribe(app, SubscribeOptions::default()).await?;
+//! client.append(&AppendRecord { app, key: "4711", idempotency_key: b"", data: b"{}" }).await?;
+//! for output in subscription.next_batch().await?.outputs.iter() {
+//!     println!("{:?}", output?);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+/// Returns the content of a response of the expected variant, or an error.
+macro_rules! expect_variant {
+    ($response:expr, $variant:path) => {
+        match $response {
+            $variant(content) => Ok(content),
+            _ => Err($crate::error::describe_wrong_response(stringify!($variant))),
+        }
+    };
+}
+
+mod administration;
+mod batch;
+mod client;
+mod config;
+pub mod core;
+mod cursor;
+mod driver;
+mod error;
+mod producer;
+mod reads;
+mod subscription;
+
+pub use administration::{ClusterStatus, LogNodeStatus, generate_token};
+pub use batch::{PendingBatch, Receipt, RecordBatch};
+pub use client::Client;
+pub use config::{ADMIN_CLIENT_DIRECTORY, ClientConfig};
+pub use cursor::Cursor;
+pub use error::{AppendError, ConnectError};
+pub use producer::{PendingAppend, Producer};
+pub use reads::OutputFollower;
+pub use subscription::{Start, SubscribeOptions, Subscription};
+
+pub use self::core::OutputChunk;

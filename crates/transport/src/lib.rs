@@ -1,1 +1,28 @@
-//! Framed mutual-TLS connections and the event loop.
+//! Framed mutual-TLS connections, the event loop that drives state machines over them, and the
+//! files that configure a node.
+
+pub mod authority;
+mod clock;
+pub mod config;
+mod connection;
+mod connections;
+pub mod credentials;
+mod endpoint;
+mod error;
+mod event_loop;
+pub mod files;
+pub mod frame;
+mod jobs;
+mod listener;
+mod mailbox;
+mod process;
+mod tls;
+
+pub use clock::{CLOCK_OFFSET_VARIABLE, Clock};
+pub use config::NodeConfig;
+pub use endpoint::Endpoint;
+pub use error::TransportError;
+pub use event_loop::EventLoop;
+pub use jobs::JobPools;
+pub use mailbox::LoopHandle;
+pub use process::{raise_file_limit, stop_on_signal};

@@ -1,0 +1,203 @@
+//! Changes to the cluster, and its status.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    AppId, DeploymentId, Digest, Error, GroupId, NodeId, Role,
+    access::{Grant, Token},
+    cluster::{ClusterMap, NodeInfo},
+    deployment::{Deployment, GuestLimits},
+    limits::MAX_MODULE_BYTES,
+    message::{Request, Response},
+    metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
+    replication::LaneStatus,
+    shard::{ShardRequest, ShardResponse, ShardStatus},
+};
+use tokio::sync::oneshot;
+
+use crate::{Client, core::Recipient};
+
+/// A part of the cluster that does not answer within this time is reported as unavailable.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const DEPLOYMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug)]
+pub struct ClusterStatus {
+    pub cluster_map: Arc<ClusterMap>,
+    /// By shard id.
+    pub shards: Vec<Result<ShardStatus, Error>>,
+    pub log_nodes: BTreeMap<NodeId, Result<LogNodeStatus, Error>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LogNodeStatus {
+    /// By lane id. The last lane is the metadata group's.
+    pub lanes: Vec<LaneStatus>,
+}
+
+impl Client {
+    /// Applies `change` once and returns the map after it. `actor` is the name of the token that a
+    /// gateway acts for; other callers pass `None`.
+    pub async fn apply_change(
+        &self,
+        change: Change,
+        actor: Option<String>,
+    ) -> Result<Arc<ClusterMap>, Error> {
+        let request = MetadataRequest::Change { change_id: rand::random(), actor, change };
+        expect_variant!(self.request_metadata(request).await?, MetadataResponse::Changed)
+    }
+
+    /// Deploys an instrumented module and waits until every shard has installed it, so that it
+    /// governs every input appended afterward.
+    pub async fn deploy_module(
+        &self,
+        app_name: &str,
+        module: Bytes,
+        source_hash: Digest,
+        limits: GuestLimits,
+        actor: Option<String>,
+    ) -> Result<(AppId, Deployment), Error> {
+        Error::check_size("the module", module.len(), MAX_MODULE_BYTES)?;
+        let change = Change::Deploy { app: app_name.to_owned(), module, source_hash, limits };
+        let map = self.apply_change(change, actor).await?;
+        let app = map.find_application(app_name)?;
+        let id = map.applications[app.0 as usize].latest_deployment;
+        let deployment = self.wait_for_deployment(app, id).await.map_err(|error| {
+            Error::OutcomeUnknown(format!(
+                "deployment {id} of {app_name:?} is saved, and each shard installs it when it is \
+                 available, but not all have yet: {error}"
+            ))
+        })?;
+        Ok((app, deployment))
+    }
+
+    async fn wait_for_deployment(&self, app: AppId, id: DeploymentId) -> Result<Deployment, Error> {
+        let deadline = Instant::now() + self.timeout;
+        let mut pending_shards: Vec<_> = self.shared.layout.list_shards().collect();
+        loop {
+            let request_list =
+                |shard| (shard, self.request_shard(shard, ShardRequest::ListDeployments { app }));
+            let responses: Vec<_> = pending_shards.drain(..).map(request_list).collect();
+            let mut installed = None;
+            for (shard, response) in responses {
+                let deployments = match response.await {
+                    Err(Error::UnknownApplication(_)) => Vec::new(),
+                    response => expect_variant!(response?, ShardResponse::Deployments)?,
+                };
+                installed = deployments.into_iter().find(|deployment| deployment.id == id);
+                pending_shards.extend(installed.is_none().then_some(shard));
+            }
+            if let Some(deployment) = installed.filter(|_| pending_shards.is_empty()) {
+                return Ok(deployment);
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::Unavailable(format!("pending_shards={pending_shards:?}")));
+            }
+            self.sleep_for(DEPLOYMENT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Sleeps without a timer of the caller's executor.
+    async fn sleep_for(&self, duration: Duration) {
+        let (sender, receiver) = oneshot::channel::<()>();
+        std::thread::spawn(move || {
+            std::thread::sleep(duration);
+            drop(sender);
+        });
+        let _ = receiver.await;
+    }
+
+    /// Creates a token with `grant`. The cluster stores only its hash.
+    pub async fn create_token(&self, grant: Grant, actor: Option<String>) -> Result<Token, Error> {
+        let token = generate_token();
+        self.apply_change(Change::CreateToken { token_hash: token.compute_hash(), grant }, actor)
+            .await?;
+        Ok(token)
+    }
+
+    /// Adds a node to the map, or changes its address or zone.
+    pub async fn register_node(
+        &self,
+        node: NodeId,
+        address: &str,
+        zone: &str,
+    ) -> Result<Arc<ClusterMap>, Error> {
+        let info =
+            NodeInfo { address: address.to_owned(), zone: zone.to_owned(), is_draining: false };
+        self.apply_change(Change::RegisterNode { node, info }, None).await
+    }
+
+    pub async fn read_admin_log(
+        &self,
+        from: u64,
+        limit: u32,
+    ) -> Result<Vec<AdminLogRecord>, Error> {
+        let response = self.request_metadata(MetadataRequest::ReadAdminLog { from, limit }).await?;
+        expect_variant!(response, MetadataResponse::AdminLog)
+    }
+
+    /// Makes the unconfirmed replica of `group` on `node` trust its disk. This can lose
+    /// acknowledged inputs.
+    pub async fn force_confirm(&self, node: NodeId, group: GroupId) -> Result<(), Error> {
+        self.send_request(Recipient::Replica(group, node), Request::ForceConfirm).await.map(drop)
+    }
+
+    /// Sends the request at once.
+    pub fn fetch_shard_status(
+        &self,
+        shard: GroupId,
+    ) -> impl Future<Output = Result<ShardStatus, Error>> + use<> {
+        let response = self.request_shard(shard, ShardRequest::GetStatus);
+        async move { Ok(*expect_variant!(response.await?, ShardResponse::Status)?) }
+    }
+
+    /// Sends a request to each lane of `node` at once.
+    pub fn fetch_log_node_status(
+        &self,
+        node: NodeId,
+    ) -> impl Future<Output = Result<LogNodeStatus, Error>> + use<> {
+        let groups =
+            (0..self.shared.layout.lane_count.into()).map(GroupId).chain([GroupId::METADATA]);
+        let responses: Vec<_> = groups
+            .map(|group| self.send_request(Recipient::Replica(group, node), Request::GetLaneStatus))
+            .collect();
+        async move {
+            let mut lanes = Vec::new();
+            for response in responses {
+                lanes.push(expect_variant!(response.await?, Response::LaneStatus)?);
+            }
+            Ok(LogNodeStatus { lanes })
+        }
+    }
+
+    /// Asks every shard and every log node. Returns within about two seconds, with an error for
+    /// each one that did not answer.
+    pub async fn fetch_cluster_status(&self) -> ClusterStatus {
+        let client = self.with_timeout(STATUS_TIMEOUT.min(self.timeout));
+        let cluster_map = self.get_cluster_map();
+        let shard_responses: Vec<_> =
+            cluster_map.list_shards().map(|shard| client.fetch_shard_status(shard)).collect();
+        let node_responses: Vec<_> = (cluster_map.list_nodes(Role::Log))
+            .map(|(node, _)| (node, client.fetch_log_node_status(node)))
+            .collect();
+        let mut status =
+            ClusterStatus { cluster_map, shards: Vec::new(), log_nodes: BTreeMap::new() };
+        for response in shard_responses {
+            status.shards.push(response.await);
+        }
+        for (node, response) in node_responses {
+            status.log_nodes.insert(node, response.await);
+        }
+        status
+    }
+}
+
+/// Returns a token with 256 random bits.
+pub fn generate_token() -> Token {
+    Token(format!("tf_{}", Digest(rand::random())))
+}

@@ -1,0 +1,131 @@
+//! Many records for any workloads, encoded by shard as they are added.
+
+use std::sync::Arc;
+
+use tailfold_protocol::{
+    Error, GroupId, InputOffset, Timestamp,
+    cluster::ClusterMap,
+    records::{AppendBatch, AppendOutcome, AppendRecord},
+};
+
+use crate::{AppendError, PendingAppend};
+
+/// A part takes no more records from this size, so with the largest record it is a valid batch.
+const FULL_PART_BYTES: usize = 256 << 10;
+const INITIAL_PART_BYTES: usize = 2 << 10;
+
+/// Where a record is saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Receipt {
+    pub offset: InputOffset,
+    pub timestamp: Timestamp,
+    /// An earlier append with the same idempotency key saved the record.
+    pub is_duplicate: bool,
+}
+
+impl Receipt {
+    /// `timestamp` is that of the batch.
+    pub fn from_outcome(outcome: AppendOutcome, timestamp: Timestamp) -> Result<Self, AppendError> {
+        match outcome {
+            AppendOutcome::Saved { offset } => Ok(Self { offset, timestamp, is_duplicate: false }),
+            AppendOutcome::Duplicate { offset, timestamp } => {
+                Ok(Self { offset, timestamp, is_duplicate: true })
+            }
+            AppendOutcome::KeyConflict { offset } => Err(AppendError::KeyConflict { offset }),
+        }
+    }
+}
+
+/// Consecutive records of one shard.
+pub(crate) struct Part {
+    pub(crate) shard: GroupId,
+    pub(crate) records: AppendBatch,
+    /// The index of each record in the whole batch.
+    pub(crate) indexes: Vec<u32>,
+}
+
+/// Created by [`crate::Client::create_batch`]. It allocates for each shard, not for each record.
+pub struct RecordBatch {
+    layout: Arc<ClusterMap>,
+    parts: Vec<Part>,
+    /// By shard: the index in `parts` of the part that takes its next record.
+    open_parts: Vec<Option<u32>>,
+    record_count: u32,
+    size_bytes: usize,
+}
+
+impl RecordBatch {
+    pub(crate) fn new(layout: Arc<ClusterMap>) -> Self {
+        let open_parts = vec![None; layout.shards.len()];
+        Self { layout, parts: Vec::new(), open_parts, record_count: 0, size_bytes: 0 }
+    }
+
+    /// Adds `record`, unless it exceeds a size limit.
+    #[inline]
+    pub fn push(&mut self, record: &AppendRecord<'_>) -> Result<(), Error> {
+        record.check_limits()?;
+        let shard = self.layout.locate_shard(record.app, record.key);
+        let open_part = &mut self.open_parts[shard.0 as usize];
+        let index = *open_part.get_or_insert_with(|| {
+            let records = AppendBatch(Vec::with_capacity(INITIAL_PART_BYTES));
+            self.parts.push(Part { shard, records, indexes: Vec::with_capacity(16) });
+            self.parts.len() as u32 - 1
+        });
+        let part = &mut self.parts[index as usize];
+        self.size_bytes -= part.records.get_size_bytes();
+        part.records.push(record);
+        self.size_bytes += part.records.get_size_bytes();
+        part.indexes.push(self.record_count);
+        self.record_count += 1;
+        if part.records.get_size_bytes() >= FULL_PART_BYTES {
+            *open_part = None;
+        }
+        Ok(())
+    }
+
+    pub fn len(&self) -> usize {
+        self.record_count as usize
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.record_count == 0
+    }
+
+    /// Returns the encoded size of the records.
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub(crate) fn into_parts(self) -> (Vec<Part>, usize) {
+        (self.parts, self.record_count as usize)
+    }
+}
+
+/// The results of a submitted batch. Dropping it does not cancel the appends.
+pub struct PendingBatch {
+    parts: Vec<(Vec<u32>, PendingAppend)>,
+    record_count: usize,
+}
+
+impl PendingBatch {
+    pub(crate) fn new(parts: Vec<(Vec<u32>, PendingAppend)>, record_count: usize) -> Self {
+        Self { parts, record_count }
+    }
+
+    /// Returns one result for each record, in the order of [`RecordBatch::push`].
+    pub async fn wait_for_results(self) -> Vec<Result<Receipt, AppendError>> {
+        let mut results = vec![Ok(Receipt::default()); self.record_count];
+        for (indexes, pending) in self.parts {
+            let result = pending.await;
+            for (part_index, batch_index) in indexes.into_iter().enumerate() {
+                results[batch_index as usize] = match &result {
+                    Ok(result) => {
+                        Receipt::from_outcome(result.outcomes[part_index], result.timestamp)
+                    }
+                    Err(error) => Err(error.clone()),
+                };
+            }
+        }
+        results
+    }
+}

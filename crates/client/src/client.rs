@@ -1,0 +1,175 @@
+//! The handle: its threads, its copy of the cluster map and untyped requests.
+
+use std::{
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
+
+use tailfold_protocol::{
+    AppId, Error, GroupId,
+    cluster::ClusterMap,
+    limits::MAX_APPEND_BATCH_BYTES,
+    message::{Request, Response},
+    metadata::{MetadataRequest, MetadataResponse},
+    shard::{ShardRequest, ShardResponse},
+};
+use tailfold_transport::{Endpoint, TransportError};
+use tokio::sync::{Semaphore, oneshot, watch};
+
+use crate::{
+    ClientConfig, ConnectError,
+    core::{ClientCore, CoreConfig, Recipient},
+    driver::{Driver, MapState, publish_map},
+    error::describe_stopped_client,
+};
+
+/// A connection to a cluster. Clones share their threads and connections.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) timeout: Duration,
+}
+
+pub(crate) struct Shared {
+    pub(crate) cluster_id: String,
+    /// Only its fields that never change are used: the numbers of shards and lanes.
+    pub(crate) layout: Arc<ClusterMap>,
+    pub(crate) drivers: Vec<Driver>,
+    /// By shard: one permit for each byte of appends that may be unfinished.
+    pub(crate) append_budgets: Vec<Arc<Semaphore>>,
+    pub(crate) next_subscription_id: AtomicU64,
+    map_state: watch::Sender<MapState>,
+}
+
+impl Client {
+    /// Starts the client and waits until one log node has sent the cluster map.
+    pub async fn connect(config: ClientConfig) -> Result<Self, ConnectError> {
+        let client = Self::start(config)?;
+        // Any node sends its map, also while the metadata group has no leader. The request
+        // provides the timeout and reports a refused token.
+        tokio::select! {
+            _ = client.wait_for_cluster_map(0) => {}
+            result = client.fetch_cluster_map() => drop(result?),
+        }
+        Ok(client)
+    }
+
+    /// Starts the client without waiting. Until a node answers, [`Self::get_cluster_map`] returns
+    /// the configured map.
+    pub fn start(config: ClientConfig) -> Result<Self, TransportError> {
+        let endpoint = Endpoint::open(&config.node)?;
+        let ClientConfig { token, timeout, max_flush_interval, .. } = config;
+        let layout = Arc::new(config.cluster_map);
+        let map_state = watch::Sender::new(MapState { map: layout.clone(), is_received: false });
+        let core_config = CoreConfig { token, timeout, max_flush_interval };
+        let drivers = (0..config.thread_count.clamp(1, layout.lane_count.into())).map(|_| {
+            let core = ClientCore::new(core_config.clone(), layout.clone());
+            Driver::start(&endpoint, core, map_state.clone())
+        });
+        let budget_bytes = (config.max_buffered_bytes / layout.shards.len())
+            .clamp(2 * MAX_APPEND_BATCH_BYTES, Semaphore::MAX_PERMITS);
+        let shared = Shared {
+            cluster_id: config.node.cluster_id,
+            drivers: drivers.collect::<Result<_, _>>()?,
+            append_budgets: layout
+                .list_shards()
+                .map(|_| Semaphore::new(budget_bytes).into())
+                .collect(),
+            next_subscription_id: AtomicU64::new(0),
+            layout,
+            map_state,
+        };
+        Ok(Self { shared: Arc::new(shared), timeout })
+    }
+
+    /// Returns a handle whose reads and administrative requests use `timeout`. Appends and
+    /// subscriptions keep [`ClientConfig::timeout`].
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeout }
+    }
+
+    /// Returns the newest map received. Nodes send each change as they learn it.
+    pub fn get_cluster_map(&self) -> Arc<ClusterMap> {
+        self.shared.map_state.borrow().map.clone()
+    }
+
+    /// Waits, without a timeout, for a received map whose version exceeds `known_version`.
+    pub async fn wait_for_cluster_map(&self, known_version: u64) -> Arc<ClusterMap> {
+        let mut receiver = self.shared.map_state.subscribe();
+        let state =
+            receiver.wait_for(|state| state.is_received && state.map.version > known_version);
+        state.await.expect("self owns the sender").map.clone()
+    }
+
+    /// Reads the map from the metadata group. It includes every completed change.
+    pub async fn fetch_cluster_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let response = self.request_metadata(MetadataRequest::GetClusterMap).await?;
+        expect_variant!(response, MetadataResponse::ClusterMap)
+    }
+
+    /// Returns the id of an application. Asks the metadata group only if the name is not cached.
+    pub async fn find_application(&self, name: &str) -> Result<AppId, Error> {
+        match self.get_cluster_map().find_application(name) {
+            Ok(app) => Ok(app),
+            Err(_) => self.fetch_cluster_map().await?.find_application(name),
+        }
+    }
+
+    #[inline]
+    pub fn locate_shard(&self, app: AppId, key: &str) -> GroupId {
+        self.shared.layout.locate_shard(app, key)
+    }
+
+    pub(crate) fn get_driver(&self, group: GroupId) -> &Driver {
+        let lane = self.shared.layout.get_lane(group);
+        &self.shared.drivers[usize::from(lane.0) % self.shared.drivers.len()]
+    }
+
+    /// Sends `request` at once, so several of the returned futures run concurrently.
+    pub fn send_request(
+        &self,
+        recipient: Recipient,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, Error>> + use<> {
+        let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;
+        let (sender, receiver) = oneshot::channel();
+        let client = self.clone();
+        let timeout = self.timeout;
+        self.get_driver(group).send_command(move |core, now| {
+            let callback = Box::new(move |result| drop(sender.send(result)));
+            core.submit_request(now, recipient, request, timeout, callback);
+        });
+        async move {
+            let response = receiver.await.map_err(|_| describe_stopped_client())??;
+            // The caller must see its own change in `get_cluster_map`.
+            if let Response::Metadata(
+                MetadataResponse::ClusterMap(map) | MetadataResponse::Changed(map),
+            ) = &response
+            {
+                publish_map(&client.shared.map_state, map.clone());
+            }
+            Ok(response)
+        }
+    }
+
+    /// Sends `request` to the leader of `shard` at once.
+    pub fn request_shard(
+        &self,
+        shard: GroupId,
+        request: ShardRequest,
+    ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
+        let response = self.send_request(Recipient::Leader(shard), Request::Shard(request));
+        async move { expect_variant!(response.await?, Response::Shard) }
+    }
+
+    pub async fn request_metadata(
+        &self,
+        request: MetadataRequest,
+    ) -> Result<MetadataResponse, Error> {
+        let recipient = Recipient::Leader(GroupId::METADATA);
+        expect_variant!(
+            self.send_request(recipient, Request::Metadata(request)).await?,
+            Response::Metadata
+        )
+    }
+}

@@ -1,0 +1,184 @@
+//! The client's protocol logic, without I/O. Results are delivered to callbacks, each exactly once
+//! unless the core is dropped first. A submission takes effect in the next `poll`.
+
+mod cadence;
+mod producer;
+mod requests;
+mod router;
+mod subscriptions;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tailfold_protocol::{
+    Error, GroupId, MonotonicTime, Now,
+    access::Token,
+    cluster::ClusterMap,
+    machine::{Event, Network, StateMachine},
+    message::{Message, Request, Response},
+    metadata::MetadataResponse,
+    time::select_earliest,
+};
+
+use self::{
+    cadence::Cadence,
+    producer::ShardProducer,
+    requests::Requests,
+    router::{Context, Owner, Router},
+    subscriptions::Subscriptions,
+};
+pub use self::{
+    producer::{AppendCallback, FailureFlag, ShardAppend},
+    requests::{Recipient, ResponseCallback},
+    subscriptions::{OutputChunk, OutputSink, ShardSubscription, SubscriptionId},
+};
+
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const DEFAULT_MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Debug)]
+pub struct CoreConfig {
+    pub token: Option<Token>,
+    /// How long an append or a subscription is retried before it fails.
+    pub timeout: Duration,
+    pub max_flush_interval: Duration,
+}
+
+impl Default for CoreConfig {
+    fn default() -> Self {
+        Self {
+            token: None,
+            timeout: DEFAULT_TIMEOUT,
+            max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+        }
+    }
+}
+
+pub struct ClientCore {
+    timeout: Duration,
+    router: Router,
+    requests: Requests,
+    producers: BTreeMap<GroupId, ShardProducer>,
+    subscriptions: Subscriptions,
+    cadence: Cadence,
+    is_stopping: bool,
+}
+
+impl ClientCore {
+    pub fn new(config: CoreConfig, cluster_map: Arc<ClusterMap>) -> Self {
+        Self {
+            timeout: config.timeout,
+            router: Router::new(cluster_map, config.token),
+            requests: Requests::default(),
+            producers: BTreeMap::new(),
+            subscriptions: Subscriptions::new(config.timeout),
+            cadence: Cadence::new(config.max_flush_interval),
+            is_stopping: false,
+        }
+    }
+
+    pub fn get_cluster_map(&self) -> &Arc<ClusterMap> {
+        self.router.get_cluster_map()
+    }
+
+    /// Returns the map if a node has sent a newer one since the last call.
+    pub fn take_cluster_map_update(&mut self) -> Option<Arc<ClusterMap>> {
+        self.router.take_cluster_map_update()
+    }
+
+    /// Sends `request`, and retries it after transient failures until `timeout`.
+    pub fn submit_request(
+        &mut self,
+        now: Now,
+        recipient: Recipient,
+        request: Request,
+        timeout: Duration,
+        callback: ResponseCallback,
+    ) {
+        self.requests.submit_request(now.monotonic, recipient, request, timeout, callback);
+    }
+
+    /// Appends records that all belong to `shard`, after those submitted earlier. The caller
+    /// bounds the size of its unfinished appends.
+    pub fn submit_append(&mut self, now: Now, shard: GroupId, append: ShardAppend) {
+        let producer = self.producers.entry(shard).or_insert_with(|| ShardProducer::new(shard));
+        producer.submit_append(append, now.monotonic + self.timeout);
+    }
+
+    /// Streams a shard's outputs to `subscription.sink`. The caller chooses a unique `id`.
+    pub fn subscribe(&mut self, id: SubscriptionId, subscription: ShardSubscription) {
+        self.subscriptions.subscribe(id, subscription);
+    }
+
+    /// Reports that the subscriber has consumed `credit_bytes` of output batches.
+    pub fn add_credit(&mut self, id: SubscriptionId, credit_bytes: u32) {
+        self.subscriptions.add_credit(id, credit_bytes);
+    }
+
+    pub fn unsubscribe(&mut self, id: SubscriptionId) {
+        self.subscriptions.unsubscribe(id);
+    }
+}
+
+impl StateMachine for ClientCore {
+    fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
+        let now = now.monotonic;
+        let Event::Message { message: Message::Response { id, result }, .. } = event else {
+            return self.router.handle_event(now, event, network);
+        };
+        if let Ok(Response::Metadata(
+            MetadataResponse::ClusterMap(map) | MetadataResponse::Changed(map),
+        )) = &result
+        {
+            self.router.update_cluster_map(map.clone());
+        }
+        let context = &mut Context { now, network, router: &mut self.router };
+        match Owner::from_request_id(id) {
+            Owner::Request => self.requests.handle_response(context, id, result),
+            Owner::Subscription => self.subscriptions.handle_response(context, id, result),
+            Owner::Producer(shard) => {
+                if let Some(producer) = self.producers.get_mut(&shard) {
+                    producer.handle_response(context, &mut self.cadence, id, result);
+                }
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
+        let now = now.monotonic;
+        let has_route_changed = self.router.take_route_change();
+        let context = &mut Context { now, network, router: &mut self.router };
+        let flush_time = self.cadence.get_flush_time();
+        let mut deadline = None;
+        for producer in self.producers.values_mut() {
+            let producer_deadline = producer.poll(context, flush_time, &mut self.cadence);
+            deadline = select_earliest(deadline, producer_deadline);
+        }
+        deadline = select_earliest(deadline, self.requests.poll(context, has_route_changed));
+        deadline = select_earliest(deadline, self.subscriptions.poll(context, has_route_changed));
+        select_earliest(deadline, self.router.poll(now, network))
+    }
+
+    fn begin_shutdown(&mut self, _now: Now) {
+        self.is_stopping = true;
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.is_stopping && self.producers.values().all(ShardProducer::is_idle)
+    }
+}
+
+/// Returns whether the same request can succeed later without any action of the caller.
+fn is_transient(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::NotLeader { .. }
+            | Error::OutcomeUnknown(_)
+            | Error::Unavailable(_)
+            | Error::Overloaded(_)
+    )
+}
+
+/// Returns the delay before the attempt that follows `failure_count` consecutive failures.
+fn compute_backoff(failure_count: u32) -> Duration {
+    Duration::from_millis(1 << failure_count.min(6))
+}

@@ -1,0 +1,421 @@
+//! Ordered, pipelined, exactly-once appends to one shard.
+//!
+//! Batches have contiguous sequences in a producer session. The shard refuses a gap and answers a
+//! repeated sequence with the original result, so after any failure the producer resends from its
+//! oldest unacknowledged batch.
+//!
+//! # Invariants
+//!
+//! - Results are reported in submission order.
+//! - A batch keeps its session and sequence while any transmission of it may have been saved.
+//! - `NotSaved` is reported only if every transmission of the batch, or of an earlier batch of the
+//!   session, was refused. The session is then abandoned, so the gap is never filled.
+//! - An append whose [`FailureFlag`] is set is not sent.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use tailfold_protocol::{
+    Error, GroupId, MonotonicTime, ProducerId, RequestId,
+    limits::{MAX_APPEND_BATCH_BYTES, MAX_UNACKNOWLEDGED_BATCHES},
+    message::{Message, Request, Response},
+    records::AppendBatch,
+    shard::{Append, AppendResult, ShardRequest, ShardResponse},
+};
+
+use super::{
+    cadence::Cadence,
+    compute_backoff, is_transient,
+    router::{ATTEMPT_TIMEOUT, Context, Destination, Owner, ROUTE_RETRY_INTERVAL, build_request},
+};
+use crate::{AppendError, error::describe_wrong_response};
+
+/// Appends are merged into one batch up to this size.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Send>;
+
+/// Shared by appends that must not overtake each other. The first failure sets it.
+#[derive(Clone, Debug, Default)]
+pub struct FailureFlag(Arc<AtomicBool>);
+
+impl FailureFlag {
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn set_flag(&self) {
+        self.0.store(true, Ordering::Release);
+    }
+}
+
+/// Records of one shard that are saved together.
+pub struct ShardAppend {
+    pub records: AppendBatch,
+    /// The number of records in `records`.
+    pub record_count: usize,
+    /// `None` if later appends do not depend on this one.
+    pub failure_flag: Option<FailureFlag>,
+    pub callback: AppendCallback,
+}
+
+impl ShardAppend {
+    fn fail_append(self, error: AppendError) {
+        self.failure_flag.iter().for_each(FailureFlag::set_flag);
+        (self.callback)(Err(error));
+    }
+}
+
+/// One or more appends under one sequence.
+struct Batch {
+    message: Message,
+    /// Their records have moved to `message`.
+    appends: Vec<ShardAppend>,
+    deadline: MonotonicTime,
+    sent_at: MonotonicTime,
+    /// The latest transmission, until it is answered.
+    request_id: Option<RequestId>,
+    /// The answer to the latest transmission, until all earlier batches are answered.
+    response: Option<Result<AppendResult, Error>>,
+    /// An earlier transmission was not refused.
+    may_be_saved: bool,
+}
+
+impl Batch {
+    fn is_outcome_unknown(&self) -> bool {
+        self.may_be_saved || self.request_id.is_some()
+    }
+
+    fn get_append(&mut self) -> &mut Append {
+        match &mut self.message {
+            Message::Request { request: Request::Shard(ShardRequest::Append(append)), .. } => {
+                append
+            }
+            _ => unreachable!("form_batch builds an append request"),
+        }
+    }
+
+    fn check_response(&self, response: Response) -> Result<AppendResult, Error> {
+        let record_count: usize = self.appends.iter().map(|append| append.record_count).sum();
+        match response {
+            Response::Shard(ShardResponse::Appended(result))
+                if result.outcomes.len() == record_count =>
+            {
+                Ok(result)
+            }
+            _ => Err(Error::OutcomeUnknown(format!("expected {record_count} append outcomes"))),
+        }
+    }
+
+    fn complete_appends(self, result: AppendResult) {
+        let mut outcomes = result.outcomes.into_iter();
+        for append in self.appends {
+            let outcomes = outcomes.by_ref().take(append.record_count).collect();
+            (append.callback)(Ok(AppendResult { timestamp: result.timestamp, outcomes }));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Session {
+    Closed,
+    Opening(RequestId),
+    /// `first_sequence` belongs to the first element of `batches`.
+    Open {
+        producer: ProducerId,
+        first_sequence: u64,
+    },
+}
+
+pub(super) struct ShardProducer {
+    shard: GroupId,
+    session: Session,
+    /// Appends that are in no batch yet, with their deadlines.
+    queue: VecDeque<(ShardAppend, MonotonicTime)>,
+    batches: VecDeque<Batch>,
+    /// The first `sent_count` batches were sent to `destination`.
+    sent_count: usize,
+    destination: Option<Destination>,
+    /// The limit of `sent_count`. It restarts from 1 when the shard is overloaded.
+    window: usize,
+    /// The last response, or the last transmission while none was outstanding.
+    progress_time: MonotonicTime,
+    retry_time: MonotonicTime,
+    failure_count: u32,
+    last_error: Option<Error>,
+}
+
+impl ShardProducer {
+    pub(super) fn new(shard: GroupId) -> Self {
+        Self {
+            shard,
+            session: Session::Closed,
+            queue: VecDeque::new(),
+            batches: VecDeque::new(),
+            sent_count: 0,
+            destination: None,
+            window: MAX_UNACKNOWLEDGED_BATCHES,
+            progress_time: MonotonicTime(0),
+            retry_time: MonotonicTime(0),
+            failure_count: 0,
+            last_error: None,
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.batches.is_empty()
+    }
+
+    pub(super) fn submit_append(&mut self, append: ShardAppend, deadline: MonotonicTime) {
+        let size_bytes = append.records.get_size_bytes();
+        match Error::check_size("the batch", size_bytes, MAX_APPEND_BATCH_BYTES) {
+            Ok(()) => self.queue.push_back((append, deadline)),
+            Err(error) => append.fail_append(AppendError::NotSaved(error)),
+        }
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        context: &mut Context<'_>,
+        cadence: &mut Cadence,
+        id: RequestId,
+        result: Result<Response, Error>,
+    ) {
+        if matches!(self.session, Session::Opening(request_id) if request_id == id) {
+            self.session = Session::Closed;
+            match result {
+                Ok(Response::Shard(ShardResponse::Producer(producer))) => {
+                    self.session = Session::Open { producer, first_sequence: 0 };
+                }
+                Ok(_) => self.handle_refusal(context, describe_wrong_response("Producer")),
+                Err(error) => self.handle_refusal(context, error),
+            }
+            return;
+        }
+        let Some(batch) = self.batches.iter_mut().find(|batch| batch.request_id == Some(id)) else {
+            return;
+        };
+        let response = result.and_then(|response| batch.check_response(response));
+        batch.may_be_saved |= matches!(response, Ok(_) | Err(Error::OutcomeUnknown(_)));
+        (batch.request_id, batch.response) = (None, Some(response));
+        self.progress_time = context.now;
+        // Responses to transmissions from before the last refusal wait for the resend.
+        while self.sent_count > 0
+            && let Some(response) = self.batches[0].response.take()
+        {
+            match response {
+                Ok(result) => {
+                    let batch = self.pop_acknowledged_batch();
+                    cadence.record_round_trip(context.now.duration_since(batch.sent_at));
+                    batch.complete_appends(result);
+                }
+                Err(error) => self.handle_refusal(context, error),
+            }
+        }
+    }
+
+    fn pop_acknowledged_batch(&mut self) -> Batch {
+        if let Session::Open { first_sequence, .. } = &mut self.session {
+            *first_sequence += 1;
+        }
+        self.sent_count -= 1;
+        self.window = MAX_UNACKNOWLEDGED_BATCHES.min(self.window + 1);
+        (self.failure_count, self.last_error) = (0, None);
+        self.batches.pop_front().expect("sent_count was positive")
+    }
+
+    /// Handles the refusal of the oldest batch or of the session.
+    fn handle_refusal(&mut self, context: &mut Context<'_>, error: Error) {
+        if let Some(destination) = self.destination {
+            context.router.report_failure(self.shard, destination, Some(&error));
+        }
+        let is_unknown = self.batches.front().is_some_and(Batch::is_outcome_unknown);
+        match error {
+            Error::ProducerExpired if !is_unknown => self.close_session(),
+            Error::Overloaded(_) => self.window = 1,
+            // The shard installs a deployment shortly after the map shows it.
+            Error::UnknownApplication(_) | Error::SequenceGap { .. } => {}
+            // Only an accepted retry reveals whether an earlier transmission was saved.
+            Error::DiskFull { .. } if is_unknown => {}
+            _ if is_transient(&error) => {}
+            _ if matches!(self.session, Session::Open { .. }) => return self.fail_batches(error),
+            _ => {
+                self.fail_batches(error.clone());
+                return self.fail_queue(MonotonicTime(u64::MAX), &error);
+            }
+        }
+        self.sent_count = 0;
+        self.retry_time = context.now + compute_backoff(self.failure_count);
+        self.failure_count += 1;
+        self.last_error = Some(error);
+    }
+
+    /// Abandons a session in which no remaining batch is saved.
+    fn close_session(&mut self) {
+        (self.session, self.sent_count) = (Session::Closed, 0);
+        for batch in &mut self.batches {
+            (batch.request_id, batch.response, batch.may_be_saved) = (None, None, false);
+        }
+    }
+
+    fn fail_batches(&mut self, error: Error) {
+        // A batch can be saved only after all earlier ones.
+        let mut is_unknown = true;
+        for mut batch in self.batches.drain(..) {
+            is_unknown &= batch.is_outcome_unknown();
+            if let Some(Ok(result)) = batch.response.take() {
+                batch.complete_appends(result);
+                continue;
+            }
+            let classify =
+                if is_unknown { AppendError::OutcomeUnknown } else { AppendError::NotSaved };
+            for append in batch.appends {
+                append.fail_append(classify(error.clone()));
+            }
+        }
+        self.close_session();
+    }
+
+    /// Fails the queued appends whose deadline is at most `time`.
+    fn fail_queue(&mut self, time: MonotonicTime, error: &Error) {
+        while let Some((append, _)) = self.queue.pop_front_if(|(_, deadline)| *deadline <= time) {
+            append.fail_append(AppendError::NotSaved(error.clone()));
+        }
+    }
+
+    fn get_deadline(&self) -> Option<MonotonicTime> {
+        let batch_deadline = self.batches.front().map(|batch| batch.deadline);
+        batch_deadline.or(self.queue.front().map(|(_, deadline)| *deadline))
+    }
+
+    fn is_awaiting_response(&self) -> bool {
+        self.sent_count > 0 || matches!(self.session, Session::Opening(_))
+    }
+
+    /// Sends what is due. New batches are formed from `flush_time`.
+    pub(super) fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        flush_time: MonotonicTime,
+        cadence: &mut Cadence,
+    ) -> Option<MonotonicTime> {
+        let now = context.now;
+        if now >= self.get_deadline()? {
+            let error = context.router.describe_timeout(self.shard, self.last_error.clone());
+            self.fail_batches(error.clone());
+            self.fail_queue(now, &error);
+        }
+        let deadline = self.get_deadline()?;
+        let Some(destination) = self.update_destination(context) else {
+            return Some(deadline.min(now + ROUTE_RETRY_INTERVAL));
+        };
+        if now < self.retry_time {
+            return Some(deadline.min(self.retry_time));
+        }
+        if !self.is_awaiting_response() {
+            self.progress_time = now;
+        }
+        let mut next_poll = deadline.min(self.progress_time + ATTEMPT_TIMEOUT);
+        if let Session::Closed = self.session {
+            let mut message = build_request(self.shard, Request::Shard(ShardRequest::OpenProducer));
+            let id = context.send_request(destination, Owner::Producer(self.shard), &mut message);
+            self.session = Session::Opening(id);
+        }
+        let Session::Open { producer, first_sequence } = self.session else {
+            return Some(next_poll);
+        };
+        while self.sent_count < self.window {
+            if self.sent_count == self.batches.len() {
+                if now < flush_time && !self.queue.is_empty() {
+                    next_poll = next_poll.min(flush_time);
+                    break;
+                }
+                let Some(batch) = self.form_batch() else { break };
+                self.batches.push_back(batch);
+                cadence.record_flush(now);
+            }
+            let batch = &mut self.batches[self.sent_count];
+            let append = batch.get_append();
+            append.producer = producer;
+            append.sequence = first_sequence + self.sent_count as u64;
+            append.first_unacknowledged_sequence = first_sequence;
+            batch.may_be_saved = batch.is_outcome_unknown();
+            let id =
+                context.send_request(destination, Owner::Producer(self.shard), &mut batch.message);
+            (batch.request_id, batch.response, batch.sent_at) = (Some(id), None, now);
+            self.sent_count += 1;
+        }
+        Some(next_poll)
+    }
+
+    /// Restarts the transmissions if the leader has changed or does not answer.
+    fn update_destination(&mut self, context: &mut Context<'_>) -> Option<Destination> {
+        if self.is_awaiting_response()
+            && context.now >= self.progress_time + ATTEMPT_TIMEOUT
+            && let Some(destination) = self.destination.take()
+        {
+            context.router.report_failure(self.shard, destination, None);
+            self.restart_transmissions();
+        }
+        let destination = context.router.find_leader(context.now, self.shard);
+        let previous = std::mem::replace(&mut self.destination, destination);
+        if previous != destination {
+            self.restart_transmissions();
+            if destination.map(Destination::get_term) > previous.map(Destination::get_term) {
+                self.retry_time = context.now;
+            }
+        }
+        destination
+    }
+
+    fn restart_transmissions(&mut self) {
+        self.sent_count = 0;
+        if let Session::Opening(_) = self.session {
+            self.session = Session::Closed;
+        }
+    }
+
+    fn form_batch(&mut self) -> Option<Batch> {
+        let mut records = AppendBatch::default();
+        let mut appends = Vec::new();
+        let mut batch_deadline = None;
+        while let Some((mut append, deadline)) = self.queue.pop_front_if(|(append, _)| {
+            appends.is_empty()
+                || records.get_size_bytes() + append.records.get_size_bytes() <= TARGET_BATCH_BYTES
+        }) {
+            if append.failure_flag.as_ref().is_some_and(FailureFlag::is_set) {
+                let cause = "an earlier append of the same producer failed".into();
+                append.fail_append(AppendError::NotSaved(Error::Unavailable(cause)));
+                continue;
+            }
+            let bytes = std::mem::take(&mut append.records.0);
+            if appends.is_empty() {
+                records.0 = bytes;
+            } else {
+                records.0.extend_from_slice(&bytes);
+            }
+            appends.push(append);
+            batch_deadline.get_or_insert(deadline);
+        }
+        let append = Append {
+            producer: ProducerId(0),
+            sequence: 0,
+            first_unacknowledged_sequence: 0,
+            records,
+        };
+        Some(Batch {
+            deadline: batch_deadline?,
+            message: build_request(self.shard, Request::Shard(ShardRequest::Append(append))),
+            appends,
+            sent_at: MonotonicTime(0),
+            request_id: None,
+            response: None,
+            may_be_saved: false,
+        })
+    }
+}

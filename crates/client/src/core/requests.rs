@@ -1,0 +1,215 @@
+//! Requests with one response. Each is idempotent, so it is resent after any transient failure.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_protocol::{
+    Error, GroupId, MonotonicTime, NodeId, RequestId,
+    message::{Message, Request, Response},
+    metadata::MetadataRequest,
+    shard::{ShardRequest, WorkloadQuery},
+    time::select_earliest,
+};
+
+use super::{
+    compute_backoff, is_transient,
+    router::{ATTEMPT_TIMEOUT, Context, Destination, Owner, ROUTE_RETRY_INTERVAL, build_request},
+};
+
+const MAX_PENDING_REQUESTS: usize = 1 << 16;
+
+pub type ResponseCallback = Box<dyn FnOnce(Result<Response, Error>) + Send>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    Leader(GroupId),
+    /// The lane of the group on one node. Fails at once if the node is unreachable.
+    Replica(GroupId, NodeId),
+}
+
+struct PendingRequest {
+    recipient: Recipient,
+    message: Message,
+    callback: ResponseCallback,
+    deadline: MonotonicTime,
+    /// How long the node may hold the request by design.
+    wait: Duration,
+    /// Set while a transmission is unanswered.
+    destination: Option<Destination>,
+    /// The end of the current transmission or backoff.
+    retry_time: MonotonicTime,
+    failure_count: u32,
+    last_error: Option<Error>,
+    is_change: bool,
+    may_have_taken_effect: bool,
+}
+
+impl PendingRequest {
+    fn find_destination(&self, context: &mut Context<'_>) -> Option<Destination> {
+        match self.recipient {
+            Recipient::Leader(group) => context.router.find_leader(context.now, group),
+            Recipient::Replica(group, node) => context.router.find_node(group, node),
+        }
+    }
+
+    fn report_failure(&mut self, context: &mut Context<'_>, error: Option<&Error>) {
+        if let (Some(destination), Recipient::Leader(group)) = (self.destination, self.recipient) {
+            context.router.report_failure(group, destination, error);
+        }
+    }
+
+    /// Returns the error that ends an unsent request, if any.
+    fn find_final_error(&mut self, context: &Context<'_>) -> Option<Error> {
+        let is_expired = context.now >= self.deadline;
+        match self.recipient {
+            Recipient::Leader(group) => {
+                is_expired.then(|| context.router.describe_timeout(group, self.last_error.take()))
+            }
+            Recipient::Replica(group, node) => {
+                let failure = context.router.get_link_failure(group, node);
+                let failure = failure.or(is_expired.then_some("no answer before the timeout"))?;
+                Some(Error::Unavailable(format!("{node} is unreachable: {failure}")))
+            }
+        }
+    }
+
+    fn fail_request(self, error: Error) {
+        let is_unknown = self.is_change && self.may_have_taken_effect;
+        (self.callback)(Err(if is_unknown {
+            Error::OutcomeUnknown(error.to_string())
+        } else {
+            error
+        }));
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    sent: BTreeMap<RequestId, PendingRequest>,
+    /// Without a destination, or in backoff.
+    delayed: Vec<PendingRequest>,
+    submitted: Vec<PendingRequest>,
+    /// No request in `sent` or `delayed` needs attention earlier, unless a route changes.
+    next_check: Option<MonotonicTime>,
+}
+
+impl Requests {
+    pub(super) fn submit_request(
+        &mut self,
+        now: MonotonicTime,
+        recipient: Recipient,
+        request: Request,
+        timeout: Duration,
+        callback: ResponseCallback,
+    ) {
+        if self.sent.len() + self.delayed.len() + self.submitted.len() >= MAX_PENDING_REQUESTS {
+            let cause = format!("the client has {MAX_PENDING_REQUESTS} unanswered requests");
+            return callback(Err(Error::Overloaded(cause)));
+        }
+        let wait = match &request {
+            Request::Shard(ShardRequest::Read {
+                query: WorkloadQuery::Outputs { wait, .. },
+                ..
+            }) => *wait,
+            _ => Duration::ZERO,
+        };
+        let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;
+        self.submitted.push(PendingRequest {
+            recipient,
+            is_change: matches!(request, Request::Metadata(MetadataRequest::Change { .. })),
+            message: build_request(group, request),
+            callback,
+            deadline: now + timeout + wait,
+            wait,
+            destination: None,
+            retry_time: now,
+            failure_count: 0,
+            last_error: None,
+            may_have_taken_effect: false,
+        });
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        context: &mut Context<'_>,
+        id: RequestId,
+        result: Result<Response, Error>,
+    ) {
+        let Some(mut request) = self.sent.remove(&id) else { return };
+        match result {
+            Err(error)
+                if matches!(request.recipient, Recipient::Leader(_)) && is_transient(&error) =>
+            {
+                request.report_failure(context, Some(&error));
+                request.may_have_taken_effect |= matches!(error, Error::OutcomeUnknown(_));
+                request.destination = None;
+                request.retry_time = context.now + compute_backoff(request.failure_count);
+                request.failure_count += 1;
+                request.last_error = Some(error);
+                self.submitted.push(request);
+            }
+            result => (request.callback)(result),
+        }
+    }
+
+    pub(super) fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        has_route_changed: bool,
+    ) -> Option<MonotonicTime> {
+        if has_route_changed || self.next_check.is_some_and(|time| time <= context.now) {
+            self.next_check = None;
+            self.submitted.append(&mut self.delayed);
+            self.abandon_transmissions(context);
+        }
+        for request in std::mem::take(&mut self.submitted) {
+            self.send_request(context, request);
+        }
+        self.next_check
+    }
+
+    /// Returns to `submitted` each request that timed out or whose destination changed.
+    fn abandon_transmissions(&mut self, context: &mut Context<'_>) {
+        let abandoned = self.sent.extract_if(.., |_, request| {
+            let check_time = request.retry_time.min(request.deadline);
+            if context.now >= request.retry_time {
+                request.report_failure(context, None);
+                request.failure_count += 1;
+            }
+            if context.now >= check_time || request.find_destination(context) != request.destination
+            {
+                return true;
+            }
+            self.next_check = select_earliest(self.next_check, Some(check_time));
+            false
+        });
+        let abandoned: Vec<_> = abandoned.collect();
+        self.submitted.extend(abandoned.into_iter().map(|(_, request)| PendingRequest {
+            destination: None,
+            retry_time: context.now,
+            may_have_taken_effect: true,
+            ..request
+        }));
+    }
+
+    fn send_request(&mut self, context: &mut Context<'_>, mut request: PendingRequest) {
+        if let Some(error) = request.find_final_error(context) {
+            return request.fail_request(error);
+        }
+        let (now, deadline) = (context.now, request.deadline);
+        let check_time;
+        if now < request.retry_time {
+            check_time = request.retry_time;
+            self.delayed.push(request);
+        } else if let Some(destination) = request.find_destination(context) {
+            // Later attempts last longer, so that a slow read completes.
+            check_time = now + request.wait + ATTEMPT_TIMEOUT * (1 + request.failure_count.min(3));
+            (request.destination, request.retry_time) = (Some(destination), check_time);
+            let id = context.send_request(destination, Owner::Request, &mut request.message);
+            self.sent.insert(id, request);
+        } else {
+            check_time = now + ROUTE_RETRY_INTERVAL;
+            self.delayed.push(request);
+        }
+        self.next_check = select_earliest(self.next_check, Some(check_time.min(deadline)));
+    }
+}

@@ -1,0 +1,368 @@
+//! Keeps a connection to every log node on each lane in use, and tracks each group's leader.
+//!
+//! A frozen leader's connection stays open. Its successor announces itself on another connection,
+//! which changes the group's [`Destination`]; whoever sent a request to the old one then resends.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tailfold_protocol::{
+    ConnectionId, Error, GroupId, LaneId, MonotonicTime, NodeId, RequestId, Role, Term,
+    access::Token,
+    cluster::ClusterMap,
+    machine::{Event, Network, Target},
+    message::{Message, Request},
+    time::select_earliest,
+};
+
+/// How often a request without a destination looks for one.
+pub(super) const ROUTE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// After this long without a response or an announcement, a request goes to another replica.
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
+const OWNER_BITS: u32 = 20;
+
+/// The component that sent a request. It is encoded in the low bits of the request id.
+#[derive(Clone, Copy)]
+pub(super) enum Owner {
+    Request,
+    Subscription,
+    Producer(GroupId),
+}
+
+impl Owner {
+    pub(super) fn from_request_id(id: RequestId) -> Self {
+        match id.0 % (1 << OWNER_BITS) {
+            0 => Self::Request,
+            1 => Self::Subscription,
+            code => Self::Producer(GroupId(code as u32 - 2)),
+        }
+    }
+
+    fn get_code(self) -> u64 {
+        match self {
+            Self::Request => 0,
+            Self::Subscription => 1,
+            Self::Producer(shard) => u64::from(shard.0) + 2,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Destination {
+    pub(super) connection: ConnectionId,
+    node: NodeId,
+    term: Term,
+}
+
+impl Destination {
+    pub(super) fn get_term(self) -> Term {
+        self.term
+    }
+}
+
+pub(super) struct Context<'a> {
+    pub(super) now: MonotonicTime,
+    pub(super) network: &'a mut dyn Network,
+    pub(super) router: &'a mut Router,
+}
+
+impl Context<'_> {
+    /// Sends a [`Message::Request`] under a new id, so that each response belongs to one
+    /// transmission.
+    pub(super) fn send_request(
+        &mut self,
+        destination: Destination,
+        owner: Owner,
+        message: &mut Message,
+    ) -> RequestId {
+        self.router.request_count += 1;
+        let new_id = RequestId(self.router.request_count << OWNER_BITS | owner.get_code());
+        if let Message::Request { id, .. } = message {
+            *id = new_id;
+        }
+        self.network.send(destination.connection, message);
+        new_id
+    }
+}
+
+/// Returns a message for [`Context::send_request`].
+pub(super) fn build_request(group: GroupId, request: Request) -> Message {
+    Message::Request { id: RequestId(0), group, request }
+}
+
+struct Link {
+    target: Target,
+    connection: Option<ConnectionId>,
+    is_established: bool,
+    reconnect_time: MonotonicTime,
+    reconnect_delay: Duration,
+    /// Why the last connection ended. Cleared by the first message on a later one.
+    failure: Option<String>,
+}
+
+#[derive(Default)]
+struct Route {
+    term: Term,
+    /// The presumed leader.
+    node: Option<NodeId>,
+    /// When to try another replica, while `node` is unknown or not connected.
+    fallback_time: Option<MonotonicTime>,
+    fallback_count: usize,
+}
+
+pub(super) struct Router {
+    cluster_map: Arc<ClusterMap>,
+    /// False while the map is the one from the configuration.
+    is_map_received: bool,
+    has_map_update: bool,
+    token: Option<Token>,
+    lanes: BTreeSet<LaneId>,
+    links: BTreeMap<(LaneId, NodeId), Link>,
+    routes: BTreeMap<GroupId, Route>,
+    has_route_changed: bool,
+    /// When `links` must next be compared with the map and reconnected.
+    next_link_check: Option<MonotonicTime>,
+    request_count: u64,
+}
+
+impl Router {
+    pub(super) fn new(cluster_map: Arc<ClusterMap>, token: Option<Token>) -> Self {
+        Self {
+            lanes: BTreeSet::from([cluster_map.get_lane(GroupId::METADATA)]),
+            cluster_map,
+            is_map_received: false,
+            has_map_update: false,
+            token,
+            links: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            has_route_changed: false,
+            next_link_check: Some(MonotonicTime(0)),
+            request_count: 0,
+        }
+    }
+
+    pub(super) fn get_cluster_map(&self) -> &Arc<ClusterMap> {
+        &self.cluster_map
+    }
+
+    pub(super) fn take_cluster_map_update(&mut self) -> Option<Arc<ClusterMap>> {
+        std::mem::take(&mut self.has_map_update).then(|| self.cluster_map.clone())
+    }
+
+    pub(super) fn take_route_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_route_changed)
+    }
+
+    pub(super) fn update_cluster_map(&mut self, map: Arc<ClusterMap>) {
+        if map.version > self.get_known_version() {
+            self.cluster_map = map;
+            (self.is_map_received, self.has_map_update) = (true, true);
+            self.next_link_check = Some(MonotonicTime(0));
+        }
+    }
+
+    /// The configured map has no token hashes, so a node's copy of the same version replaces it.
+    fn get_known_version(&self) -> u64 {
+        self.cluster_map.version.saturating_sub(u64::from(!self.is_map_received))
+    }
+
+    /// Returns the connection to `node` on the lane of `group`.
+    pub(super) fn find_node(&mut self, group: GroupId, node: NodeId) -> Option<Destination> {
+        let lane = self.use_lane(group);
+        let link = self.links.get(&(lane, node)).filter(|link| link.is_established)?;
+        Some(Destination { connection: link.connection?, node, term: Term(0) })
+    }
+
+    pub(super) fn find_leader(
+        &mut self,
+        now: MonotonicTime,
+        group: GroupId,
+    ) -> Option<Destination> {
+        self.use_lane(group);
+        let &mut Route { term, node, .. } = self.routes.entry(group).or_default();
+        let destination = node.and_then(|node| self.find_node(group, node));
+        let route = self.routes.entry(group).or_default();
+        if let Some(destination) = destination {
+            route.fallback_time = None;
+            return Some(Destination { term, ..destination });
+        }
+        if now >= *route.fallback_time.get_or_insert(now + ROUTE_RETRY_INTERVAL) {
+            self.select_next_replica(group);
+        }
+        None
+    }
+
+    fn use_lane(&mut self, group: GroupId) -> LaneId {
+        let lane = self.cluster_map.get_lane(group);
+        if self.lanes.insert(lane) {
+            self.next_link_check = Some(MonotonicTime(0));
+        }
+        lane
+    }
+
+    /// Presumes that another connected replica leads. If it does not, its refusal names the leader.
+    fn select_next_replica(&mut self, group: GroupId) {
+        let lane = self.cluster_map.get_lane(group);
+        let Some(placement) = self.cluster_map.get_placement(group) else { return };
+        let route = self.routes.entry(group).or_default();
+        let candidates: Vec<_> = (placement.replicas.iter())
+            .filter(|node| Some(**node) != route.node)
+            .filter(|node| self.links.get(&(lane, **node)).is_some_and(|link| link.is_established))
+            .collect();
+        if let Some(index) = route.fallback_count.checked_rem(candidates.len()) {
+            route.node = Some(*candidates[index]);
+            route.fallback_count += 1;
+            route.fallback_time = None;
+            self.has_route_changed = true;
+        }
+    }
+
+    /// Learns from a request to `destination` that failed with `error`, or timed out if `None`.
+    pub(super) fn report_failure(
+        &mut self,
+        group: GroupId,
+        destination: Destination,
+        error: Option<&Error>,
+    ) {
+        let route = self.routes.entry(group).or_default();
+        if (route.node, route.term) != (Some(destination.node), destination.term) {
+            return;
+        }
+        match error {
+            Some(Error::NotLeader { leader: Some(leader), .. }) => {
+                route.node = Some(*leader);
+                self.has_route_changed = true;
+            }
+            Some(Error::NotLeader { leader: None, .. }) | None => self.select_next_replica(group),
+            Some(_) => {}
+        }
+    }
+
+    /// Returns why `node` is not connected on the lane of `group`, unless the first attempt is
+    /// still in progress.
+    pub(super) fn get_link_failure(&self, group: GroupId, node: NodeId) -> Option<&str> {
+        let link = self.links.get(&(self.cluster_map.get_lane(group), node))?;
+        link.failure.as_deref()
+    }
+
+    /// Returns the error of an operation on `group` that has reached its deadline.
+    pub(super) fn describe_timeout(&self, group: GroupId, last_error: Option<Error>) -> Error {
+        let mut causes = match last_error {
+            Some(Error::NotLeader { .. }) => vec!["no replica reports a reachable leader".into()],
+            Some(Error::Unavailable(cause) | Error::OutcomeUnknown(cause)) => vec![cause],
+            Some(error) => return error,
+            None => Vec::new(),
+        };
+        let replicas = self.cluster_map.get_placement(group).map(|placement| &placement.replicas);
+        causes.extend(replicas.into_iter().flatten().filter_map(|node| {
+            Some(format!("no connection to {node} ({})", self.get_link_failure(group, *node)?))
+        }));
+        let group = match group {
+            GroupId::METADATA => "the metadata group".into(),
+            shard => format!("shard {shard}"),
+        };
+        causes.insert(0, format!("{group} did not answer before the timeout"));
+        Error::Unavailable(causes.join("; "))
+    }
+
+    pub(super) fn handle_event(
+        &mut self,
+        now: MonotonicTime,
+        event: Event,
+        network: &mut dyn Network,
+    ) {
+        let (Event::Connected { connection, .. }
+        | Event::Message { connection, .. }
+        | Event::Disconnected { connection, .. }) = event;
+        let known_version = self.get_known_version();
+        let Some(link) = self.links.values_mut().find(|link| link.connection == Some(connection))
+        else {
+            return;
+        };
+        self.has_route_changed = true;
+        match event {
+            Event::Connected { .. } => {
+                link.is_established = true;
+                if let Some(token) = &self.token {
+                    network.send(connection, &Message::Authenticate(token.clone()));
+                }
+                if link.target.lane == self.cluster_map.get_lane(GroupId::METADATA) {
+                    network.send(connection, &Message::WatchClusterMap { known_version });
+                }
+            }
+            Event::Message { message, peer, .. } => {
+                (link.failure, link.reconnect_delay) = (None, MIN_RECONNECT_DELAY);
+                match message {
+                    Message::Leaders(leaders) => self.handle_leaders(peer, leaders),
+                    Message::ClusterMap(map) => self.update_cluster_map(map),
+                    _ => {}
+                }
+            }
+            Event::Disconnected { reason, .. } => {
+                (link.connection, link.is_established, link.failure) = (None, false, Some(reason));
+                link.reconnect_time = now + link.reconnect_delay;
+                link.reconnect_delay = MAX_RECONNECT_DELAY.min(link.reconnect_delay * 2);
+                self.next_link_check = Some(now);
+            }
+        }
+    }
+
+    fn handle_leaders(&mut self, peer: NodeId, leaders: Vec<(GroupId, Term, NodeId)>) {
+        for (group, term, leader) in leaders {
+            let route = self.routes.entry(group).or_default();
+            if term > route.term || term == route.term && leader == peer {
+                (route.term, route.node, route.fallback_time) = (term, Some(leader), None);
+            }
+        }
+    }
+
+    /// Opens and closes connections to follow the map. Returns the time of the next call.
+    pub(super) fn poll(
+        &mut self,
+        now: MonotonicTime,
+        network: &mut dyn Network,
+    ) -> Option<MonotonicTime> {
+        if self.next_link_check.is_some_and(|time| time <= now) {
+            self.update_links(network);
+            self.next_link_check = None;
+            for link in self.links.values_mut().filter(|link| link.connection.is_none()) {
+                if now >= link.reconnect_time {
+                    link.connection = Some(network.connect(&link.target));
+                } else {
+                    self.next_link_check =
+                        select_earliest(self.next_link_check, Some(link.reconnect_time));
+                }
+            }
+        }
+        if self.has_route_changed { Some(now) } else { self.next_link_check }
+    }
+
+    fn update_links(&mut self, network: &mut dyn Network) {
+        self.links.retain(|(_, node), link| {
+            let info = self.cluster_map.nodes.get(node);
+            let is_current = info.is_some_and(|info| info.address == link.target.address);
+            if let Some(connection) = link.connection.filter(|_| !is_current) {
+                network.close(connection);
+                self.has_route_changed = true;
+            }
+            is_current
+        });
+        for &lane in &self.lanes {
+            for (node, info) in self.cluster_map.list_nodes(Role::Log) {
+                self.links.entry((lane, node)).or_insert_with(|| Link {
+                    target: Target { node, address: info.address.clone(), lane },
+                    connection: None,
+                    is_established: false,
+                    reconnect_time: MonotonicTime(0),
+                    reconnect_delay: MIN_RECONNECT_DELAY,
+                    failure: None,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Subscriptions to single shards, which resume at their position after any transient failure.
+//!
+//! # Invariants
+//!
+//! - Only responses to the latest `Subscribe` request reach the sink, so no output repeats.
+//! - The sink receives at most the granted credit plus one batch for each `Subscribe` request.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_protocol::{
+    AppId, Error, GroupId, MonotonicTime, OutputSequence, RequestId,
+    message::{Request, Response},
+    records::KeyedOutputBatch,
+    shard::{ShardRequest, ShardResponse, SubscriptionStart},
+    time::select_earliest,
+};
+
+use super::{
+    compute_backoff, is_transient,
+    router::{ATTEMPT_TIMEOUT, Context, Destination, Owner, ROUTE_RETRY_INTERVAL, build_request},
+};
+use crate::error::describe_wrong_response;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SubscriptionId(pub u64);
+
+/// Consecutive outputs of one shard. It can be empty and only advance `next_sequence`.
+#[derive(Clone, Debug)]
+pub struct OutputChunk {
+    pub shard: GroupId,
+    pub outputs: KeyedOutputBatch,
+    pub next_sequence: OutputSequence,
+}
+
+/// Receives the chunks in order. An error ends the subscription.
+pub type OutputSink = Box<dyn FnMut(Result<OutputChunk, Error>) + Send>;
+
+pub struct ShardSubscription {
+    pub shard: GroupId,
+    pub app: AppId,
+    pub key_prefix: String,
+    pub start: SubscriptionStart,
+    pub credit_bytes: u32,
+    pub sink: OutputSink,
+}
+
+struct Stream {
+    /// `start` advances with each chunk.
+    subscription: ShardSubscription,
+    /// Granted and not used. Negative after a batch that exceeded it.
+    credit_bytes: i64,
+    /// The part of `credit_bytes` that the leader does not know.
+    unsent_credit_bytes: u32,
+    request: Option<(Destination, RequestId)>,
+    /// Set until the current request has a response.
+    deadline: Option<MonotonicTime>,
+    /// The end of the current attempt or backoff, while `deadline` is set.
+    retry_time: MonotonicTime,
+    failure_count: u32,
+    last_error: Option<Error>,
+}
+
+impl Stream {
+    fn send_to_leader(&self, context: &mut Context<'_>, request: ShardRequest) {
+        if let Some((destination, _)) = self.request {
+            let mut message = build_request(self.subscription.shard, Request::Shard(request));
+            context.send_request(destination, Owner::Subscription, &mut message);
+        }
+    }
+
+    fn cancel_request(&mut self, context: &mut Context<'_>, index: &mut RequestIndex) {
+        if let Some((_, subscription)) = self.request {
+            self.send_to_leader(context, ShardRequest::Unsubscribe { subscription });
+            index.remove(&subscription);
+            (self.request, self.retry_time) = (None, context.now);
+        }
+    }
+
+    fn send_request(&mut self, context: &mut Context<'_>, destination: Destination) -> RequestId {
+        let ShardSubscription { shard, app, start, ref key_prefix, .. } = self.subscription;
+        let credit_bytes = self.credit_bytes.clamp(0, u32::MAX.into()) as u32;
+        let request =
+            ShardRequest::Subscribe { app, key_prefix: key_prefix.clone(), start, credit_bytes };
+        let mut message = build_request(shard, Request::Shard(request));
+        let id = context.send_request(destination, Owner::Subscription, &mut message);
+        self.request = Some((destination, id));
+        self.unsent_credit_bytes = 0;
+        self.retry_time = context.now + ATTEMPT_TIMEOUT;
+        id
+    }
+}
+
+type RequestIndex = BTreeMap<RequestId, SubscriptionId>;
+
+pub(super) struct Subscriptions {
+    timeout: Duration,
+    streams: BTreeMap<SubscriptionId, Stream>,
+    by_request: RequestIndex,
+    credited: Vec<SubscriptionId>,
+    cancelled: Vec<Stream>,
+    next_check: Option<MonotonicTime>,
+}
+
+impl Subscriptions {
+    pub(super) fn new(timeout: Duration) -> Self {
+        let (streams, by_request, credited, cancelled, next_check) = Default::default();
+        Self { timeout, streams, by_request, credited, cancelled, next_check }
+    }
+
+    pub(super) fn subscribe(&mut self, id: SubscriptionId, subscription: ShardSubscription) {
+        let stream = Stream {
+            credit_bytes: subscription.credit_bytes.into(),
+            subscription,
+            unsent_credit_bytes: 0,
+            request: None,
+            deadline: None,
+            retry_time: MonotonicTime(0),
+            failure_count: 0,
+            last_error: None,
+        };
+        self.cancelled.extend(self.streams.insert(id, stream));
+        self.next_check = Some(MonotonicTime(0));
+    }
+
+    pub(super) fn add_credit(&mut self, id: SubscriptionId, credit_bytes: u32) {
+        if let Some(stream) = self.streams.get_mut(&id) {
+            stream.credit_bytes += i64::from(credit_bytes);
+            stream.unsent_credit_bytes = stream.unsent_credit_bytes.saturating_add(credit_bytes);
+            self.credited.push(id);
+        }
+    }
+
+    pub(super) fn unsubscribe(&mut self, id: SubscriptionId) {
+        self.cancelled.extend(self.streams.remove(&id));
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        context: &mut Context<'_>,
+        request_id: RequestId,
+        result: Result<Response, Error>,
+    ) {
+        let Some(&id) = self.by_request.get(&request_id) else { return };
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        let shard = stream.subscription.shard;
+        let error = match result {
+            Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence })) => {
+                stream.credit_bytes -= outputs.get_size_bytes() as i64;
+                stream.subscription.start = SubscriptionStart::At(next_sequence);
+                (stream.deadline, stream.failure_count, stream.last_error) = (None, 0, None);
+                return (stream.subscription.sink)(Ok(OutputChunk {
+                    shard,
+                    outputs,
+                    next_sequence,
+                }));
+            }
+            Ok(_) => describe_wrong_response("Subscription"),
+            Err(error) => error,
+        };
+        self.by_request.remove(&request_id);
+        if let Some((destination, _)) = stream.request.take() {
+            context.router.report_failure(shard, destination, Some(&error));
+        }
+        if is_transient(&error) || matches!(error, Error::UnknownApplication(_)) {
+            stream.retry_time = context.now + compute_backoff(stream.failure_count);
+            stream.failure_count += 1;
+            stream.last_error = Some(error);
+            self.next_check = Some(context.now);
+        } else {
+            (stream.subscription.sink)(Err(error));
+            self.streams.remove(&id);
+        }
+    }
+
+    pub(super) fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        has_route_changed: bool,
+    ) -> Option<MonotonicTime> {
+        for mut stream in self.cancelled.drain(..) {
+            stream.cancel_request(context, &mut self.by_request);
+        }
+        if has_route_changed || self.next_check.is_some_and(|time| time <= context.now) {
+            self.check_streams(context);
+        }
+        for id in self.credited.drain(..) {
+            if let Some(stream) = self.streams.get_mut(&id)
+                && let Some((_, subscription)) = stream.request
+            {
+                let credit_bytes = std::mem::take(&mut stream.unsent_credit_bytes);
+                stream.send_to_leader(
+                    context,
+                    ShardRequest::AddCredit { subscription, credit_bytes },
+                );
+            }
+        }
+        self.next_check
+    }
+
+    /// Subscribes each stream that has no request at the current leader.
+    fn check_streams(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        self.next_check = None;
+        self.streams.retain(|id, stream| {
+            let shard = stream.subscription.shard;
+            if let Some((destination, _)) = stream.request {
+                let has_timed_out = stream.deadline.is_some() && now >= stream.retry_time;
+                if has_timed_out {
+                    context.router.report_failure(shard, destination, None);
+                }
+                if has_timed_out || context.router.find_leader(now, shard) != Some(destination) {
+                    stream.cancel_request(context, &mut self.by_request);
+                } else if stream.deadline.is_none() {
+                    return true;
+                }
+            }
+            let deadline = *stream.deadline.get_or_insert(now + self.timeout);
+            if now >= deadline {
+                stream.cancel_request(context, &mut self.by_request);
+                let error = context.router.describe_timeout(shard, stream.last_error.take());
+                (stream.subscription.sink)(Err(error));
+                return false;
+            }
+            if stream.request.is_none()
+                && now >= stream.retry_time
+                && let Some(destination) = context.router.find_leader(now, shard)
+            {
+                self.by_request.insert(stream.send_request(context, destination), *id);
+            }
+            let check_time = if now < stream.retry_time {
+                stream.retry_time
+            } else {
+                now + ROUTE_RETRY_INTERVAL
+            };
+            self.next_check = select_earliest(self.next_check, Some(check_time.min(deadline)));
+            true
+        });
+    }
+}

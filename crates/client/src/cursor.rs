@@ -1,0 +1,108 @@
+//! The position of a subscription.
+//!
+//! The text form is URL-safe base64 of `version: u8`, the fields in postcard, and a checksum.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{AppId, Error, GroupId, OutputSequence, codec};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The next output of each subscribed shard. It is valid for one application of one cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    scope: u32,
+    pub(crate) positions: BTreeMap<GroupId, OutputSequence>,
+}
+
+impl Cursor {
+    pub(crate) fn new(cluster_id: &str, app: AppId) -> Self {
+        let scope = xxh3_64_with_seed(cluster_id.as_bytes(), app.0.into()) as u32;
+        Self { scope, positions: BTreeMap::new() }
+    }
+
+    pub(crate) fn has_same_scope(&self, other: &Self) -> bool {
+        self.scope == other.scope
+    }
+
+    /// Moves the position in `shard`. To resume after one output of a batch, pass that output's
+    /// `sequence + 1` to a copy of the cursor from before the batch.
+    pub fn set_position(&mut self, shard: GroupId, next_sequence: OutputSequence) {
+        self.positions.insert(shard, next_sequence);
+    }
+
+    /// Returns whether this cursor is at or after `other` in every shard of `other`.
+    pub fn has_reached(&self, other: &Self) -> bool {
+        (other.positions.iter())
+            .all(|(shard, position)| self.positions.get(shard) >= Some(position))
+    }
+}
+
+fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
+    (xxh3_64(bytes) as u32).to_le_bytes()
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = vec![FORMAT_VERSION];
+        codec::encode_into(self, &mut bytes);
+        bytes.extend(compute_checksum(&bytes));
+        formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let decode_cursor = || {
+            let bytes = URL_SAFE_NO_PAD.decode(text.trim()).ok()?;
+            let (content, checksum) = bytes.split_last_chunk()?;
+            let fields = content.strip_prefix(&[FORMAT_VERSION])?;
+            (compute_checksum(content) == *checksum).then(|| codec::decode_value(fields).ok())?
+        };
+        decode_cursor().ok_or_else(|| {
+            Error::InvalidRequest(
+                "invalid cursor: pass one that a subscription returned, unchanged".into(),
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_cursor(positions: [u64; 3]) -> Cursor {
+        let mut cursor = Cursor::new("cluster", AppId(1));
+        for (shard, position) in (0..).zip(positions) {
+            cursor.set_position(GroupId(shard), OutputSequence(position));
+        }
+        cursor
+    }
+
+    #[test]
+    fn parses_its_text_and_refuses_any_truncation_or_changed_character() {
+        let cursor = create_cursor([0, 300, u64::MAX]);
+        let text = cursor.to_string();
+        assert_eq!(text.parse(), Ok(cursor));
+        for index in 0..text.len() {
+            assert!(text[..index].parse::<Cursor>().is_err(), "truncated at {index}");
+            let mut changed = text.clone();
+            changed.replace_range(
+                index..=index,
+                if text[index..].starts_with('A') { "B" } else { "A" },
+            );
+            assert!(changed.parse::<Cursor>().is_err(), "changed at {index}");
+        }
+    }
+
+    #[test]
+    fn reaches_a_cursor_only_in_all_shards() {
+        assert!(create_cursor([5, 5, 5]).has_reached(&create_cursor([5, 4, 0])));
+        assert!(!create_cursor([9, 9, 5]).has_reached(&create_cursor([0, 0, 6])));
+    }
+}

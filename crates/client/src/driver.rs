@@ -1,0 +1,120 @@
+//! A thread that runs one [`ClientCore`] and executes the commands of other threads on it.
+
+use std::{
+    sync::{Arc, mpsc},
+    task::Waker,
+};
+
+use tailfold_protocol::{
+    MonotonicTime, Now,
+    cluster::ClusterMap,
+    machine::{Event, Network, StateMachine},
+};
+use tailfold_transport::{Endpoint, LoopHandle, TransportError};
+use tokio::sync::watch;
+
+use crate::core::ClientCore;
+
+type Command = Box<dyn FnOnce(&mut ClientCore, Now) + Send>;
+
+/// The newest map of any thread. It starts as the configured map.
+#[derive(Clone)]
+pub(crate) struct MapState {
+    pub(crate) map: Arc<ClusterMap>,
+    pub(crate) is_received: bool,
+}
+
+pub(crate) fn publish_map(state: &watch::Sender<MapState>, map: Arc<ClusterMap>) {
+    state.send_if_modified(|state| {
+        let is_newer = !state.is_received || map.version > state.map.version;
+        if is_newer {
+            *state = MapState { map, is_received: true };
+        }
+        is_newer
+    });
+}
+
+/// Dropping it stops the thread once its appends have finished.
+pub(crate) struct Driver {
+    commands: mpsc::Sender<Command>,
+    waker: Waker,
+    handle: LoopHandle,
+}
+
+impl Driver {
+    pub(crate) fn start(
+        endpoint: &Endpoint,
+        core: ClientCore,
+        map_state: watch::Sender<MapState>,
+    ) -> Result<Self, TransportError> {
+        let event_loop = endpoint.create_event_loop()?;
+        let handle = event_loop.get_handle();
+        let (sender, commands) = mpsc::channel();
+        let run_loop = move || {
+            if let Err(error) = event_loop.run(&mut DrivenCore { core, commands, map_state }) {
+                tracing::error!(%error, "the client's event loop failed");
+            }
+        };
+        let thread = std::thread::Builder::new().name("client".into()).spawn(run_loop);
+        thread.map_err(TransportError::map_system("starting the client's thread"))?;
+        Ok(Self { commands: sender, waker: handle.get_waker(), handle })
+    }
+
+    /// Queues `command` without waking the thread. If the thread has stopped, the command is
+    /// dropped, which its caller observes as a closed channel.
+    pub(crate) fn queue_command(
+        &self,
+        command: impl FnOnce(&mut ClientCore, Now) + Send + 'static,
+    ) {
+        let _ = self.commands.send(Box::new(command));
+    }
+
+    pub(crate) fn wake_thread(&self) {
+        self.waker.wake_by_ref();
+    }
+
+    pub(crate) fn send_command(&self, command: impl FnOnce(&mut ClientCore, Now) + Send + 'static) {
+        self.queue_command(command);
+        self.wake_thread();
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.handle.request_shutdown();
+    }
+}
+
+struct DrivenCore {
+    core: ClientCore,
+    commands: mpsc::Receiver<Command>,
+    map_state: watch::Sender<MapState>,
+}
+
+/// The commands that one `poll` executes, so that fast submitters do not starve the sockets.
+const MAX_COMMANDS_PER_POLL: usize = 4096;
+
+impl StateMachine for DrivenCore {
+    fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
+        self.core.handle_event(now, event, network);
+    }
+
+    fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
+        let commands = self.commands.try_iter().take(MAX_COMMANDS_PER_POLL);
+        let command_count = commands.map(|command| command(&mut self.core, now)).count();
+        if let Some(map) = self.core.take_cluster_map_update() {
+            publish_map(&self.map_state, map);
+        }
+        let deadline = self.core.poll(now, network);
+        if command_count == MAX_COMMANDS_PER_POLL { Some(now.monotonic) } else { deadline }
+    }
+
+    fn begin_shutdown(&mut self, now: Now) {
+        self.commands.try_iter().for_each(|command| command(&mut self.core, now));
+        self.core.begin_shutdown(now);
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.core.is_stopped()
+    }
+}

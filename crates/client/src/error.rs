@@ -1,0 +1,40 @@
+//! Errors, classified by what the caller can do next.
+
+use tailfold_protocol::{Error, InputOffset};
+use tailfold_transport::TransportError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error(transparent)]
+    Local(#[from] TransportError),
+    #[error(transparent)]
+    Cluster(#[from] Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    /// The record is not in the log and never will be. Appending it again is safe.
+    #[error("not saved: {0}")]
+    NotSaved(Error),
+    /// The record is saved at most once, possibly later. Appending it again is safe only with the
+    /// same idempotency key.
+    #[error("outcome unknown; retry only with the same idempotency key: {0}")]
+    OutcomeUnknown(Error),
+    /// Not saved.
+    #[error("not saved: the idempotency key was used for another payload at offset {offset}")]
+    KeyConflict { offset: InputOffset },
+}
+
+impl AppendError {
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::OutcomeUnknown(_))
+    }
+}
+
+pub(crate) fn describe_wrong_response(expected: &str) -> Error {
+    Error::Unavailable(format!("the node's response is not the expected {expected}"))
+}
+
+pub(crate) fn describe_stopped_client() -> Error {
+    Error::Unavailable("the client has stopped".into())
+}

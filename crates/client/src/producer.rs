@@ -1,0 +1,168 @@
+//! Appends with backpressure. Every append is retried until its timeout and saved at most once.
+
+use std::{
+    pin::Pin,
+    task::{Context, Poll},
+};
+
+use tailfold_protocol::{
+    GroupId,
+    limits::MAX_APPEND_BATCH_BYTES,
+    records::{AppendBatch, AppendRecord},
+    shard::AppendResult,
+};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::{
+    AppendError, Client, PendingBatch, Receipt, RecordBatch,
+    core::{FailureFlag, ShardAppend},
+    error::describe_stopped_client,
+};
+
+/// The memory of an unfinished append besides its records.
+const APPEND_OVERHEAD_BYTES: usize = 256;
+
+/// The result of a submitted append to one shard. Dropping it does not cancel the append.
+pub struct PendingAppend(oneshot::Receiver<Result<AppendResult, AppendError>>);
+
+impl Future for PendingAppend {
+    type Output = Result<AppendResult, AppendError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(context).map(|result| {
+            result.unwrap_or_else(|_| Err(AppendError::OutcomeUnknown(describe_stopped_client())))
+        })
+    }
+}
+
+/// Returns the permits for `records`. An oversized batch must reach the core, which refuses it.
+fn count_permits(records: &AppendBatch) -> u32 {
+    (records.get_size_bytes().min(MAX_APPEND_BATCH_BYTES) + APPEND_OVERHEAD_BYTES) as u32
+}
+
+impl Client {
+    /// Appends one record. Concurrent calls share batches, and fail independently of each other.
+    pub async fn append(&self, record: &AppendRecord<'_>) -> Result<Receipt, AppendError> {
+        record.check_limits().map_err(AppendError::NotSaved)?;
+        let shard = self.locate_shard(record.app, record.key);
+        let mut records =
+            AppendBatch(Vec::with_capacity(record.key.len() + record.data.len() + 16));
+        records.push(record);
+        let permit = self.acquire_budget(shard, &records).await;
+        let pending = self.queue_append(shard, records, 1, None, permit);
+        self.get_driver(shard).wake_thread();
+        let result = pending.await?;
+        Receipt::from_outcome(result.outcomes[0], result.timestamp)
+    }
+
+    /// Appends `batch` and returns one result for each record, in order. Records of one workload
+    /// are saved in order.
+    pub async fn append_batch(&self, batch: RecordBatch) -> Vec<Result<Receipt, AppendError>> {
+        self.create_producer().submit_batch(batch).await.wait_for_results().await
+    }
+
+    pub fn create_batch(&self) -> RecordBatch {
+        RecordBatch::new(self.shared.layout.clone())
+    }
+
+    pub fn create_producer(&self) -> Producer {
+        Producer { client: self.clone(), failure_flag: FailureFlag::default() }
+    }
+
+    async fn acquire_budget(&self, shard: GroupId, records: &AppendBatch) -> OwnedSemaphorePermit {
+        let budget = self.shared.append_budgets[shard.0 as usize].clone();
+        budget.acquire_many_owned(count_permits(records)).await.expect("it is never closed")
+    }
+
+    /// The caller wakes the driver.
+    fn queue_append(
+        &self,
+        shard: GroupId,
+        records: AppendBatch,
+        record_count: usize,
+        failure_flag: Option<FailureFlag>,
+        permit: OwnedSemaphorePermit,
+    ) -> PendingAppend {
+        let (sender, receiver) = oneshot::channel();
+        let callback = Box::new(move |result| {
+            drop(permit);
+            drop(sender.send(result));
+        });
+        let append = ShardAppend { records, record_count, failure_flag, callback };
+        self.get_driver(shard)
+            .queue_command(move |core, now| core.submit_append(now, shard, append));
+        PendingAppend(receiver)
+    }
+}
+
+/// A pipelined sequence of appends. Each workload's records are saved in submission order.
+///
+/// After one append fails, every append of this producer that is not yet sent fails as not saved,
+/// so no record overtakes a failed one. Create a new producer to continue.
+pub struct Producer {
+    client: Client,
+    failure_flag: FailureFlag,
+}
+
+impl Producer {
+    /// Submits `batch` without waiting for its results. Waits while a shard's buffer is full.
+    pub async fn submit_batch(&mut self, batch: RecordBatch) -> PendingBatch {
+        let (parts, record_count) = batch.into_parts();
+        let mut pending_parts = Vec::with_capacity(parts.len());
+        for part in parts {
+            let permit = match self.try_acquire_budget(part.shard, &part.records) {
+                Some(permit) => permit,
+                None => {
+                    self.wake_threads();
+                    self.client.acquire_budget(part.shard, &part.records).await
+                }
+            };
+            let pending = self.queue_append(part.shard, part.records, part.indexes.len(), permit);
+            pending_parts.push((part.indexes, pending));
+        }
+        self.wake_threads();
+        PendingBatch::new(pending_parts, record_count)
+    }
+
+    /// Submits `record_count` records that all belong to `shard` ([`Client::locate_shard`]), or
+    /// returns them if that shard's buffer is full. `records` must be at most 2 MiB.
+    pub fn try_submit_to_shard(
+        &mut self,
+        shard: GroupId,
+        records: AppendBatch,
+        record_count: usize,
+    ) -> Result<PendingAppend, AppendBatch> {
+        let Some(permit) = self.try_acquire_budget(shard, &records) else { return Err(records) };
+        let pending = self.queue_append(shard, records, record_count, permit);
+        self.client.get_driver(shard).wake_thread();
+        Ok(pending)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure_flag.is_set()
+    }
+
+    fn try_acquire_budget(
+        &self,
+        shard: GroupId,
+        records: &AppendBatch,
+    ) -> Option<OwnedSemaphorePermit> {
+        let budget = self.client.shared.append_budgets[shard.0 as usize].clone();
+        budget.try_acquire_many_owned(count_permits(records)).ok()
+    }
+
+    fn queue_append(
+        &self,
+        shard: GroupId,
+        records: AppendBatch,
+        record_count: usize,
+        permit: OwnedSemaphorePermit,
+    ) -> PendingAppend {
+        let failure_flag = Some(self.failure_flag.clone());
+        self.client.queue_append(shard, records, record_count, failure_flag, permit)
+    }
+
+    fn wake_threads(&self) {
+        self.client.shared.drivers.iter().for_each(|driver| driver.wake_thread());
+    }
+}

@@ -1,0 +1,149 @@
+//! A node's configuration file and the files beside it.
+//!
+//! ```text
+//! node.toml          NodeConfig
+//! identity.pem       the node's certificate and private key
+//! trusted-cas.pem    the certificate authorities that the node accepts
+//! cluster-map.json   the cluster map when the node was created
+//! token              clients only: the bearer token
+//! ```
+//!
+//! None of them is inside `data_dir`, so a node restarts after its `data_dir` is lost.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tailfold_protocol::{NodeId, access::Token, archive::ArchiveConfig, cluster::ClusterMap};
+
+use crate::{TransportError, files};
+
+pub const CONFIG_FILE: &str = "node.toml";
+pub const CLUSTER_MAP_FILE: &str = "cluster-map.json";
+pub const TOKEN_FILE: &str = "token";
+/// The version of `node.toml` and of the files beside it.
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    format_version: u32,
+    /// The directory of the configuration file.
+    #[serde(skip)]
+    pub directory: PathBuf,
+    /// Random, and the same on all nodes of a cluster.
+    pub cluster_id: String,
+    pub id: NodeId,
+    /// The failure domain.
+    pub zone: String,
+    /// `host:port` of the native protocol, or of HTTP for a gateway. Empty for a client.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub listen_address: String,
+    /// `host:port` that other nodes connect to. Empty for a client.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub advertised_address: String,
+    /// In the file, a relative path is relative to `directory`.
+    pub data_dir: PathBuf,
+    /// The object store for a log node's sealed segments.
+    pub archive: Option<ArchiveConfig>,
+    /// Where a log node or an agent serves metrics and health checks.
+    pub metrics_address: Option<SocketAddr>,
+    /// Addresses to dial instead of those in the cluster map, such as a tunnel or a proxy.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub address_overrides: BTreeMap<NodeId, String>,
+    /// One table for each component. See [`Self::get_tuning`].
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub tuning: toml::Table,
+}
+
+impl NodeConfig {
+    /// Returns the default configuration of a node that listens on `address`.
+    pub fn new(directory: &Path, cluster_id: &str, id: NodeId, zone: &str, address: &str) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            directory: directory.to_owned(),
+            cluster_id: cluster_id.to_owned(),
+            id,
+            zone: zone.to_owned(),
+            listen_address: address.to_owned(),
+            advertised_address: address.to_owned(),
+            data_dir: directory.join("data"),
+            archive: None,
+            metrics_address: None,
+            address_overrides: BTreeMap::new(),
+            tuning: toml::Table::new(),
+        }
+    }
+
+    /// Loads a configuration file, or the `node.toml` in a directory.
+    pub fn load(path: &Path) -> Result<Self, TransportError> {
+        let path = std::path::absolute(path).map_err(files::map_file_error("read", path))?;
+        let path = if path.is_dir() { path.join(CONFIG_FILE) } else { path };
+        let mut config: Self = toml::from_str(&files::read_text(&path)?)
+            .map_err(|error| TransportError::from_invalid_file(&path, error))?;
+        if config.format_version != FORMAT_VERSION {
+            let reason = format!(
+                "format_version={}, but this release reads format_version={FORMAT_VERSION}",
+                config.format_version
+            );
+            return Err(TransportError::from_invalid_file(path, reason));
+        }
+        config.directory = path.parent().expect("a file has a parent directory").to_owned();
+        config.data_dir = config.directory.join(&config.data_dir);
+        Ok(config)
+    }
+
+    /// Writes `node.toml`. The directory stays valid when it is copied to another machine.
+    pub fn save(&self) -> Result<(), TransportError> {
+        let data_dir = self.data_dir.strip_prefix(&self.directory).unwrap_or(&self.data_dir);
+        let text = toml::to_string(&Self { data_dir: data_dir.to_owned(), ..self.clone() })
+            .map_err(|error| TransportError::from_invalid_file(self.get_path(), error))?;
+        files::replace_file(&self.get_path(), &text)
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.join(CONFIG_FILE)
+    }
+
+    /// Loads the cluster map from when the node was created. It can be out of date.
+    pub fn load_cluster_map(&self) -> Result<ClusterMap, TransportError> {
+        let path = self.directory.join(CLUSTER_MAP_FILE);
+        let map: ClusterMap = files::read_json(&path)?;
+        if map.lane_count == 0 || map.shards.is_empty() {
+            let reason = "lane_count and the number of shards must be at least 1";
+            return Err(TransportError::from_invalid_file(path, reason));
+        }
+        Ok(map)
+    }
+
+    pub fn load_token(&self) -> Result<Token, TransportError> {
+        Ok(Token(files::read_text(&self.directory.join(TOKEN_FILE))?.trim().to_owned()))
+    }
+
+    /// Decodes the table `[tuning.SECTION]`, or returns the default if it is absent.
+    pub fn get_tuning<T: DeserializeOwned + Default>(
+        &self,
+        section: &str,
+    ) -> Result<T, TransportError> {
+        let Some(table) = self.tuning.get(section) else { return Ok(T::default()) };
+        table.clone().try_into().map_err(|error| {
+            TransportError::from_invalid_file(
+                self.get_path(),
+                format!("[tuning.{section}]: {error}"),
+            )
+        })
+    }
+
+    /// Sets one value in the table `[tuning.SECTION]`.
+    pub fn set_tuning(&mut self, section: &str, name: &str, value: impl Into<toml::Value>) {
+        let mut table = match self.tuning.remove(section) {
+            Some(toml::Value::Table(table)) => table,
+            _ => toml::Table::new(),
+        };
+        table.insert(name.to_owned(), value.into());
+        self.tuning.insert(section.to_owned(), table.into());
+    }
+}

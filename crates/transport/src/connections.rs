@@ -1,0 +1,295 @@
+//! The connections of one event loop, which implement [`Network`].
+//!
+//! A connection's id is also its epoll token. Ids are never reused, so a late readiness event
+//! cannot reach another connection.
+
+use std::{
+    collections::VecDeque,
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    os::fd::OwnedFd,
+    sync::Arc,
+    time::Duration,
+};
+
+use rustix::event::epoll::{self, EventData, EventFlags};
+use tailfold_protocol::{
+    ConnectionId, MonotonicTime,
+    machine::{Event, JobClass, Network, Target},
+    message::Message,
+};
+
+use crate::{
+    Clock, Endpoint, LoopHandle,
+    connection::{Connection, Phase, SCRATCH_BYTES},
+    credentials::Credentials,
+    error::ConnectionError,
+    mailbox::Notification,
+};
+
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Allows the kernel one retransmission of the SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Connections {
+    pub(crate) epoll: OwnedFd,
+    /// Events that the state machine has not received.
+    pub(crate) events: VecDeque<Event>,
+    endpoint: Endpoint,
+    handle: LoopHandle,
+    credentials: Arc<Credentials>,
+    connections: foldhash::HashMap<ConnectionId, Box<Connection>>,
+    next_id: u64,
+    scheduled_flushes: Vec<ConnectionId>,
+    scratch: Vec<u8>,
+    messages: Vec<Message>,
+}
+
+impl Connections {
+    pub(crate) fn new(endpoint: Endpoint, handle: LoopHandle, epoll: OwnedFd) -> Self {
+        Self {
+            epoll,
+            events: VecDeque::new(),
+            credentials: endpoint.get_credentials(),
+            endpoint,
+            handle,
+            connections: Default::default(),
+            next_id: 0,
+            scheduled_flushes: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES],
+            messages: Vec::new(),
+        }
+    }
+
+    fn allocate_id(&mut self) -> ConnectionId {
+        self.next_id += 1;
+        ConnectionId(self.next_id)
+    }
+
+    pub(crate) fn handle_notification(&mut self, notification: Notification) {
+        match notification {
+            Notification::Accepted { socket, address } => {
+                let id = self.allocate_id();
+                if let Err(error) = self.adopt_socket(id, socket, address.clone()) {
+                    report_refusal(&address, &error);
+                }
+            }
+            Notification::Resolved { connection, address } => {
+                self.dial_address(connection, address)
+            }
+        }
+    }
+
+    fn adopt_socket(
+        &mut self,
+        id: ConnectionId,
+        socket: OwnedFd,
+        address: String,
+    ) -> Result<(), ConnectionError> {
+        epoll::add(&self.epoll, &socket, EventData::new_u64(id.0), EventFlags::IN)?;
+        let mut connection = Connection::new_inbound(&self.credentials, socket, address)?;
+        connection.deadline = Clock::read_monotonic_time() + HANDSHAKE_TIMEOUT;
+        self.connections.insert(id, Box::new(connection));
+        Ok(())
+    }
+
+    fn dial_address(&mut self, id: ConnectionId, address: io::Result<SocketAddr>) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.deadline = Clock::read_monotonic_time() + CONNECT_TIMEOUT;
+        let result = address
+            .map_err(|cause| ConnectionError::Resolution {
+                address: connection.address.clone(),
+                cause,
+            })
+            .and_then(|address| connection.start_connecting(address))
+            .and_then(|()| {
+                let socket = connection.socket.as_ref().expect("start_connecting created it");
+                let flags = EventFlags::IN | EventFlags::OUT;
+                Ok(epoll::add(&self.epoll, socket, EventData::new_u64(id.0), flags)?)
+            });
+        self.close_on_error(id, result);
+    }
+
+    /// Reads from and writes to a connection that epoll reported, and queues its events.
+    pub(crate) fn handle_readiness(&mut self, id: ConnectionId, flags: EventFlags) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.phase == Phase::Connecting {
+            // If the TCP handshake failed, the next read or write returns the cause.
+            connection.phase = Phase::Handshaking;
+            connection.deadline = Clock::read_monotonic_time() + HANDSHAKE_TIMEOUT;
+        }
+        let mut result = Ok(());
+        if flags != EventFlags::OUT {
+            let was_established = connection.get_peer().is_some();
+            result =
+                connection.read_messages(&self.credentials, &mut self.scratch, &mut self.messages);
+            let messages = self.messages.drain(..);
+            if let Some(peer) = connection.get_peer() {
+                if !was_established {
+                    let is_inbound = connection.is_inbound;
+                    self.events.push_back(Event::Connected { connection: id, peer, is_inbound });
+                }
+                self.events.extend(messages.map(|message| Event::Message {
+                    connection: id,
+                    peer,
+                    message,
+                }));
+            }
+        }
+        if flags.contains(EventFlags::OUT)
+            || !connection.awaits_writability && connection.has_writable_bytes()
+        {
+            schedule_flush(&mut self.scheduled_flushes, id, connection);
+        }
+        self.close_on_error(id, result);
+    }
+
+    /// Ends phases that passed their deadline, and closes the connections whose certificate
+    /// authority is no longer trusted.
+    pub(crate) fn check_connections(&mut self, now: MonotonicTime) {
+        let credentials = self.endpoint.get_credentials();
+        let has_reloaded = !Arc::ptr_eq(&credentials, &self.credentials);
+        self.credentials = credentials;
+        let check_connection = |connection: &Connection| match connection.phase {
+            Phase::Established(_) if has_reloaded => connection.verify_peer(&self.credentials),
+            Phase::Established(_) => Ok(()),
+            _ if now < connection.deadline => Ok(()),
+            Phase::Resolving => Err(ConnectionError::Timeout("name resolution")),
+            Phase::Connecting => Err(ConnectionError::Timeout("the TCP handshake")),
+            Phase::Handshaking => Err(ConnectionError::Timeout("the TLS handshake")),
+        };
+        let failures: Vec<_> = (self.connections.iter())
+            .filter_map(|(id, connection)| Some((*id, check_connection(connection).err()?)))
+            .collect();
+        for (id, error) in failures {
+            self.close_on_error(id, Err(error));
+        }
+    }
+
+    fn close_on_error(&mut self, id: ConnectionId, result: Result<(), ConnectionError>) {
+        let Err(error) = result else { return };
+        let Some(connection) = self.remove_connection(id) else { return };
+        let peer = connection.get_peer();
+        let address = &connection.address;
+        let name = peer.map_or_else(|| address.clone(), |peer| format!("{peer} at {address}"));
+        report_refusal(&name, &error);
+        // The state machine does not know an inbound connection before its handshake.
+        if !connection.is_inbound || peer.is_some() {
+            let reason = format!("{name}: {error}");
+            self.events.push_back(Event::Disconnected { connection: id, reason });
+        }
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
+        let mut connection = self.connections.remove(&id)?;
+        // The last write delivers a TLS alert or final responses if it can.
+        let _ = connection.write_queue(&mut self.scratch);
+        // A child process between fork and exec shares the socket and would keep it registered.
+        if let Some(socket) = &connection.socket {
+            let _ = epoll::delete(&self.epoll, socket);
+        }
+        Some(connection)
+    }
+
+    fn write_connection(&mut self, id: ConnectionId) -> Result<(), ConnectionError> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        connection.is_flush_scheduled = false;
+        if matches!(connection.phase, Phase::Resolving | Phase::Connecting) {
+            return Ok(());
+        }
+        connection.write_queue(&mut self.scratch)?;
+        let is_blocked = connection.has_writable_bytes();
+        if std::mem::replace(&mut connection.awaits_writability, is_blocked) != is_blocked
+            && let Some(socket) = &connection.socket
+        {
+            let flags = if is_blocked { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+            epoll::modify(&self.epoll, socket, EventData::new_u64(id.0), flags)?;
+        }
+        Ok(())
+    }
+}
+
+fn schedule_flush(flushes: &mut Vec<ConnectionId>, id: ConnectionId, connection: &mut Connection) {
+    if !std::mem::replace(&mut connection.is_flush_scheduled, true) {
+        flushes.push(id);
+    }
+}
+
+pub(crate) fn report_refusal(peer: &str, error: &ConnectionError) {
+    if error.is_refusal() {
+        metrics::counter!("tailfold_refused_connections_total").increment(1);
+        tracing::warn!(peer, %error, "closed a connection");
+    } else {
+        tracing::debug!(peer, %error, "a connection ended");
+    }
+}
+
+/// Resolves `address`. Successive attempts use its IP addresses in rotation.
+fn resolve_address(address: &str, attempt: u64) -> io::Result<SocketAddr> {
+    let candidates: Vec<_> = address.to_socket_addrs()?.collect();
+    let hash = attempt.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    let index = (hash as usize).checked_rem(candidates.len());
+    index.map(|index| candidates[index]).ok_or_else(|| io::ErrorKind::NotFound.into())
+}
+
+impl Network for Connections {
+    fn connect(&mut self, target: &Target) -> ConnectionId {
+        let id = self.allocate_id();
+        let address = self.endpoint.select_address(target).to_owned();
+        let mut connection =
+            match Connection::new_outbound(&self.credentials, target, address.clone()) {
+                Ok(connection) => connection,
+                Err(error) => {
+                    let reason = format!("{address}: {error}");
+                    self.events.push_back(Event::Disconnected { connection: id, reason });
+                    return id;
+                }
+            };
+        connection.deadline = Clock::read_monotonic_time() + RESOLUTION_TIMEOUT;
+        self.connections.insert(id, Box::new(connection));
+        if let Ok(address) = address.parse() {
+            self.dial_address(id, Ok(address));
+        } else {
+            let handle = self.handle.clone();
+            let job = Box::new(move || {
+                let address = resolve_address(&address, id.0);
+                handle.send_notification(Notification::Resolved { connection: id, address });
+            });
+            self.endpoint.get_resolver_pools().submit_job(JobClass::Foreground, job, None);
+        }
+        id
+    }
+
+    fn send(&mut self, id: ConnectionId, message: &Message) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let result = connection.queue_message(message);
+        if !connection.awaits_writability {
+            schedule_flush(&mut self.scheduled_flushes, id, connection);
+        }
+        self.close_on_error(id, result);
+    }
+
+    fn flush(&mut self) {
+        let mut ids = std::mem::take(&mut self.scheduled_flushes);
+        for id in ids.drain(..) {
+            let result = self.write_connection(id);
+            self.close_on_error(id, result);
+        }
+        self.scheduled_flushes = ids;
+    }
+
+    fn close(&mut self, id: ConnectionId) {
+        self.remove_connection(id);
+        self.events.retain(|event| {
+            let (Event::Connected { connection, .. }
+            | Event::Message { connection, .. }
+            | Event::Disconnected { connection, .. }) = event;
+            *connection != id
+        });
+    }
+
+    fn get_queued_bytes(&self, id: ConnectionId) -> usize {
+        self.connections.get(&id).map_or(0, |connection| connection.get_queued_bytes())
+    }
+}

@@ -1,0 +1,145 @@
+//! Thread pools for blocking work, one for each [`JobClass`].
+//!
+//! Threads start on demand and exit when idle, so an idle process has none. The queues have no
+//! limit of their own: each state machine bounds the jobs that it has outstanding.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+    task::Waker,
+    time::Duration,
+};
+
+use tailfold_protocol::machine::{Executor, Job, JobClass};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The pools of one process. Clones share the threads.
+#[derive(Clone)]
+pub struct JobPools {
+    commit: Arc<Pool>,
+    foreground: Arc<Pool>,
+    background: Arc<Pool>,
+    maintenance: Arc<Pool>,
+    archive: Arc<Pool>,
+}
+
+impl Default for JobPools {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl JobPools {
+    pub fn new() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            commit: Pool::new("commit", 4, 0),
+            foreground: Pool::new("foreground", core_count.clamp(4, 16), 0),
+            background: Pool::new("background", (core_count / 4).clamp(2, 8), 5),
+            maintenance: Pool::new("maintenance", (core_count / 8).clamp(2, 4), 10),
+            archive: Pool::new("archive", 8, 0),
+        }
+    }
+
+    /// Returns an executor that wakes `waker` after each job.
+    pub fn create_executor(&self, waker: Waker) -> Arc<dyn Executor> {
+        Arc::new(LoopExecutor { pools: self.clone(), waker })
+    }
+
+    pub(crate) fn submit_job(&self, class: JobClass, job: Job, waker: Option<Waker>) {
+        let pool = match class {
+            JobClass::Commit => &self.commit,
+            JobClass::Foreground => &self.foreground,
+            JobClass::Background => &self.background,
+            JobClass::Maintenance => &self.maintenance,
+            JobClass::Archive => &self.archive,
+        };
+        pool.submit_job(job, waker);
+    }
+}
+
+struct LoopExecutor {
+    pools: JobPools,
+    waker: Waker,
+}
+
+impl Executor for LoopExecutor {
+    fn spawn(&self, class: JobClass, job: Job) {
+        self.pools.submit_job(class, job, Some(self.waker.clone()));
+    }
+
+    fn get_waker(&self) -> Waker {
+        self.waker.clone()
+    }
+}
+
+struct Pool {
+    name: &'static str,
+    max_thread_count: usize,
+    /// Added to the nice value of the thread that starts a worker.
+    nice_increment: i32,
+    state: Mutex<PoolState>,
+    job_available: Condvar,
+}
+
+#[derive(Default)]
+struct PoolState {
+    jobs: VecDeque<(Job, Option<Waker>)>,
+    thread_count: usize,
+    /// Threads that are executing a job.
+    busy_count: usize,
+}
+
+impl Pool {
+    fn new(name: &'static str, max_thread_count: usize, nice_increment: i32) -> Arc<Self> {
+        let (state, job_available) = Default::default();
+        Arc::new(Self { name, max_thread_count, nice_increment, state, job_available })
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        self.state.lock().expect("jobs run without the lock")
+    }
+
+    fn submit_job(self: &Arc<Self>, job: Job, waker: Option<Waker>) {
+        let mut state = self.lock_state();
+        state.jobs.push_back((job, waker));
+        if state.busy_count + state.jobs.len() > state.thread_count
+            && state.thread_count < self.max_thread_count
+        {
+            let pool = self.clone();
+            match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.run_jobs())
+            {
+                Ok(_) => state.thread_count += 1,
+                Err(error) => assert!(state.thread_count > 0, "cannot start a thread: {error}"),
+            }
+        }
+        drop(state);
+        self.job_available.notify_one();
+    }
+
+    fn run_jobs(&self) {
+        if let Err(error) = rustix::process::nice(self.nice_increment) {
+            tracing::debug!(%error, pool = self.name, "cannot lower the thread's priority");
+        }
+        let mut state = self.lock_state();
+        loop {
+            (state, _) = (self.job_available)
+                .wait_timeout_while(state, IDLE_TIMEOUT, |state| state.jobs.is_empty())
+                .expect("jobs run without the lock");
+            let Some((job, waker)) = state.jobs.pop_front() else { break };
+            state.busy_count += 1;
+            drop(state);
+            // A state machine would wait forever for the result of a job that panicked.
+            if std::panic::catch_unwind(std::panic::AssertUnwindSafe(job)).is_err() {
+                std::process::abort();
+            }
+            if let Some(waker) = waker {
+                waker.wake();
+            }
+            state = self.lock_state();
+            state.busy_count -= 1;
+        }
+        state.thread_count -= 1;
+    }
+}
