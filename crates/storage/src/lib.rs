@@ -2,6 +2,7 @@
 
 pub mod fs;
 mod manual_executor;
+pub mod wal;
 
 pub use manual_executor::ManualExecutor;
 

@@ -60,3 +60,15 @@ impl DerefMut for AlignedBuffer {
         &mut self.storage[self.start..]
     }
 }
+
+impl std::io::Write for AlignedBuffer {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.extend_from_slice(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,171 @@
+//! Background work: keeping a reserve of pre-written files, and scrubbing the retained ones.
+
+use std::{
+    io::{self, ErrorKind},
+    path::Path,
+    sync::{Arc, atomic::Ordering},
+};
+
+use tailfold_protocol::{
+    MonotonicTime,
+    machine::{Executor, JobClass},
+};
+
+use super::{
+    Shared, WalConfig, WalError, attach_path,
+    frame::decode_frames,
+    index::{Index, WalFile},
+    recovery::get_file_path,
+};
+use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
+
+/// Small enough that a commit never queues behind much of it in the device.
+const PREWRITE_CHUNK_BYTES: u64 = 256 << 10;
+
+/// The number of spare files that make up the reserve.
+const RESERVE_FILE_COUNT: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    next_file_number: u64,
+    is_adjusting_pool: bool,
+    is_scrubbing: bool,
+    next_scrub_at: Option<MonotonicTime>,
+    last_scrubbed_sequence: u64,
+}
+
+impl Schedule {
+    pub fn new(next_file_number: u64) -> Self {
+        Self { next_file_number, ..Self::default() }
+    }
+}
+
+enum PoolChange {
+    Create { size_bytes: u64 },
+    Delete(WalFile),
+}
+
+/// Files grow with the retained data, so that an idle node stays small and a busy one has a
+/// reserve that lasts while the next file is written.
+fn plan_pool_change(config: &WalConfig, index: &mut Index) -> Option<PoolChange> {
+    let size_bytes = (index.get_retained_bytes() / 2)
+        .min(config.max_file_size_bytes)
+        .max(config.min_file_size_bytes)
+        .next_multiple_of(BLOCK_SIZE_BYTES as u64);
+    let spare_bytes = index.get_spare_bytes();
+    if index.spares.len() < RESERVE_FILE_COUNT || spare_bytes < size_bytes {
+        return Some(PoolChange::Create { size_bytes });
+    }
+    index.is_reserve_short = false;
+    let has_excess = index.spares.len() > RESERVE_FILE_COUNT
+        && spare_bytes - index.spares[0].size_bytes > config.max_retained_bytes.max(size_bytes);
+    has_excess.then(|| PoolChange::Delete(index.spares.remove(0)))
+}
+
+pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now: MonotonicTime) {
+    let mut schedule = shared.schedule.lock();
+    if !schedule.is_adjusting_pool {
+        shared.needs_spare.store(false, Ordering::Relaxed);
+        let change = plan_pool_change(&shared.config, &mut shared.index.lock());
+        if let Some(change) = change {
+            schedule.is_adjusting_pool = true;
+            schedule.next_file_number += 1;
+            let (shared, file_number) = (shared.clone(), schedule.next_file_number - 1);
+            let job = move || {
+                if let Err(error) = apply_pool_change(&shared, change, file_number) {
+                    shared.failure.get_or_init(|| error);
+                }
+                shared.schedule.lock().is_adjusting_pool = false;
+            };
+            executor.spawn(JobClass::Background, Box::new(job));
+        }
+    }
+    let next_scrub_at = now + shared.config.scrub_interval;
+    if !schedule.is_scrubbing && now >= *schedule.next_scrub_at.get_or_insert(next_scrub_at) {
+        (schedule.is_scrubbing, schedule.next_scrub_at) = (true, Some(next_scrub_at));
+        let (shared, last_sequence) = (shared.clone(), schedule.last_scrubbed_sequence);
+        let job = move || {
+            let sequence = scrub_next_file(&shared, last_sequence);
+            let mut schedule = shared.schedule.lock();
+            (schedule.is_scrubbing, schedule.last_scrubbed_sequence) = (false, sequence);
+        };
+        executor.spawn(JobClass::Maintenance, Box::new(job));
+    }
+}
+
+fn apply_pool_change(
+    shared: &Shared,
+    change: PoolChange,
+    file_number: u64,
+) -> Result<(), WalError> {
+    let (config, file_system) = (&shared.config, &*shared.file_system);
+    let size_bytes = match change {
+        PoolChange::Create { size_bytes } => size_bytes,
+        PoolChange::Delete(file) => {
+            return file_system.remove_file(&file.path).map_err(attach_path(&file.path));
+        }
+    };
+    let available_bytes = file_system
+        .get_available_bytes(&config.directory)
+        .map_err(attach_path(&config.directory))?;
+    let path = get_file_path(&config.directory, file_number);
+    let size_bytes = [size_bytes, config.min_file_size_bytes]
+        .into_iter()
+        .find(|size| 2 * size <= available_bytes);
+    let file = match size_bytes.map(|size_bytes| prewrite_file(file_system, &path, size_bytes)) {
+        Some(Err(error))
+            if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+        {
+            // A partial file that cannot be removed becomes a spare at the next recovery.
+            let _ = file_system.remove_file(&path);
+            None
+        }
+        result => result.transpose().map_err(attach_path(&path))?,
+    };
+    let mut index = shared.index.lock();
+    index.is_reserve_short = file.is_none() && index.spares.len() < RESERVE_FILE_COUNT;
+    if let Some(file) = file {
+        index.add_spare(file);
+        shared.needs_spare.store(true, Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+/// Creates a durable file of zeros. A later write into it changes no file system metadata.
+pub(super) fn prewrite_file(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    size_bytes: u64,
+) -> io::Result<WalFile> {
+    let size_bytes = size_bytes.next_multiple_of(BLOCK_SIZE_BYTES as u64);
+    let file = file_system.create_file(path, WriteMode::Direct)?;
+    let zeros = AlignedBuffer::new_zeroed(size_bytes.min(PREWRITE_CHUNK_BYTES) as usize);
+    for offset in (0..size_bytes).step_by(PREWRITE_CHUNK_BYTES as usize) {
+        file.write_all_at(
+            &zeros[..(size_bytes - offset).min(PREWRITE_CHUNK_BYTES) as usize],
+            offset,
+        )?;
+    }
+    file.sync()?;
+    file_system.sync_directory(path.parent().expect("a WAL file lies in the WAL directory"))?;
+    let handle = file_system.open_file(path, WriteMode::DirectSynchronous)?;
+    Ok(WalFile { path: path.into(), handle, size_bytes })
+}
+
+/// Verifies the retained file after `last_sequence`, cyclically, and returns its sequence.
+fn scrub_next_file(shared: &Shared, last_sequence: u64) -> u64 {
+    let index = shared.index.lock();
+    let next = index.files.range(last_sequence + 1..).chain(&index.files).next();
+    let Some((sequence, retained)) = next.map(|(sequence, file)| (*sequence, file.clone())) else {
+        return 0;
+    };
+    drop(index);
+    let valid_bytes = retained
+        .file
+        .read_prefix(retained.written_bytes)
+        .map(|content| decode_frames(&content).map(|frame| frame.size_bytes as u64).sum::<u64>());
+    if valid_bytes.ok() != Some(retained.written_bytes) {
+        shared.index.lock().mark_damaged(sequence);
+    }
+    sequence
+}

@@ -1,0 +1,247 @@
+//! Reading a WAL directory: recovery and offline inspection.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use serde::Serialize;
+use tailfold_protocol::GroupId;
+
+use super::{
+    Record, RecoveredGroup, Recovery, Shared, WAL_FORMAT_VERSION, WalConfig, WalError, attach_path,
+    commit::Committer,
+    frame::{Frame, Header, decode_frames},
+    index::{Index, RetainedFile, WalFile},
+    maintenance::{Schedule, prewrite_file},
+};
+use crate::fs::{BLOCK_SIZE_BYTES, FileSystem, WriteMode};
+
+const FILE_EXTENSION: &str = ".wal";
+
+/// A file's number is only a name. Its first frame determines its position in the log.
+pub(super) fn get_file_path(directory: &Path, file_number: u64) -> PathBuf {
+    directory.join(format!("{file_number:08}{FILE_EXTENSION}"))
+}
+
+pub(super) fn list_wal_files(
+    directory: &Path,
+    file_system: &dyn FileSystem,
+) -> Result<Vec<(u64, PathBuf)>, WalError> {
+    let names = file_system.list_directory(directory).map_err(attach_path(directory))?;
+    let parse_name = |name: &String| {
+        Some((name.strip_suffix(FILE_EXTENSION)?.parse().ok()?, directory.join(name)))
+    };
+    Ok(names.iter().filter_map(parse_name).collect())
+}
+
+struct ScannedFile {
+    file: WalFile,
+    first_header: Option<Header>,
+    /// The valid frames at the start of the file. Not read for a retired file.
+    frames: Vec<Frame>,
+}
+
+/// The files of a directory, in increasing order of their first headers.
+struct Scan {
+    files: Vec<ScannedFile>,
+    salt: Option<u64>,
+    last_valid_header: Option<Header>,
+    /// The highest sequence in any block that starts with a header, and its file.
+    highest_sequence: Option<(u64, PathBuf)>,
+}
+
+fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedFile, WalError> {
+    let handle =
+        file_system.open_file(&path, WriteMode::DirectSynchronous).map_err(attach_path(&path))?;
+    let size_bytes = handle.get_size_bytes().map_err(attach_path(&path))?;
+    let file =
+        WalFile { path, handle, size_bytes: size_bytes - size_bytes % BLOCK_SIZE_BYTES as u64 };
+    let first_header =
+        Header::decode(&file.read_prefix(file.size_bytes.min(BLOCK_SIZE_BYTES as u64))?);
+    match first_header {
+        Some(Header { version, .. }) if version != WAL_FORMAT_VERSION => {
+            Err(WalError::UnsupportedVersion { path: file.path, version })
+        }
+        _ => Ok(ScannedFile { file, first_header, frames: Vec::new() }),
+    }
+}
+
+fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan, WalError> {
+    let paths = list_wal_files(directory, file_system)?.into_iter();
+    let mut files =
+        paths.map(|(_, path)| open_wal_file(path, file_system)).collect::<Result<Vec<_>, _>>()?;
+    files.sort_by_key(|file| Reverse(file.first_header.map(|header| header.sequence)));
+    let salt = files.first().and_then(|file| Some(file.first_header?.salt));
+    let (mut last_valid_header, mut highest_sequence) = (None::<Header>, None);
+    for ScannedFile { file, first_header, frames } in &mut files {
+        if let Some(first) = first_header {
+            if Some(first.salt) != salt {
+                let detail = "the file belongs to another WAL".to_owned();
+                return Err(WalError::Corrupt { path: file.path.clone(), detail });
+            }
+            if last_valid_header.is_some_and(|last| first.sequence < last.first_retained_sequence) {
+                continue;
+            }
+        }
+        let content = file.read_prefix(file.size_bytes)?;
+        frames.extend(decode_frames(&content));
+        last_valid_header = last_valid_header.or(frames.last().map(|frame| frame.header));
+        let headers = content.chunks(BLOCK_SIZE_BYTES).filter_map(Header::decode);
+        let own_headers = headers.filter(|header| salt.is_none_or(|salt| header.salt == salt));
+        let sequence = own_headers.map(|header| header.sequence).max();
+        highest_sequence =
+            highest_sequence.max(sequence.map(|sequence| (sequence, file.path.clone())));
+    }
+    files.reverse();
+    Ok(Scan { files, salt, last_valid_header, highest_sequence })
+}
+
+/// Checks that the retained frames form one sequence, and applies them.
+fn replay_frames(directory: &Path, scan: Scan) -> Result<(Index, Recovery, u64), WalError> {
+    let first_retained_sequence =
+        scan.last_valid_header.map_or(1, |header| header.first_retained_sequence);
+    let mut next_sequence = first_retained_sequence;
+    let (mut index, mut recovery) = (Index::default(), Recovery::default());
+    let mut previous_path = directory.to_owned();
+    let describe_gap = |path: PathBuf, expected: u64, later: u64| WalError::Corrupt {
+        path,
+        detail: format!(
+            "frame {expected} is missing or damaged, but the later frame {later} exists"
+        ),
+    };
+    for ScannedFile { file, frames, .. } in scan.files {
+        let file_sequence = frames.first().map(|frame| frame.header.sequence);
+        let Some(file_sequence) =
+            file_sequence.filter(|sequence| *sequence >= first_retained_sequence)
+        else {
+            index.add_spare(file);
+            continue;
+        };
+        if file_sequence != next_sequence {
+            return Err(describe_gap(previous_path, next_sequence, file_sequence));
+        }
+        next_sequence += frames.len() as u64;
+        previous_path = file.path.clone();
+        let written_bytes = frames.iter().map(|frame| frame.size_bytes as u64).sum();
+        index.files.insert(file_sequence, RetainedFile { file, written_bytes });
+        for record in frames.into_iter().flat_map(|frame| frame.records) {
+            index.apply_record(&record);
+            recover_record(&mut recovery.groups, record);
+        }
+    }
+    match scan.highest_sequence {
+        Some((sequence, path)) if sequence > next_sequence => {
+            return Err(describe_gap(path, next_sequence, sequence));
+        }
+        highest => {
+            recovery.has_ambiguous_tail =
+                highest.is_some_and(|(sequence, _)| sequence == next_sequence)
+        }
+    }
+    Ok((index, recovery, next_sequence))
+}
+
+fn recover_record(groups: &mut BTreeMap<GroupId, RecoveredGroup>, record: Record) {
+    match record {
+        Record::Entries { group, entries } => {
+            let Some(first) = entries.first() else { return };
+            let recovered = &mut groups.entry(group).or_default().entries;
+            recovered.truncate(recovered.partition_point(|entry| entry.index < first.index));
+            if recovered.last().is_some_and(|last| last.index + 1 != first.index) {
+                recovered.clear();
+            }
+            recovered.extend(entries);
+        }
+        Record::HardState { group, state } => {
+            groups.entry(group).or_default().hard_state = Some(state)
+        }
+        Record::DiscardEntries { group } => groups.entry(group).or_default().entries.clear(),
+        Record::RemoveGroup { group } => drop(groups.remove(&group)),
+    }
+}
+
+pub(super) fn recover_wal(
+    mut config: WalConfig,
+    file_system: Arc<dyn FileSystem>,
+    seed: u64,
+) -> Result<(Shared, Recovery), WalError> {
+    let directory = &config.directory;
+    file_system.create_directory(directory).map_err(attach_path(directory))?;
+    let scan = scan_directory(directory, &*file_system)?;
+    let salt = scan.salt.unwrap_or(seed);
+    let (mut index, recovery, next_sequence) = replay_frames(directory, scan)?;
+
+    // The previous process may have died before its last write or file name was durable.
+    for file in
+        index.files.values().next_back().map(|last| &last.file).into_iter().chain(&index.spares)
+    {
+        file.handle.sync().map_err(attach_path(&file.path))?;
+    }
+    file_system.sync_directory(directory).map_err(attach_path(directory))?;
+
+    let file_numbers = list_wal_files(directory, &*file_system)?.into_iter();
+    let mut next_file_number = file_numbers.map(|(number, _)| number + 1).max().unwrap_or(0);
+    if next_file_number == 0 {
+        let path = get_file_path(directory, 0);
+        let file = prewrite_file(&*file_system, &path, config.min_file_size_bytes);
+        index.add_spare(file.map_err(attach_path(&path))?);
+        next_file_number = 1;
+    }
+    let available_bytes =
+        file_system.get_available_bytes(directory).map_err(attach_path(directory))?;
+    let usable_bytes = available_bytes + index.get_retained_bytes() + index.get_spare_bytes();
+    config.max_retained_bytes = config.max_retained_bytes.min(usable_bytes / 4);
+    config.max_file_size_bytes = config.max_file_size_bytes.min(config.max_retained_bytes / 8);
+
+    let shared = Shared {
+        config,
+        file_system,
+        salt,
+        committer: Committer::new(next_sequence).into(),
+        queue: Default::default(),
+        index: index.into(),
+        schedule: Schedule::new(next_file_number).into(),
+        durable_ticket: Default::default(),
+        pending_bytes: Default::default(),
+        needs_spare: Default::default(),
+        failure: Default::default(),
+    };
+    Ok((shared, recovery))
+}
+
+#[derive(Debug, Serialize)]
+pub struct WalFileSummary {
+    pub path: PathBuf,
+    pub size_bytes: u64,
+    /// The sequences of the first and last valid frame. `None` for a spare file.
+    pub sequences: Option<(u64, u64)>,
+}
+
+#[derive(Debug)]
+pub struct WalReport {
+    /// Spare files, then the retained files in log order.
+    pub files: Vec<WalFileSummary>,
+    /// What a node would recover, or the corruption that it would find.
+    pub recovery: Result<Recovery, WalError>,
+}
+
+/// Reads the WAL in `directory` without changing it. Its node must not be running.
+pub fn inspect_wal(directory: &Path, file_system: &dyn FileSystem) -> Result<WalReport, WalError> {
+    let scan = scan_directory(directory, file_system)?;
+    let summarize_file = |ScannedFile { file, frames, .. }: &ScannedFile| WalFileSummary {
+        path: file.path.clone(),
+        size_bytes: file.size_bytes,
+        sequences: frames
+            .first()
+            .zip(frames.last())
+            .map(|(first, last)| (first.header.sequence, last.header.sequence)),
+    };
+    let files = scan.files.iter().map(summarize_file).collect();
+    Ok(WalReport {
+        files,
+        recovery: replay_frames(directory, scan).map(|(_, recovery, _)| recovery),
+    })
+}

@@ -1,0 +1,340 @@
+use proptest::prelude::*;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_protocol::MonotonicTime;
+
+use super::*;
+use crate::{
+    ManualExecutor,
+    fs::{BLOCK_SIZE_BYTES, MemoryFileSystem, OsFileSystem, WriteMode},
+};
+
+const GROUP: GroupId = GroupId(0);
+const DIRECTORY: &str = "/wal";
+const BLOCK_BITS: u64 = 8 * BLOCK_SIZE_BYTES as u64;
+
+struct Harness {
+    wal: Wal,
+    writer: WalWriter,
+    executor: Arc<ManualExecutor>,
+    now: MonotonicTime,
+}
+
+impl Harness {
+    fn open_in(
+        directory: &Path,
+        file_system: Arc<dyn FileSystem>,
+    ) -> Result<(Self, Recovery), WalError> {
+        let config = WalConfig {
+            min_file_size_bytes: 32 << 10,
+            max_file_size_bytes: 64 << 10,
+            max_retained_bytes: 256 << 10,
+            scrub_interval: Duration::from_secs(1),
+            ..WalConfig::new(directory)
+        };
+        let (wal, recovery) = Wal::open(config, file_system, 7)?;
+        let executor = ManualExecutor::new();
+        let writer = wal.create_writer(executor.clone());
+        Ok((Self { wal, writer, executor, now: MonotonicTime(0) }, recovery))
+    }
+
+    fn open(disk: &MemoryFileSystem) -> Result<(Self, Recovery), WalError> {
+        Self::open_in(Path::new(DIRECTORY), Arc::new(disk.clone()))
+    }
+
+    fn run_jobs(&mut self) -> Result<Ticket, WalError> {
+        loop {
+            let ticket = self.writer.poll(self.now)?;
+            if self.executor.run_all_jobs() == 0 {
+                return Ok(ticket);
+            }
+        }
+    }
+
+    fn advance_time(&mut self, seconds: u64) -> Result<Ticket, WalError> {
+        for _ in 0..10 * seconds {
+            self.now = self.now + Duration::from_millis(100);
+            self.run_jobs()?;
+        }
+        self.run_jobs()
+    }
+
+    /// Writes one frame for each index and returns whether all are durable.
+    fn append_entries(&mut self, indexes: std::ops::RangeInclusive<u64>) -> bool {
+        indexes.into_iter().all(|index| {
+            let entries = vec![create_entry(index, 1, 1000)];
+            let ticket = self.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
+            self.run_jobs().unwrap() >= ticket
+        })
+    }
+}
+
+fn create_entry(index: u64, term: u64, size_bytes: usize) -> Entry {
+    Entry {
+        index: LogIndex(index),
+        term: Term(term),
+        kind: term as u8,
+        data: vec![(index + term) as u8 | 1; size_bytes].into(),
+    }
+}
+
+fn create_log(entry_count: u64) -> (MemoryFileSystem, Harness) {
+    let disk = MemoryFileSystem::new();
+    let mut harness = Harness::open(&disk).unwrap().0;
+    assert!(harness.append_entries(1..=entry_count));
+    (disk, harness)
+}
+
+fn list_retained_files(disk: &MemoryFileSystem) -> Vec<PathBuf> {
+    let files = inspect_wal(Path::new(DIRECTORY), disk).unwrap().files.into_iter();
+    files.filter(|file| file.sequences.is_some()).map(|file| file.path).collect()
+}
+
+#[test]
+fn recovers_entries_from_real_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_wal = || Harness::open_in(directory.path(), Arc::new(OsFileSystem)).unwrap();
+    assert!(open_wal().0.append_entries(1..=30));
+    let recovery = open_wal().1;
+    let expected: Vec<_> = (1..=30).map(|index| create_entry(index, 1, 1000)).collect();
+    assert_eq!(recovery.groups[&GROUP].entries, expected);
+}
+
+#[test]
+fn commits_the_batches_of_all_writers_in_one_frame_and_wakes_each() {
+    let (disk, mut harness) = create_log(0);
+    let other_executor = ManualExecutor::new();
+    let mut other_writer = harness.wal.create_writer(other_executor.clone());
+    harness.writer.submit(vec![Record::HardState { group: GROUP, state: "a".into() }]);
+    let ticket =
+        other_writer.submit(vec![Record::HardState { group: GroupId(1), state: "b".into() }]);
+    assert_eq!(other_writer.poll(harness.now).unwrap(), Ticket(0));
+    harness.executor.run_all_jobs();
+    assert!(other_executor.take_wakeup());
+    assert_eq!(other_writer.poll(harness.now).unwrap(), ticket);
+    assert_eq!(harness.wal.get_pending_bytes(), 0);
+    let report = inspect_wal(Path::new(DIRECTORY), &disk).unwrap();
+    assert_eq!(report.files.last().unwrap().sequences, Some((1, 1)));
+}
+
+#[test]
+fn reports_damage_to_the_last_frame_as_ambiguous_until_a_frame_follows() {
+    let (disk, mut harness) = create_log(3);
+    let (path, bit_offset) = (&list_retained_files(&disk)[0], 2 * BLOCK_BITS + 4000);
+    disk.flip_bit(path, bit_offset);
+    let recovery = Harness::open(&disk).unwrap().1;
+    assert!(recovery.has_ambiguous_tail);
+    assert_eq!(recovery.groups[&GROUP].entries.len(), 2);
+
+    disk.flip_bit(path, bit_offset);
+    harness.advance_time(1).unwrap();
+    disk.flip_bit(path, bit_offset);
+    assert!(matches!(Harness::open(&disk), Err(WalError::Corrupt { .. })));
+    Wal::discard(Path::new(DIRECTORY), &disk).unwrap();
+    assert!(Harness::open(&disk).unwrap().1.groups.is_empty());
+}
+
+#[test]
+fn detects_a_missing_file_and_an_erased_first_block() {
+    let disk = create_log(20).0;
+    let (image, paths) = (disk.capture_image(), list_retained_files(&disk));
+    assert_eq!(paths.len(), 3);
+    for (position, path) in paths.iter().enumerate() {
+        disk.restore_image(&image);
+        disk.open_file(path, WriteMode::Buffered)
+            .unwrap()
+            .write_all_at(&[0; BLOCK_SIZE_BYTES], 0)
+            .unwrap();
+        assert!(matches!(Harness::open(&disk), Err(WalError::Corrupt { .. })));
+        disk.remove_file(path).unwrap();
+        // Without its last file, a WAL equals an older image of itself.
+        assert_eq!(Harness::open(&disk).is_err(), position < 2);
+    }
+}
+
+#[test]
+fn refuses_another_format_version_without_reporting_corruption() {
+    let disk = create_log(1).0;
+    let file = disk.open_file(&list_retained_files(&disk)[0], WriteMode::Buffered).unwrap();
+    let mut header = [0; 48];
+    file.read_exact_at(&mut header, 0).unwrap();
+    header[4] = 2;
+    file.write_all_at(
+        &[&header[..], &xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes()].concat(),
+        0,
+    )
+    .unwrap();
+    assert!(matches!(Harness::open(&disk), Err(WalError::UnsupportedVersion { version: 2, .. })));
+}
+
+#[test]
+fn never_acknowledges_after_a_failed_write() {
+    for inject_fault in [MemoryFileSystem::fail_next_write, MemoryFileSystem::fail_next_sync] {
+        let (disk, mut harness) = create_log(2);
+        inject_fault(&disk);
+        for _ in 0..2 {
+            harness.writer.submit(vec![Record::DiscardEntries { group: GROUP }]);
+            assert!(matches!(harness.advance_time(1), Err(WalError::Io { .. })));
+            harness.executor.run_all_jobs();
+        }
+        assert_eq!(harness.wal.0.durable_ticket.load(Ordering::Relaxed), 2);
+    }
+}
+
+#[test]
+fn stays_bounded_when_groups_checkpoint_on_request() {
+    let (disk, mut harness) = create_log(0);
+    harness.writer.submit(vec![Record::HardState { group: GroupId(9), state: "idle".into() }]);
+    for index in 1..=1000 {
+        assert!(harness.append_entries(index..=index));
+        for (group, pinned_index) in harness.wal.list_groups_to_checkpoint() {
+            harness.wal.release(group, pinned_index);
+        }
+    }
+    assert!(disk.get_used_bytes() <= 512 << 10, "used_bytes={}", disk.get_used_bytes());
+    assert_eq!(Harness::open(&disk).unwrap().1.groups[&GroupId(9)].hard_state, Some("idle".into()));
+}
+
+#[test]
+fn uses_its_reserve_on_a_full_disk_and_resumes_after_a_release_or_new_space() {
+    let (disk, mut harness) = create_log(1);
+    disk.set_capacity_bytes(Some(disk.get_used_bytes()));
+    assert!(harness.append_entries(2..=21));
+    assert!(harness.wal.is_out_of_space());
+    assert!(!harness.append_entries(22..=22));
+    assert_eq!(harness.advance_time(1).unwrap(), Ticket(21));
+
+    harness.wal.release(GROUP, LogIndex(7));
+    assert_eq!(harness.advance_time(1).unwrap(), Ticket(22));
+    assert!(!harness.append_entries(23..=40));
+    disk.set_capacity_bytes(None);
+    let last_index = harness.advance_time(1).unwrap().0;
+    assert_eq!(harness.wal.get_pending_bytes(), 0);
+    assert!(!harness.wal.is_out_of_space());
+    let expected: Vec<_> = (8..=last_index).map(|index| create_entry(index, 1, 1000)).collect();
+    assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries, expected);
+}
+
+#[test]
+fn scrub_finds_a_flipped_bit_and_a_checkpoint_repairs_it() {
+    let (disk, mut harness) = create_log(3);
+    disk.flip_bit(&list_retained_files(&disk)[0], BLOCK_BITS + 4000);
+    assert!(harness.wal.list_groups_to_checkpoint().is_empty());
+    harness.advance_time(2).unwrap();
+    assert_eq!(harness.wal.list_groups_to_checkpoint(), [(GROUP, LogIndex(3))]);
+    harness.wal.release(GROUP, LogIndex(3));
+    assert!(harness.append_entries(4..=4));
+    assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries, [create_entry(4, 1, 1000)]);
+}
+
+/// The expected content of one group: `entries` follows `released_index` without a gap.
+#[derive(Clone, Default)]
+struct ExpectedGroup {
+    hard_state: Option<Bytes>,
+    released_index: u64,
+    entries: Vec<Entry>,
+}
+
+fn generate_batch(random: &mut Xoshiro256PlusPlus, groups: &mut [ExpectedGroup; 3]) -> Vec<Record> {
+    let generate_record = |_| {
+        let group = GroupId(random.random_range(0..3));
+        let expected = &mut groups[group.0 as usize];
+        match random.random_range(0..20) {
+            0 => {
+                expected.entries.clear();
+                Record::DiscardEntries { group }
+            }
+            1 => {
+                (expected.entries, expected.hard_state) = (Vec::new(), None);
+                Record::RemoveGroup { group }
+            }
+            2..6 => {
+                let state = Bytes::from(random.random::<[u8; 8]>().to_vec());
+                Record::HardState { group, state: expected.hard_state.insert(state).clone() }
+            }
+            kind => {
+                if kind < 9 {
+                    expected.entries.truncate(random.random_range(0..=expected.entries.len()));
+                }
+                let first_index = expected.released_index + expected.entries.len() as u64 + 1;
+                let (term, max_bytes) =
+                    (random.random_range(1..1000), 1 << random.random_range(0..16));
+                let entries: Vec<_> = (first_index..first_index + random.random_range(1..4))
+                    .map(|index| create_entry(index, term, random.random_range(0..max_bytes)))
+                    .collect();
+                expected.entries.extend(entries.clone());
+                Record::Entries { group, entries }
+            }
+        }
+    };
+    (0..3).map(generate_record).collect()
+}
+
+fn matches_recovery(groups: &[ExpectedGroup; 3], recovery: &Recovery) -> bool {
+    groups.iter().zip(0..).all(|(expected, group)| {
+        let mut actual = recovery.groups.get(&GroupId(group)).cloned().unwrap_or_default();
+        actual.entries.retain(|entry| entry.index.0 > expected.released_index);
+        actual.hard_state == expected.hard_state && actual.entries == expected.entries
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn recovers_every_acknowledged_batch_after_crashes_and_power_losses(seed: u64) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let disk = MemoryFileSystem::new();
+        let mut candidates = vec![<[ExpectedGroup; 3]>::default()];
+        for _ in 0..12 {
+            let (mut harness, recovery) = Harness::open(&disk).unwrap();
+            let mut groups = candidates.into_iter().rfind(|groups| matches_recovery(groups, &recovery))
+                .expect("recovery returns the acknowledged batches and at most the one in flight");
+            disk.halt_after(random.random_range(0..30));
+            candidates = loop {
+                let group = random.random_range(0..3);
+                let expected = &mut groups[group];
+                let group = GroupId(group as u32);
+                expected.released_index += expected.entries.drain(..random.random_range(0..=expected.entries.len())).count() as u64;
+                harness.wal.release(group, LogIndex(expected.released_index));
+
+                let previous_groups = groups.clone();
+                harness.writer.submit(generate_batch(&mut random, &mut groups));
+                if harness.run_jobs().is_err() {
+                    break vec![previous_groups, groups];
+                }
+                if harness.advance_time(random.random_bool(0.2).into()).is_err() || disk.is_halted() {
+                    break vec![groups];
+                }
+            };
+            if random.random() { disk.lose_power(random.random()) } else { disk.resume() }
+        }
+    }
+
+    #[test]
+    fn never_recovers_wrong_data_after_a_flipped_bit(seed: u64, file: prop::sample::Index, bit: prop::sample::Index) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (disk, mut harness) = create_log(0);
+        let (mut previous_groups, mut groups) = Default::default();
+        for _ in 0..random.random_range(1..20) {
+            previous_groups = Clone::clone(&groups);
+            harness.writer.submit(generate_batch(&mut random, &mut groups));
+            harness.run_jobs().unwrap();
+        }
+        let (path, size_bytes) = file.get(&disk.list_files()).clone();
+        let bit_offset = bit.index(8 * size_bytes as usize) as u64;
+        // Half of the flips are moved to where a frame header can be.
+        let header_bit_offset = bit_offset - bit_offset % BLOCK_BITS + bit_offset % 1024;
+        disk.flip_bit(&path, if random.random() { bit_offset } else { header_bit_offset });
+        match Harness::open(&disk) {
+            Ok((_, recovery)) => {
+                let expected = if recovery.has_ambiguous_tail { &previous_groups } else { &groups };
+                prop_assert!(matches_recovery(expected, &recovery));
+            }
+            Err(error) => prop_assert!(matches!(error, WalError::Corrupt { .. }), "{error}"),
+        }
+    }
+}
