@@ -16,6 +16,8 @@ pub mod state;
 mod status;
 pub mod store_reader;
 mod subscriptions;
+#[cfg(test)]
+mod tests;
 pub mod workload;
 
 use tailfold_protocol::{

@@ -1,0 +1,303 @@
+//! Tests of the replicated state machine, without consensus.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    cluster::Retention,
+    codec::{encode_into, encode_value},
+    deployment::{Deployment, GuestLimits, MigrationVerdict},
+    records::{AppendBatch, AppendOutcome, AppendRecord, OutputBody, OutputRecord},
+    shard::{Append, AppendResult},
+    step::*,
+    *,
+};
+use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
+
+use super::{
+    apply::{ApplyObserver, CommandResult},
+    command::Command,
+    state::ShardState,
+    workload::{SnapshotRefusal, Workload},
+};
+
+const APP: AppId = AppId(0);
+const AGENT: NodeId = NodeId::new(Role::Agent, 0);
+const WORKLOAD: WorkloadIndex = WorkloadIndex(0);
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+struct Effects {
+    append_result: Option<Result<AppendResult, Error>>,
+    step_verdict: Option<StepVerdict>,
+    snapshot_verdict: Option<Result<(), SnapshotRefusal>>,
+    /// The offset and the input offset of each output.
+    outputs: Vec<(u64, u64)>,
+}
+
+impl ApplyObserver for Effects {
+    fn handle_output(&mut self, _: &Workload, _: OutputSequence, output: &OutputRecord<'_>) {
+        self.outputs.push((output.offset.0, output.input_offset.0));
+    }
+
+    fn handle_step(&mut self, _: NodeId, _: &Step<'_>, verdict: StepVerdict, _: &Workload) {
+        self.step_verdict = Some(verdict);
+    }
+
+    fn handle_snapshot(&mut self, _: NodeId, _: WorkloadIndex, verdict: Result<(), SnapshotRefusal>, _: &Workload) {
+        self.snapshot_verdict = Some(verdict);
+    }
+
+    fn handle_result(&mut self, result: CommandResult<'_>) {
+        if let CommandResult::Appended(result) = result {
+            self.append_result = Some(result.cloned());
+        }
+    }
+}
+
+/// A shard with one deployment and producer 0.
+struct TestShard {
+    state: ShardState,
+    store: GroupStore,
+    clock: Timestamp,
+    next_sequence: u64,
+}
+
+impl TestShard {
+    fn new() -> Self {
+        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
+        let opened = GroupStore::open(&storage, Path::new("/shard"), GroupId(0), ManualExecutor::new(), 0);
+        let (state, clock) = (ShardState::default(), Timestamp(1_800_000_000_000_000));
+        let mut shard = Self { state, store: opened.unwrap().0, clock, next_sequence: 0 };
+        shard.deploy_module();
+        shard.apply_command(Command::OpenProducer);
+        shard
+    }
+
+    fn apply_command(&mut self, command: Command) -> Effects {
+        let mut effects = Effects::default();
+        let entry = encode_value(&(self.clock, command));
+        self.state.apply_entry(&entry, &mut self.store, &mut effects).unwrap();
+        effects
+    }
+
+    fn deploy_module(&mut self) {
+        let module = Bytes::from_static(b"module");
+        let deployment = Deployment {
+            id: self.state.get_latest_deployment(APP) + 1,
+            module_hash: Digest::from_content(&module),
+            source_hash: Digest::default(),
+            limits: GuestLimits::default(),
+            created_at: self.clock,
+        };
+        self.apply_command(Command::Deploy { app: APP, deployment, module });
+    }
+
+    fn send_batch(&mut self, sequence: u64, key: &str, idempotency_key: &[u8], data: &[u8]) -> Result<AppendResult, Error> {
+        let mut records = AppendBatch::default();
+        records.push(&AppendRecord { app: APP, key, idempotency_key, data });
+        let append = Append { producer: ProducerId(0), sequence, first_unacknowledged_sequence: 0, records };
+        self.apply_command(Command::Append(append)).append_result.unwrap()
+    }
+
+    fn append_record(&mut self, key: &str, idempotency_key: &[u8], data: &[u8]) -> AppendOutcome {
+        self.next_sequence += 1;
+        self.send_batch(self.next_sequence - 1, key, idempotency_key, data).unwrap().outcomes[0]
+    }
+
+    fn append_inputs(&mut self, count: usize) {
+        for _ in 0..count {
+            self.append_record("merchant", b"", b"input");
+        }
+    }
+
+    fn get_position(&self) -> Position {
+        self.state.workloads[0].position
+    }
+
+    fn build_step(&self, input_count: u32) -> Step<'static> {
+        let expected = self.get_position();
+        let chain_hash = Digest::from_content(&encode_value(&(expected, input_count)));
+        let migrations = Vec::new();
+        Step { workload: WORKLOAD, expected, migrations, input_count, chain_hash, is_snapshot_point: false, outputs: &[] }
+    }
+
+    fn send_step(&mut self, step: &Step<'_>) -> Effects {
+        let mut steps = StepBatch::default();
+        steps.push(step);
+        self.apply_command(Command::Steps { agent: AGENT, steps })
+    }
+
+    fn get_verdict(&mut self, step: &Step<'_>) -> StepVerdict {
+        self.send_step(step).step_verdict.unwrap()
+    }
+
+    fn send_chunk(&mut self) {
+        let part = SnapshotPart::Chunk(Bytes::from_static(b"chunk"));
+        self.apply_command(Command::Snapshot { agent: AGENT, workload: WORKLOAD, part });
+    }
+
+    fn send_manifest(&mut self, position: Position, deployment: u32) -> Result<(), SnapshotRefusal> {
+        let part = SnapshotPart::Manifest(SnapshotManifest {
+            position,
+            running_deployment: DeploymentId(deployment),
+            state_digest: Digest::default(),
+            chunk_hashes: vec![Digest::from_content(b"chunk")],
+        });
+        self.apply_command(Command::Snapshot { agent: AGENT, workload: WORKLOAD, part }).snapshot_verdict.unwrap()
+    }
+
+    fn set_horizon(&mut self, map_version: u64, audit_horizon: Duration) {
+        let retention = Retention { audit_horizon, idempotency_key_lifetime: HOUR / 2 };
+        self.apply_command(Command::SetRetention { map_version, retention });
+        self.apply_command(Command::AdvanceTime);
+    }
+}
+
+fn encode_outputs(input_indexes: &[u32]) -> Vec<u8> {
+    let mut outputs = Vec::new();
+    for &input_index in input_indexes {
+        encode_into(&StepOutput { input_index, body: OutputBody::Data(b"output") }, &mut outputs);
+    }
+    outputs
+}
+
+#[test]
+fn commits_a_repeated_step_once() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(6);
+    let outputs = encode_outputs(&[0, 0, 2]);
+    let step = Step { outputs: &outputs, ..shard.build_step(3) };
+    assert_eq!(shard.send_step(&step).outputs, [(0, 0), (1, 0), (2, 2)]);
+    let repeated = shard.send_step(&step);
+    assert_eq!(repeated.step_verdict, Some(StepVerdict::PositionMismatch));
+    assert_eq!(repeated.outputs, []);
+    assert_eq!(shard.state.counters.divergence_count, 0);
+}
+
+#[test]
+fn refuses_a_step_if_any_part_of_the_condition_differs() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(2);
+    let position = shard.get_position();
+    for expected in [
+        Position { next_input_offset: InputOffset(1), ..position },
+        Position { output_tail: OutputOffset(1), ..position },
+        Position { chain_hash: Digest::default(), ..position },
+        Position { deployment: DeploymentId(2), ..position },
+    ] {
+        let step = Step { expected, ..shard.build_step(1) };
+        assert_eq!(shard.get_verdict(&step), StepVerdict::PositionMismatch, "{expected:?}");
+    }
+    assert_eq!(shard.get_position(), position);
+    assert_eq!(shard.state.counters.divergence_count, 3);
+}
+
+#[test]
+fn refuses_a_malformed_step_whole() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(2);
+    let truncated = encode_outputs(&[0, 1]).split_last().unwrap().1.to_vec();
+    let cases = [(0, vec![]), (3, vec![]), (2, encode_outputs(&[1, 0])), (2, encode_outputs(&[0, 2])), (2, truncated)];
+    for (input_count, outputs) in cases {
+        let effects = shard.send_step(&Step { outputs: &outputs, ..shard.build_step(input_count) });
+        assert_eq!(effects.step_verdict, Some(StepVerdict::Invalid));
+        assert_eq!(effects.outputs, []);
+    }
+}
+
+#[test]
+fn requires_a_verdict_for_each_boundary_and_no_step_across_one() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(1);
+    shard.deploy_module();
+    shard.deploy_module();
+    shard.append_inputs(1);
+    assert_eq!(shard.get_verdict(&shard.build_step(2)), StepVerdict::Invalid);
+    assert_eq!(shard.get_verdict(&shard.build_step(1)), StepVerdict::Committed);
+    assert_eq!(shard.get_verdict(&shard.build_step(1)), StepVerdict::Invalid);
+    let migrations = vec![MigrationVerdict::Migrated, MigrationVerdict::Failed { reason: "trap".into() }];
+    assert_eq!(shard.get_verdict(&Step { migrations, ..shard.build_step(1) }), StepVerdict::Committed);
+    let position = shard.get_position();
+    assert_eq!(position.deployment, DeploymentId(3));
+    shard.send_chunk();
+    assert_eq!(shard.send_manifest(position, 3), Err(SnapshotRefusal::WrongDeployment));
+    assert_eq!(shard.send_manifest(position, 2), Ok(()));
+}
+
+#[test]
+fn accepts_a_snapshot_only_of_a_committed_position_with_its_chunks() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(3);
+    shard.send_step(&Step { is_snapshot_point: true, ..shard.build_step(1) });
+    let point = shard.get_position();
+    shard.send_step(&shard.build_step(1));
+    assert_eq!(shard.send_manifest(point, 1), Err(SnapshotRefusal::MissingChunk));
+    shard.send_chunk();
+    let ahead = Position { next_input_offset: InputOffset(3), ..shard.get_position() };
+    for position in [ahead, Position { chain_hash: Digest::default(), ..point }] {
+        assert_eq!(shard.send_manifest(position, 1), Err(SnapshotRefusal::UnknownPosition));
+    }
+    assert_eq!(shard.send_manifest(point, 1), Ok(()));
+    assert_eq!(shard.send_manifest(point, 1), Err(SnapshotRefusal::Superseded));
+}
+
+#[test]
+fn refuses_a_manifest_whose_chunk_is_past_the_horizon() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(1);
+    shard.send_step(&shard.build_step(1));
+    shard.send_chunk();
+    shard.clock = shard.clock.saturating_add(2 * HOUR);
+    shard.set_horizon(1, HOUR);
+    assert_eq!(shard.send_manifest(shard.get_position(), 1), Err(SnapshotRefusal::MissingChunk));
+}
+
+#[test]
+fn deduplicates_by_sequence_across_a_checkpoint() {
+    let mut shard = TestShard::new();
+    let original = shard.send_batch(0, "merchant", b"", b"first").unwrap();
+    shard.state = ShardState::decode_checkpoint(&encode_value(&shard.state)).unwrap();
+    assert_eq!(shard.send_batch(0, "merchant", b"", b"first"), Ok(original));
+    assert_eq!(shard.send_batch(0, "merchant", b"", b"other"), Err(Error::SequenceReused { sequence: 0 }));
+    assert_eq!(shard.send_batch(2, "merchant", b"", b"third"), Err(Error::SequenceGap { expected: 1, actual: 2 }));
+    let second = shard.send_batch(1, "merchant", b"", b"second").unwrap();
+    assert_eq!(second.outcomes, [AppendOutcome::Saved { offset: InputOffset(1) }]);
+}
+
+#[test]
+fn refuses_the_first_batch_of_an_expired_producer() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(1);
+    shard.clock = shard.clock.saturating_add(2 * HOUR);
+    assert_eq!(shard.send_batch(0, "merchant", b"", b"input"), Err(Error::ProducerExpired));
+    assert_eq!(shard.state.counters.input_count, 1);
+}
+
+#[test]
+fn scopes_an_idempotency_key_to_its_workload_payload_and_lifetime() {
+    let mut shard = TestShard::new();
+    shard.set_horizon(1, HOUR);
+    let offset = InputOffset(0);
+    assert_eq!(shard.append_record("a", b"key", b"pay"), AppendOutcome::Saved { offset });
+    let timestamp = shard.state.time;
+    assert_eq!(shard.append_record("a", b"key", b"pay"), AppendOutcome::Duplicate { offset, timestamp });
+    assert_eq!(shard.append_record("a", b"key", b"refund"), AppendOutcome::KeyConflict { offset });
+    assert_eq!(shard.append_record("b", b"key", b"pay"), AppendOutcome::Saved { offset });
+    shard.clock = shard.clock.saturating_add(HOUR * 3 / 4);
+    assert_eq!(shard.append_record("a", b"key", b"pay"), AppendOutcome::Saved { offset: offset + 1 });
+}
+
+#[test]
+fn never_moves_time_or_the_horizon_backward() {
+    let mut shard = TestShard::new();
+    shard.set_horizon(2, HOUR);
+    let (time, horizon_start) = (shard.state.time, shard.state.horizon_start);
+    assert_eq!(horizon_start, time.saturating_sub(HOUR));
+    shard.clock = Timestamp(0);
+    shard.set_horizon(1, HOUR / 60);
+    shard.set_horizon(3, 10 * HOUR);
+    assert!(shard.state.time > time);
+    assert!(shard.state.horizon_start.duration_since(horizon_start) < Duration::from_millis(1));
+    assert!(shard.state.horizon_start >= horizon_start);
+}
