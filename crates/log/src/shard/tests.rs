@@ -44,7 +44,13 @@ impl ApplyObserver for Effects {
         self.step_verdict = Some(verdict);
     }
 
-    fn handle_snapshot(&mut self, _: NodeId, _: WorkloadIndex, verdict: Result<(), SnapshotRefusal>, _: &Workload) {
+    fn handle_snapshot(
+        &mut self,
+        _: NodeId,
+        _: WorkloadIndex,
+        verdict: Result<(), SnapshotRefusal>,
+        _: &Workload,
+    ) {
         self.snapshot_verdict = Some(verdict);
     }
 
@@ -66,7 +72,8 @@ struct TestShard {
 impl TestShard {
     fn new() -> Self {
         let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
-        let opened = GroupStore::open(&storage, Path::new("/shard"), GroupId(0), ManualExecutor::new(), 0);
+        let opened =
+            GroupStore::open(&storage, Path::new("/shard"), GroupId(0), ManualExecutor::new(), 0);
         let (state, clock) = (ShardState::default(), Timestamp(1_800_000_000_000_000));
         let mut shard = Self { state, store: opened.unwrap().0, clock, next_sequence: 0 };
         shard.deploy_module();
@@ -93,10 +100,17 @@ impl TestShard {
         self.apply_command(Command::Deploy { app: APP, deployment, module });
     }
 
-    fn send_batch(&mut self, sequence: u64, key: &str, idempotency_key: &[u8], data: &[u8]) -> Result<AppendResult, Error> {
+    fn send_batch(
+        &mut self,
+        sequence: u64,
+        key: &str,
+        idempotency_key: &[u8],
+        data: &[u8],
+    ) -> Result<AppendResult, Error> {
         let mut records = AppendBatch::default();
         records.push(&AppendRecord { app: APP, key, idempotency_key, data });
-        let append = Append { producer: ProducerId(0), sequence, first_unacknowledged_sequence: 0, records };
+        let append =
+            Append { producer: ProducerId(0), sequence, first_unacknowledged_sequence: 0, records };
         self.apply_command(Command::Append(append)).append_result.unwrap()
     }
 
@@ -119,7 +133,15 @@ impl TestShard {
         let expected = self.get_position();
         let chain_hash = Digest::from_content(&encode_value(&(expected, input_count)));
         let migrations = Vec::new();
-        Step { workload: WORKLOAD, expected, migrations, input_count, chain_hash, is_snapshot_point: false, outputs: &[] }
+        Step {
+            workload: WORKLOAD,
+            expected,
+            migrations,
+            input_count,
+            chain_hash,
+            is_snapshot_point: false,
+            outputs: &[],
+        }
     }
 
     fn send_step(&mut self, step: &Step<'_>) -> Effects {
@@ -137,14 +159,20 @@ impl TestShard {
         self.apply_command(Command::Snapshot { agent: AGENT, workload: WORKLOAD, part });
     }
 
-    fn send_manifest(&mut self, position: Position, deployment: u32) -> Result<(), SnapshotRefusal> {
+    fn send_manifest(
+        &mut self,
+        position: Position,
+        deployment: u32,
+    ) -> Result<(), SnapshotRefusal> {
         let part = SnapshotPart::Manifest(SnapshotManifest {
             position,
             running_deployment: DeploymentId(deployment),
             state_digest: Digest::default(),
             chunk_hashes: vec![Digest::from_content(b"chunk")],
         });
-        self.apply_command(Command::Snapshot { agent: AGENT, workload: WORKLOAD, part }).snapshot_verdict.unwrap()
+        self.apply_command(Command::Snapshot { agent: AGENT, workload: WORKLOAD, part })
+            .snapshot_verdict
+            .unwrap()
     }
 
     fn set_horizon(&mut self, map_version: u64, audit_horizon: Duration) {
@@ -198,7 +226,13 @@ fn refuses_a_malformed_step_whole() {
     let mut shard = TestShard::new();
     shard.append_inputs(2);
     let truncated = encode_outputs(&[0, 1]).split_last().unwrap().1.to_vec();
-    let cases = [(0, vec![]), (3, vec![]), (2, encode_outputs(&[1, 0])), (2, encode_outputs(&[0, 2])), (2, truncated)];
+    let cases = [
+        (0, vec![]),
+        (3, vec![]),
+        (2, encode_outputs(&[1, 0])),
+        (2, encode_outputs(&[0, 2])),
+        (2, truncated),
+    ];
     for (input_count, outputs) in cases {
         let effects = shard.send_step(&Step { outputs: &outputs, ..shard.build_step(input_count) });
         assert_eq!(effects.step_verdict, Some(StepVerdict::Invalid));
@@ -216,8 +250,12 @@ fn requires_a_verdict_for_each_boundary_and_no_step_across_one() {
     assert_eq!(shard.get_verdict(&shard.build_step(2)), StepVerdict::Invalid);
     assert_eq!(shard.get_verdict(&shard.build_step(1)), StepVerdict::Committed);
     assert_eq!(shard.get_verdict(&shard.build_step(1)), StepVerdict::Invalid);
-    let migrations = vec![MigrationVerdict::Migrated, MigrationVerdict::Failed { reason: "trap".into() }];
-    assert_eq!(shard.get_verdict(&Step { migrations, ..shard.build_step(1) }), StepVerdict::Committed);
+    let migrations =
+        vec![MigrationVerdict::Migrated, MigrationVerdict::Failed { reason: "trap".into() }];
+    assert_eq!(
+        shard.get_verdict(&Step { migrations, ..shard.build_step(1) }),
+        StepVerdict::Committed
+    );
     let position = shard.get_position();
     assert_eq!(position.deployment, DeploymentId(3));
     shard.send_chunk();
@@ -259,8 +297,14 @@ fn deduplicates_by_sequence_across_a_checkpoint() {
     let original = shard.send_batch(0, "merchant", b"", b"first").unwrap();
     shard.state = ShardState::decode_checkpoint(&encode_value(&shard.state)).unwrap();
     assert_eq!(shard.send_batch(0, "merchant", b"", b"first"), Ok(original));
-    assert_eq!(shard.send_batch(0, "merchant", b"", b"other"), Err(Error::SequenceReused { sequence: 0 }));
-    assert_eq!(shard.send_batch(2, "merchant", b"", b"third"), Err(Error::SequenceGap { expected: 1, actual: 2 }));
+    assert_eq!(
+        shard.send_batch(0, "merchant", b"", b"other"),
+        Err(Error::SequenceReused { sequence: 0 })
+    );
+    assert_eq!(
+        shard.send_batch(2, "merchant", b"", b"third"),
+        Err(Error::SequenceGap { expected: 1, actual: 2 })
+    );
     let second = shard.send_batch(1, "merchant", b"", b"second").unwrap();
     assert_eq!(second.outcomes, [AppendOutcome::Saved { offset: InputOffset(1) }]);
 }
@@ -281,11 +325,17 @@ fn scopes_an_idempotency_key_to_its_workload_payload_and_lifetime() {
     let offset = InputOffset(0);
     assert_eq!(shard.append_record("a", b"key", b"pay"), AppendOutcome::Saved { offset });
     let timestamp = shard.state.time;
-    assert_eq!(shard.append_record("a", b"key", b"pay"), AppendOutcome::Duplicate { offset, timestamp });
+    assert_eq!(
+        shard.append_record("a", b"key", b"pay"),
+        AppendOutcome::Duplicate { offset, timestamp }
+    );
     assert_eq!(shard.append_record("a", b"key", b"refund"), AppendOutcome::KeyConflict { offset });
     assert_eq!(shard.append_record("b", b"key", b"pay"), AppendOutcome::Saved { offset });
     shard.clock = shard.clock.saturating_add(HOUR * 3 / 4);
-    assert_eq!(shard.append_record("a", b"key", b"pay"), AppendOutcome::Saved { offset: offset + 1 });
+    assert_eq!(
+        shard.append_record("a", b"key", b"pay"),
+        AppendOutcome::Saved { offset: offset + 1 }
+    );
 }
 
 #[test]
