@@ -2,10 +2,12 @@
 
 #![allow(dead_code)] // Until every command has landed.
 
+mod cluster_settings;
 mod commands;
 mod connection;
 mod failure;
 mod logging;
+mod node_address;
 mod output;
 mod progress;
 mod record_reader;

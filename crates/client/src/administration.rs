@@ -15,7 +15,7 @@ use tailfold_protocol::{
     limits::MAX_MODULE_BYTES,
     message::{Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
-    replication::LaneStatus,
+    replication::{LaneStatus, ReplicaStatus},
     shard::{ShardRequest, ShardResponse, ShardStatus},
 };
 use tokio::sync::oneshot;
@@ -32,6 +32,19 @@ pub struct ClusterStatus {
     /// By shard id.
     pub shards: Vec<Result<ShardStatus, Error>>,
     pub log_nodes: BTreeMap<NodeId, Result<LogNodeStatus, Error>>,
+}
+
+impl ClusterStatus {
+    /// Returns each replica that reports itself as its group's leader, with its node.
+    pub fn list_leaders(&self) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
+        self.log_nodes.iter().flat_map(|(&node, status)| {
+            let replicas =
+                status.iter().flat_map(|status| &status.lanes).flat_map(|lane| &lane.replicas);
+            replicas
+                .filter(move |replica| replica.leader == Some(node))
+                .map(move |replica| (node, replica))
+        })
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -52,3 +52,8 @@ pub use reads::OutputFollower;
 pub use subscription::{Start, SubscribeOptions, Subscription};
 
 pub use self::core::OutputChunk;
+
+/// Runs a future of this crate to completion on the calling thread, inside or outside a runtime.
+pub fn block_on<F: Future>(future: F) -> F::Output {
+    pollster::block_on(tokio::task::coop::unconstrained(future))
+}

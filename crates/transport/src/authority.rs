@@ -1,7 +1,7 @@
 //! The cluster's certificate authority.
 //!
-//! A node certificate has one DNS name, `NODE_ID.CLUSTER_ID.tailfold`. It does not name a host,
-//! so a node can move to another address.
+//! A node certificate has the first DNS name `NODE_ID.CLUSTER_ID.tailfold`. Peers verify only that
+//! name, so a node can move to another address.
 
 use std::path::Path;
 
@@ -59,11 +59,19 @@ impl Authority {
         &self.certificate_pem
     }
 
-    /// Writes a new key and certificate for `node` to `identity.pem` in `directory`.
-    pub fn issue_identity(&self, node: NodeId, directory: &Path) -> Result<(), TransportError> {
+    /// Writes a new key and certificate for `node` to `identity.pem` in `directory`. With a
+    /// `host`, the certificate is also valid for HTTPS on that DNS name or IP address.
+    pub fn issue_identity(
+        &self,
+        node: NodeId,
+        host: Option<&str>,
+        directory: &Path,
+    ) -> Result<(), TransportError> {
         let mut parameters = build_parameters(&node.to_string());
         let name = format_certificate_name(node, &self.cluster_id);
-        parameters.subject_alt_names = vec![rcgen::SanType::DnsName(name.try_into()?)];
+        let names: Vec<_> = [name].into_iter().chain(host.map(str::to_owned)).collect();
+        parameters.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+        parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

@@ -84,13 +84,7 @@ impl NodeConfig {
         let path = if path.is_dir() { path.join(CONFIG_FILE) } else { path };
         let mut config: Self = toml::from_str(&files::read_text(&path)?)
             .map_err(|error| TransportError::from_invalid_file(&path, error))?;
-        if config.format_version != FORMAT_VERSION {
-            let reason = format!(
-                "format_version={}, but this release reads format_version={FORMAT_VERSION}",
-                config.format_version
-            );
-            return Err(TransportError::from_invalid_file(path, reason));
-        }
+        files::check_format_version(&path, config.format_version, FORMAT_VERSION)?;
         config.directory = path.parent().expect("a file has a parent directory").to_owned();
         config.data_dir = config.directory.join(&config.data_dir);
         Ok(config)

@@ -30,6 +30,15 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, TransportError> 
         .map_err(|error| TransportError::from_invalid_file(path, error))
 }
 
+pub fn check_format_version(path: &Path, actual: u32, expected: u32) -> Result<(), TransportError> {
+    if actual == expected {
+        return Ok(());
+    }
+    let reason =
+        format!("format_version={actual}, but this release reads format_version={expected}");
+    Err(TransportError::from_invalid_file(path, reason))
+}
+
 /// Replaces `path` with a file of mode 0600. A reader sees the old or the new content, never a
 /// part. The write is not synced; see [`sync_file_system`].
 pub fn replace_file(path: &Path, content: &str) -> Result<(), TransportError> {

@@ -1,0 +1,69 @@
+//! `tailfold certificates`: replaces certificates in a cluster directory. Running nodes load the
+//! changed files within a second.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use tailfold_cluster::{ClusterDirectory, RotationStep};
+use tailfold_protocol::NodeId;
+
+use crate::{connection::DEFAULT_CLUSTER_DIRECTORY, output::OutputArguments};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The directory that `dev` or `init` created
+    #[arg(long, global = true, env = "TAILFOLD_CLUSTER", value_name = "PATH", default_value = DEFAULT_CLUSTER_DIRECTORY)]
+    cluster: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Give nodes a new key and certificate
+    Renew {
+        /// [default: all nodes and clients]
+        nodes: Vec<NodeId>,
+        #[command(flatten)]
+        output: OutputArguments,
+    },
+    /// Perform the next of the three steps that replace the certificate authority
+    RotateCa(OutputArguments),
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let mut directory = ClusterDirectory::open(&arguments.cluster)?;
+    match arguments.command {
+        Command::Renew { mut nodes, output } => {
+            if nodes.is_empty() {
+                nodes.extend(directory.list_nodes()?);
+            }
+            nodes.iter().try_for_each(|node| directory.renew_certificate(*node))?;
+            tailfold_transport::files::sync_file_system(directory.get_path())?;
+            output.print_result(&json!({ "renewed": nodes }), |_| {
+                format!("Renewed {} certificates. Copy each identity.pem to its node.", nodes.len())
+            })
+        }
+        Command::RotateCa(output) => {
+            let step = directory.rotate_authority()?;
+            output.print_result(&json!({ "step": step }), |_| describe_step(step).to_owned())
+        }
+    }
+}
+
+fn describe_step(step: RotationStep) -> &'static str {
+    match step {
+        RotationStep::TrustedNewAuthority => {
+            "Step 1 of 3: added a new authority. Copy trusted-cas.pem to every node and client, \
+             then run this command again."
+        }
+        RotationStep::ReissuedCertificates => {
+            "Step 2 of 3: issued new certificates. Copy identity.pem to every node and client, \
+             then run this command again."
+        }
+        RotationStep::RetiredOldAuthority => {
+            "Step 3 of 3: removed the old authority. Copy trusted-cas.pem to every node and \
+             client; each then refuses the old certificates."
+        }
+    }
+}

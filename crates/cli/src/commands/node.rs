@@ -1,0 +1,290 @@
+//! `tailfold node`: changes the membership of a running cluster.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use serde::Serialize;
+use serde_json::json;
+use tailfold_client::{Client, ClusterStatus};
+use tailfold_cluster::{ClusterDirectory, NodeSpec};
+use tailfold_protocol::{GroupId, NodeId, Role, metadata::Change};
+
+use super::init::finish_creation;
+use crate::{
+    connection::ClusterArguments,
+    node_address::{NodeAddress, VALUE_NAME},
+    output::{OutputArguments, format_table},
+    progress::create_spinner,
+};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[command(mut_args(|argument| argument.global(true)))]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RoleArgument {
+    Log,
+    Agent,
+    Gateway,
+    /// A certificate for an application that uses the native protocol
+    Client,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the nodes and the groups that each serves
+    List,
+    /// Create the directories of new nodes and register them
+    Add {
+        role: RoleArgument,
+        /// One for each new node; none for a client
+        #[arg(value_name = VALUE_NAME, value_delimiter = ',')]
+        addresses: Vec<NodeAddress>,
+    },
+    /// Move a node's replicas or workloads to other nodes, and wait until they have moved
+    Drain {
+        node: NodeId,
+        /// Return once the drain has started
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Let a drained node receive work again
+    Undrain { node: NodeId },
+    /// Remove a node from the cluster; a log node must be drained first
+    Remove { node: NodeId },
+    /// Set the number of replicas of each group
+    SetReplicas { count: u8 },
+    /// Make a log node's unconfirmed replicas trust their disk; this can lose saved inputs
+    ForceConfirm {
+        node: NodeId,
+        /// Only this shard [default: every unconfirmed replica on the node]
+        #[arg(long, value_name = "N")]
+        shard: Option<u32>,
+        /// Confirm that inputs saved after this disk's last write may be lost
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { command, cluster, output } = arguments;
+    let client = cluster.connect_client().await?;
+    let (change, message) = match command {
+        Command::List => return list_nodes(&client, output).await,
+        Command::Add { role, addresses } => {
+            let directory = ClusterDirectory::open(&cluster.cluster)?;
+            let nodes = add_nodes(&client, &directory, role, &addresses).await?;
+            return finish_creation(&directory, nodes, output);
+        }
+        Command::ForceConfirm { node, shard, accept_data_loss } => {
+            return force_confirm(&client, node, shard.map(GroupId), accept_data_loss, output)
+                .await;
+        }
+        Command::Drain { node, no_wait } => {
+            let map =
+                client.apply_change(Change::SetDraining { node, is_draining: true }, None).await?;
+            let message = if no_wait {
+                format!("{node} is draining.")
+            } else {
+                wait_for_drain(&client, node).await?
+            };
+            return output
+                .print_result(&json!({ "cluster_map_version": map.version }), |_| message);
+        }
+        Command::Undrain { node } => (
+            Change::SetDraining { node, is_draining: false },
+            format!("{node} can receive work again."),
+        ),
+        Command::Remove { node } => {
+            if node.role == Role::Log {
+                let count = count_served_groups(&client.fetch_cluster_status().await, node);
+                ensure!(
+                    count == 0,
+                    "{node} is a replica of {count} groups; run `tailfold node drain {node}` first"
+                );
+            }
+            (Change::RemoveNode { node }, format!("Removed {node}. Stop its process."))
+        }
+        Command::SetReplicas { count } => {
+            (Change::SetReplicaCount(count), format!("Groups are moving to {count} replicas."))
+        }
+    };
+    let map = client.apply_change(change, None).await?;
+    output.print_result(&json!({ "cluster_map_version": map.version }), |_| message)
+}
+
+async fn add_nodes(
+    client: &Client,
+    directory: &ClusterDirectory,
+    role: RoleArgument,
+    addresses: &[NodeAddress],
+) -> anyhow::Result<Vec<NodeSpec>> {
+    let mut map = client.fetch_cluster_map().await?;
+    let role = match role {
+        RoleArgument::Log => Role::Log,
+        RoleArgument::Agent => Role::Agent,
+        RoleArgument::Gateway => Role::Gateway,
+        RoleArgument::Client => {
+            ensure!(addresses.is_empty(), "a client has no address");
+            let spec = NodeSpec::new_client(directory.allocate_id(Role::Client, &map)?);
+            directory.add_node(&spec, &map)?;
+            return Ok(vec![spec]);
+        }
+    };
+    ensure!(!addresses.is_empty(), "pass the new node's address as {VALUE_NAME}");
+    let mut nodes = Vec::new();
+    for address in addresses {
+        let spec = address.build_spec(directory.allocate_id(role, &map)?);
+        let address = &spec.advertised_address;
+        if let Some((other, _)) = map.nodes.iter().find(|(_, info)| info.address == *address) {
+            bail!("{other} already has the address {address}; remove it first or use another port");
+        }
+        map = client.register_node(spec.id, address, &spec.zone).await?;
+        directory.add_node(&spec, &map)?;
+        nodes.push(spec);
+    }
+    Ok(nodes)
+}
+
+/// Returns the number of groups that place `node`, count it as a voter or hold its lease.
+fn count_served_groups(status: &ClusterStatus, node: NodeId) -> usize {
+    let map = &status.cluster_map;
+    let placed = (map.list_shards().chain([GroupId::METADATA])).filter(|group| {
+        map.get_placement(*group).is_some_and(|placement| placement.replicas.contains(&node))
+    });
+    let voting = status.list_leaders().filter(|(_, replica)| replica.voters.contains(&node));
+    let leased = (map.list_shards().zip(&status.shards))
+        .filter(|(_, shard)| shard.as_ref().is_ok_and(|shard| shard.agents.contains(&node)));
+    let groups = placed
+        .chain(voting.map(|(_, replica)| replica.group))
+        .chain(leased.map(|(shard, _)| shard));
+    groups.collect::<BTreeSet<_>>().len()
+}
+
+fn count_led_groups(status: &ClusterStatus, node: NodeId) -> usize {
+    status.list_leaders().filter(|(leader, _)| *leader == node).count()
+}
+
+/// Returns the message for the user.
+async fn wait_for_drain(client: &Client, node: NodeId) -> anyhow::Result<String> {
+    let map = client.get_cluster_map();
+    let active_count = map.list_nodes(node.role).filter(|(_, info)| !info.is_draining).count();
+    ensure!(
+        active_count > 0 || node.role == Role::Gateway,
+        "{node} is draining, but no other {} node can take its work; add one",
+        node.role.as_str()
+    );
+    let keeps_replicas = node.role == Role::Log && active_count < map.replica_count.into();
+    let spinner = create_spinner(&format!("Draining {node}"));
+    loop {
+        let status = client.fetch_cluster_status().await;
+        let count = if keeps_replicas {
+            count_led_groups(&status, node)
+        } else {
+            count_served_groups(&status, node)
+        };
+        if count == 0 && status.shards.iter().all(Result::is_ok) {
+            break;
+        }
+        spinner.set_message(format!("Draining {node}: {count} groups remain"));
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+    spinner.finish_and_clear();
+    Ok(match keeps_replicas {
+        true => {
+            format!("{node} leads no group. It keeps its replicas until another log node is added.")
+        }
+        false => format!("{node} is drained. Stop it, or run `tailfold node remove {node}`."),
+    })
+}
+
+#[derive(Serialize)]
+struct NodeRow {
+    id: NodeId,
+    address: String,
+    zone: String,
+    is_draining: bool,
+    /// Known for log nodes only.
+    is_reachable: Option<bool>,
+    group_count: usize,
+    led_group_count: usize,
+}
+
+async fn list_nodes(client: &Client, output: OutputArguments) -> anyhow::Result<()> {
+    let status = client.fetch_cluster_status().await;
+    let rows = status.cluster_map.nodes.iter().map(|(&id, info)| NodeRow {
+        id,
+        address: info.address.clone(),
+        zone: info.zone.clone(),
+        is_draining: info.is_draining,
+        is_reachable: status.log_nodes.get(&id).map(Result::is_ok),
+        group_count: count_served_groups(&status, id),
+        led_group_count: count_led_groups(&status, id),
+    });
+    let rows: Vec<_> = rows.collect();
+    output.print_result(&json!({ "nodes": rows }), |_| {
+        let format_row = |row: &NodeRow| {
+            let state = match (row.is_reachable, row.is_draining) {
+                (Some(false), _) => "unreachable",
+                (_, true) => "draining",
+                _ => "active",
+            };
+            let counts = [row.group_count, row.led_group_count].map(|count| count.to_string());
+            let [group_count, led_group_count] = counts;
+            [
+                row.id.to_string(),
+                row.address.clone(),
+                row.zone.clone(),
+                state.into(),
+                group_count,
+                led_group_count,
+            ]
+        };
+        format_table(
+            ["NODE", "ADDRESS", "ZONE", "STATE", "GROUPS", "LEADS"],
+            rows.iter().map(format_row),
+        )
+    })
+}
+
+async fn force_confirm(
+    client: &Client,
+    node: NodeId,
+    shard: Option<GroupId>,
+    accept_data_loss: bool,
+    output: OutputArguments,
+) -> anyhow::Result<()> {
+    ensure!(node.role == Role::Log, "{node} is not a log node");
+    let status = client.fetch_log_node_status(node).await?;
+    let groups: Vec<_> = (status.lanes.iter().flat_map(|lane| &lane.replicas))
+        .filter(|replica| {
+            replica.unconfirmed_reason.is_some() && shard.is_none_or(|shard| shard == replica.group)
+        })
+        .map(|replica| replica.group)
+        .collect();
+    ensure!(!groups.is_empty(), "{node} has no matching unconfirmed replica");
+    ensure!(
+        accept_data_loss,
+        "{node} has {} unconfirmed replicas. If its disk is out of date, confirming them loses \
+         saved inputs. Restart the missing log nodes instead, or pass --accept-data-loss",
+        groups.len()
+    );
+    for group in &groups {
+        client
+            .force_confirm(node, *group)
+            .await
+            .with_context(|| format!("cannot confirm group {group}"))?;
+    }
+    output.print_result(&json!({ "confirmed_groups": groups }), |_| {
+        format!("Confirmed {} replicas on {node}.", groups.len())
+    })
+}

@@ -1,0 +1,60 @@
+//! `tailfold log`, `tailfold agent` and `tailfold gateway`: run one node until SIGINT or SIGTERM.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{bail, ensure};
+use tailfold_client::{Client, ClientConfig, block_on};
+use tailfold_protocol::Role;
+use tailfold_transport::NodeConfig;
+
+const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's node.toml, or its directory
+    #[arg(long, value_name = "PATH")]
+    config: PathBuf,
+}
+
+pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
+    let config = NodeConfig::load(&arguments.config)?;
+    let id = config.id;
+    ensure!(
+        id.role == role,
+        "{} configures {id}, not a {} node",
+        arguments.config.display(),
+        role.as_str()
+    );
+    tailfold_transport::files::create_private_directory(&config.data_dir)?;
+    start_registration(&config)?;
+    if role != Role::Gateway {
+        // TODO tailfold_gateway::install_exporter(&config)?;
+    }
+    match role {
+        Role::Log => drop(config),     // TODO tailfold_log::run_node(config)?,
+        Role::Agent => drop(config),   // TODO tailfold_agent::run_node(config)?,
+        Role::Gateway => drop(config), // TODO tailfold_gateway::run_node(config)?,
+        Role::Client => bail!("{id} is a client and cannot be run"),
+    }
+    Ok(())
+}
+
+/// Registers the node in the background if its address or zone was edited after its creation.
+/// Otherwise a start sends nothing to the metadata group, and a removed node stays removed.
+fn start_registration(config: &NodeConfig) -> anyhow::Result<()> {
+    let client_config = ClientConfig::from_node(config)?;
+    let NodeConfig { id, advertised_address: address, zone, .. } = config.clone();
+    let known = client_config.cluster_map.nodes.get(&id);
+    if known.is_some_and(|info| info.address == address && info.zone == zone) {
+        return Ok(());
+    }
+    let client = Client::start(client_config)?;
+    std::thread::spawn(move || {
+        while let Err(error) = block_on(client.register_node(id, &address, &zone)) {
+            tracing::warn!(%error, address, zone, "cannot register this node; retrying");
+            std::thread::sleep(REGISTRATION_RETRY_INTERVAL);
+        }
+        tracing::info!(address, zone, "registered this node");
+    });
+    Ok(())
+}

@@ -1,0 +1,255 @@
+//! A cluster directory: the certificate authority and one directory for each node.
+//!
+//! ```text
+//! authority.json    the private keys that sign certificates; no node needs it
+//! nodes/NODE_ID/    everything that one node needs, to be copied to its machine
+//! nodes/client-0/   the administrator's certificate and token
+//! ```
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+};
+
+use tailfold_protocol::{
+    NodeId, Role,
+    access::Grant,
+    archive::ArchiveConfig,
+    cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
+    placement::assign_initial_placements,
+};
+use tailfold_transport::{
+    NodeConfig,
+    config::{CLUSTER_MAP_FILE, TOKEN_FILE},
+    files::{self, map_file_error},
+};
+
+use crate::{ClusterError, rotation::Authorities};
+
+const NODES_DIRECTORY: &str = "nodes";
+/// Becomes `NODES_DIRECTORY` when it is complete.
+const PARTIAL_DIRECTORY: &str = "nodes.partial";
+const ADMIN_CLIENT: NodeId = NodeId::new(Role::Client, 0);
+const MAX_SHARD_COUNT: u32 = 4096;
+const MAX_LANE_COUNT: u16 = 64;
+
+#[derive(Clone, Debug)]
+pub struct ClusterSettings {
+    pub shard_count: u32,
+    pub lane_count: u16,
+    /// A group has fewer replicas while there are fewer log nodes.
+    pub replica_count: u8,
+    pub retention: Retention,
+    pub archive: Option<ArchiveConfig>,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        let (retention, archive) = Default::default();
+        Self { shard_count: 24, lane_count: 4, replica_count: 3, retention, archive }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeSpec {
+    pub id: NodeId,
+    pub zone: String,
+    pub listen_address: String,
+    pub advertised_address: String,
+    pub metrics_address: Option<std::net::SocketAddr>,
+}
+
+impl NodeSpec {
+    pub fn new_client(id: NodeId) -> Self {
+        let (zone, listen_address, advertised_address, metrics_address) = Default::default();
+        Self { id, zone, listen_address, advertised_address, metrics_address }
+    }
+}
+
+pub struct ClusterDirectory {
+    path: PathBuf,
+    pub(crate) authorities: Authorities,
+}
+
+impl ClusterDirectory {
+    pub fn has_cluster(path: &Path) -> bool {
+        path.join(NODES_DIRECTORY).is_dir()
+    }
+
+    /// Creates a cluster of `nodes` and an administrator's client, completely or not at all.
+    pub fn create(
+        path: &Path,
+        settings: &ClusterSettings,
+        nodes: &[NodeSpec],
+    ) -> Result<Self, ClusterError> {
+        let mut map = build_cluster_map(settings, nodes)?;
+        if Self::has_cluster(path) {
+            return Err(ClusterError::AlreadyExists(path.to_owned()));
+        }
+        let token = tailfold_client::generate_token();
+        map.tokens.insert(token.compute_hash(), Grant::new_admin("admin"));
+
+        let path = std::path::absolute(path).map_err(map_file_error("create", path))?;
+        let partial = path.join(PARTIAL_DIRECTORY);
+        if partial.exists() {
+            fs::remove_dir_all(&partial).map_err(map_file_error("remove", &partial))?;
+        }
+        files::create_private_directory(&partial)?;
+        let directory = Self { authorities: Authorities::generate()?, path };
+        directory.authorities.save(&directory.path)?;
+
+        let mut map_files = MapFiles::new(&map);
+        for spec in nodes.iter().chain([&NodeSpec::new_client(ADMIN_CLIENT)]) {
+            let config = directory.write_node(&partial, spec, &settings.archive, &mut map_files)?;
+            match spec.id.role {
+                Role::Log => prepare_data_directory(&config)?,
+                Role::Client => files::replace_file(&config.directory.join(TOKEN_FILE), &token.0)?,
+                Role::Agent | Role::Gateway => {}
+            }
+        }
+        let nodes_path = directory.path.join(NODES_DIRECTORY);
+        fs::rename(&partial, &nodes_path).map_err(map_file_error("create", &nodes_path))?;
+        Ok(directory)
+    }
+
+    pub fn open(path: &Path) -> Result<Self, ClusterError> {
+        if !Self::has_cluster(path) {
+            return Err(ClusterError::NotAClusterDirectory(path.to_owned()));
+        }
+        let path = std::path::absolute(path).map_err(map_file_error("read", path))?;
+        Ok(Self { authorities: Authorities::load(&path)?, path })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_node_path(&self, node: NodeId) -> PathBuf {
+        self.path.join(NODES_DIRECTORY).join(node.to_string())
+    }
+
+    /// Returns the ids of all node and client directories, in order.
+    pub fn list_nodes(&self) -> Result<BTreeSet<NodeId>, ClusterError> {
+        let path = self.path.join(NODES_DIRECTORY);
+        let entries = fs::read_dir(&path).map_err(map_file_error("read", &path))?;
+        Ok(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).collect())
+    }
+
+    pub fn load_node(&self, node: NodeId) -> Result<NodeConfig, ClusterError> {
+        Ok(NodeConfig::load(&self.get_node_path(node))?)
+    }
+
+    /// Returns an id of `role` that neither this directory nor `map` uses.
+    pub fn allocate_id(&self, role: Role, map: &ClusterMap) -> Result<NodeId, ClusterError> {
+        let nodes = self.list_nodes()?;
+        let used = nodes.iter().chain(map.nodes.keys()).filter(|node| node.role == role);
+        Ok(NodeId::new(role, used.map(|node| node.index + 1).max().unwrap_or(0)))
+    }
+
+    /// Writes the directory of a node that joins the running cluster whose map is `map`. A log node
+    /// gets the archive of the other log nodes. It never creates a cluster.
+    pub fn add_node(&self, spec: &NodeSpec, map: &ClusterMap) -> Result<NodeConfig, ClusterError> {
+        let mut log_nodes = map.list_nodes(Role::Log);
+        let archive = log_nodes.find_map(|(node, _)| self.load_node(node).ok()?.archive);
+        self.write_node(&self.path.join(NODES_DIRECTORY), spec, &archive, &mut MapFiles::new(map))
+    }
+
+    fn write_node(
+        &self,
+        parent: &Path,
+        spec: &NodeSpec,
+        archive: &Option<ArchiveConfig>,
+        map_files: &mut MapFiles<'_>,
+    ) -> Result<NodeConfig, ClusterError> {
+        let path = parent.join(spec.id.to_string());
+        let cluster_id = self.authorities.get_cluster_id();
+        let mut config =
+            NodeConfig::new(&path, cluster_id, spec.id, &spec.zone, &spec.advertised_address);
+        config.listen_address.clone_from(&spec.listen_address);
+        config.metrics_address = spec.metrics_address;
+        config.archive = archive.clone().filter(|_| spec.id.role == Role::Log);
+        files::create_private_directory(if spec.id.role == Role::Client {
+            &path
+        } else {
+            &config.data_dir
+        })?;
+        self.authorities.write_trusted_authorities(&config)?;
+        self.authorities.issue_identity(&config)?;
+        map_files.write_map(&config)?;
+        config.save()?;
+        Ok(config)
+    }
+}
+
+fn prepare_data_directory(config: &NodeConfig) -> Result<(), ClusterError> {
+    Ok::<(), String>(()) // TODO tailfold_log::prepare_data_directory(config)
+        .map_err(|error| ClusterError::Bootstrap { node: config.id, cause: error.to_string() })
+}
+
+/// Writes each node's copy of a map.
+struct MapFiles<'a> {
+    map: &'a ClusterMap,
+    /// The first copy without token hashes. Later ones are hard links, since the size of all
+    /// copies grows with the square of the node count.
+    public_copy: Option<PathBuf>,
+}
+
+impl<'a> MapFiles<'a> {
+    fn new(map: &'a ClusterMap) -> Self {
+        Self { map, public_copy: None }
+    }
+
+    fn write_map(&mut self, config: &NodeConfig) -> Result<(), ClusterError> {
+        let path = config.directory.join(CLUSTER_MAP_FILE);
+        if config.id.role == Role::Log {
+            files::write_json(&path, self.map)?;
+        } else if self.public_copy.as_ref().is_none_or(|copy| fs::hard_link(copy, &path).is_err()) {
+            files::write_json(&path, &ClusterMap { tokens: BTreeMap::new(), ..self.map.clone() })?;
+            self.public_copy = Some(path);
+        }
+        Ok(())
+    }
+}
+
+fn build_cluster_map(
+    settings: &ClusterSettings,
+    nodes: &[NodeSpec],
+) -> Result<ClusterMap, ClusterError> {
+    let &ClusterSettings { shard_count, lane_count, replica_count, retention, .. } = settings;
+    let refuse_options = |message: String| Err(ClusterError::InvalidOptions(message));
+    if !(1..=MAX_SHARD_COUNT).contains(&shard_count) {
+        return refuse_options(format!(
+            "shard_count={shard_count}, expected 1 to {MAX_SHARD_COUNT}"
+        ));
+    } else if !(1..=MAX_LANE_COUNT).contains(&lane_count) {
+        return refuse_options(format!("lane_count={lane_count}, expected 1 to {MAX_LANE_COUNT}"));
+    } else if ![1, 3, 5].contains(&replica_count) {
+        return refuse_options(format!("replica_count={replica_count}, expected 1, 3 or 5"));
+    } else if retention.audit_horizon.as_secs() == 0 {
+        return refuse_options("the audit horizon must be at least 1s".into());
+    } else if !nodes.iter().any(|node| node.id.role == Role::Log) {
+        return refuse_options("a cluster needs at least one log node".into());
+    }
+    let mut addresses = BTreeSet::new();
+    if let Some(node) = nodes.iter().find(|node| !addresses.insert(&node.advertised_address)) {
+        return refuse_options(format!("two nodes have the address {}", node.advertised_address));
+    }
+    let describe_node = |node: &NodeSpec| {
+        let (address, zone) = (node.advertised_address.clone(), node.zone.clone());
+        (node.id, NodeInfo { address, zone, is_draining: false })
+    };
+    let mut map = ClusterMap {
+        version: 1,
+        lane_count: u32::from(lane_count).min(shard_count) as u16,
+        replica_count,
+        retention,
+        nodes: nodes.iter().map(describe_node).collect(),
+        shards: Vec::new(),
+        metadata_group: GroupPlacement { replicas: Vec::new() },
+        applications: Vec::new(),
+        tokens: BTreeMap::new(),
+    };
+    assign_initial_placements(&mut map, shard_count);
+    Ok(map)
+}

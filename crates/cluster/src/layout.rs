@@ -1,0 +1,103 @@
+//! The nodes, zones and ports of a local cluster.
+
+use std::{collections::BTreeMap, ffi::OsString, path::PathBuf};
+
+use tailfold_protocol::{NodeId, Role};
+use tailfold_transport::NodeConfig;
+
+use crate::{ClusterError, ClusterSettings, NodeSpec, PortAllocator};
+
+/// Only this many nodes of each role serve metrics, since each needs a port and a thread.
+const METRICS_NODES_PER_ROLE: u32 = 12;
+
+#[derive(Clone, Debug)]
+pub struct LocalOptions {
+    /// The `tailfold` executable.
+    pub binary: PathBuf,
+    pub log_node_count: u32,
+    pub agent_count: u32,
+    pub gateway_count: u32,
+    /// The nodes of each role are assigned to this many zones in rotation.
+    pub zone_count: u32,
+    pub settings: ClusterSettings,
+    /// The first gateway's port; the other nodes follow it. `None` selects free ports.
+    pub base_port: Option<u16>,
+    /// Gives each node an advertised address other than its listen address. The caller forwards
+    /// one to the other, and can interrupt that to partition the network.
+    pub has_proxies: bool,
+    /// Added to the environment of every node.
+    pub environment: Vec<(OsString, OsString)>,
+}
+
+impl LocalOptions {
+    /// Three log nodes, three agents and one gateway on free ports.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            log_node_count: 3,
+            agent_count: 3,
+            gateway_count: 1,
+            zone_count: 3,
+            settings: ClusterSettings::default(),
+            base_port: None,
+            has_proxies: false,
+            environment: Vec::new(),
+        }
+    }
+
+    pub(crate) fn plan_nodes(
+        &self,
+        ports: &mut PortAllocator,
+    ) -> Result<Vec<NodeSpec>, ClusterError> {
+        let counts = [
+            (Role::Gateway, self.gateway_count),
+            (Role::Log, self.log_node_count),
+            (Role::Agent, self.agent_count),
+        ];
+        let ids = counts.map(|(role, count)| (0..count).map(move |index| NodeId::new(role, index)));
+        let nodes = ids.into_iter().flatten().map(|id| self.plan_node(id, ports));
+        let mut nodes = nodes.collect::<Result<Vec<_>, _>>()?;
+        for node in &mut nodes {
+            if node.id.role != Role::Gateway && node.id.index < METRICS_NODES_PER_ROLE {
+                // Metrics are optional, so they use no port from the requested range.
+                node.metrics_address = ports.allocate_spare_address().ok();
+            }
+        }
+        Ok(nodes)
+    }
+
+    pub(crate) fn plan_node(
+        &self,
+        id: NodeId,
+        ports: &mut PortAllocator,
+    ) -> Result<NodeSpec, ClusterError> {
+        let listen_address = ports.allocate_address()?.to_string();
+        let advertised_address = match self.has_proxies {
+            true => ports.allocate_address()?.to_string(),
+            false => listen_address.clone(),
+        };
+        let zone = format!("zone-{}", id.index % self.zone_count.max(1));
+        Ok(NodeSpec { id, zone, listen_address, advertised_address, metrics_address: None })
+    }
+}
+
+/// Moves the nodes of an existing cluster to consecutive ports. The replicated map still has the
+/// old addresses, so every node overrides the ones that it dials.
+pub(crate) fn move_nodes(
+    configs: &mut [NodeConfig],
+    ports: &mut PortAllocator,
+) -> Result<(), ClusterError> {
+    configs.sort_by_key(|config| (config.id.role != Role::Gateway, config.id));
+    let mut addresses = BTreeMap::new();
+    for config in configs.iter_mut().filter(|config| config.id.role != Role::Client) {
+        config.listen_address = ports.allocate_address()?.to_string();
+        addresses.insert(config.id, config.listen_address.clone());
+    }
+    for config in configs {
+        let dialed = (addresses.iter())
+            .filter(|(peer, _)| peer.role == Role::Log || config.id.role == Role::Log);
+        config.address_overrides = dialed.map(|(peer, address)| (*peer, address.clone())).collect();
+        config.save()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,314 @@
+//! A cluster with one process for each node on this machine. All methods block.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fs::File,
+    path::{Path, PathBuf},
+    process::ExitStatus,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tailfold_client::{Client, ClientConfig, block_on};
+use tailfold_protocol::{NodeId, Role, access::Token};
+use tailfold_transport::{
+    NodeConfig,
+    files::{self, map_file_error},
+};
+
+use crate::{
+    ClusterDirectory, ClusterError, LocalOptions, PortAllocator,
+    layout::move_nodes,
+    process::NodeProcess,
+    readiness::{PROBE_TIMEOUT, probe_groups, probe_node},
+};
+
+const CLUSTER_FILE: &str = "cluster.json";
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A node that has not exited this long after SIGTERM is killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The content of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// The first gateway. Empty if there is none.
+    pub url: String,
+    pub token: Token,
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub role: Role,
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    /// Restarts the node.
+    pub argv: Vec<String>,
+    pub address: String,
+    pub zone: String,
+    pub metrics_address: Option<std::net::SocketAddr>,
+    pub log_file: PathBuf,
+}
+
+/// Dropping it kills the nodes. It never restarts a node by itself.
+pub struct LocalCluster {
+    directory: ClusterDirectory,
+    options: LocalOptions,
+    client_config: ClientConfig,
+    nodes: BTreeMap<NodeId, NodeProcess>,
+    ports: PortAllocator,
+    _directory_lock: File,
+}
+
+impl LocalCluster {
+    /// Opens the cluster, starts all nodes and waits until it serves requests.
+    pub fn start(path: &Path, options: LocalOptions) -> Result<Self, ClusterError> {
+        let mut cluster = Self::open(path, options)?;
+        cluster.start_nodes()?;
+        cluster.wait_until_ready()?;
+        Ok(cluster)
+    }
+
+    /// Creates the cluster in `path`, or opens the one there, without starting it. An existing
+    /// cluster keeps its nodes and settings, and its ports unless `options.base_port` differs.
+    pub fn open(path: &Path, options: LocalOptions) -> Result<Self, ClusterError> {
+        tailfold_transport::raise_file_limit();
+        files::create_private_directory(path)?;
+        let lock = File::open(path).map_err(map_file_error("open", path))?;
+        lock.try_lock().map_err(|_| ClusterError::AlreadyRunning(path.to_owned()))?;
+        // Its pids are out of date, and its presence means that the cluster is ready.
+        let _ = std::fs::remove_file(path.join(CLUSTER_FILE));
+        let mut ports = PortAllocator::new(options.base_port);
+        let is_new = !ClusterDirectory::has_cluster(path);
+        let directory = match is_new {
+            true => {
+                ClusterDirectory::create(path, &options.settings, &options.plan_nodes(&mut ports)?)?
+            }
+            false => ClusterDirectory::open(path)?,
+        };
+        let configs = directory.list_nodes()?.into_iter().map(|node| directory.load_node(node));
+        let mut configs = configs.collect::<Result<Vec<_>, _>>()?;
+        if let Some(port) = options.base_port.filter(|_| !is_new) {
+            let first =
+                configs.iter().min_by_key(|config| (config.id.role != Role::Gateway, config.id));
+            if first.is_some_and(|config| config.listen_address != format!("127.0.0.1:{port}")) {
+                move_nodes(&mut configs, &mut ports)?;
+            } else {
+                ports = PortAllocator::new(None);
+            }
+        }
+        let nodes = configs.into_iter().filter(|config| config.id.role != Role::Client);
+        Ok(Self {
+            nodes: nodes.map(|config| (config.id, NodeProcess::new(config))).collect(),
+            client_config: ClientConfig::load(directory.get_path())?,
+            directory,
+            options,
+            ports,
+            _directory_lock: lock,
+        })
+    }
+
+    pub fn get_directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
+    /// Returns the configuration of a client with the administrator's token.
+    pub fn get_client_config(&self) -> ClientConfig {
+        self.client_config.clone()
+    }
+
+    pub fn get_token(&self) -> Token {
+        self.client_config.token.clone().unwrap_or(Token(String::new()))
+    }
+
+    /// Returns the URL of the first gateway, or an empty string if there is none.
+    pub fn get_url(&self) -> String {
+        let gateway = self.nodes.values().find(|node| node.config.id.role == Role::Gateway);
+        gateway.map(|node| format!("http://{}", node.config.listen_address)).unwrap_or_default()
+    }
+
+    pub fn list_nodes(&self, role: Role) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|node| node.role == role).collect()
+    }
+
+    /// Returns the nodes whose exit has not been observed, with their pids.
+    pub fn list_pids(&self) -> Vec<(NodeId, u32)> {
+        self.nodes.iter().filter_map(|(id, node)| Some((*id, node.get_pid()?))).collect()
+    }
+
+    pub fn get_config(&self, node: NodeId) -> Result<&NodeConfig, ClusterError> {
+        Ok(&self.get_node(node)?.config)
+    }
+
+    /// Returns the file that receives the node's stderr.
+    pub fn get_log_path(&self, node: NodeId) -> Result<PathBuf, ClusterError> {
+        Ok(self.get_node(node)?.get_log_path())
+    }
+
+    /// Changes a node's configuration file. The change takes effect when the node starts.
+    pub fn update_config(
+        &mut self,
+        node: NodeId,
+        update: impl FnOnce(&mut NodeConfig),
+    ) -> Result<(), ClusterError> {
+        let config = &mut self.get_node_mut(node)?.config;
+        update(config);
+        Ok(config.save()?)
+    }
+
+    fn get_node(&self, node: NodeId) -> Result<&NodeProcess, ClusterError> {
+        self.nodes.get(&node).ok_or(ClusterError::UnknownNode(node))
+    }
+
+    fn get_node_mut(&mut self, node: NodeId) -> Result<&mut NodeProcess, ClusterError> {
+        self.nodes.get_mut(&node).ok_or(ClusterError::UnknownNode(node))
+    }
+
+    /// Starts every node that is not running.
+    pub fn start_nodes(&mut self) -> Result<(), ClusterError> {
+        let stopped = self.nodes.values().filter(|node| node.get_pid().is_none());
+        let stopped: Vec<_> = stopped.map(|node| node.config.id).collect();
+        stopped.into_iter().try_for_each(|node| self.start_node(node, &[]))
+    }
+
+    /// Starts `node` with additional `environment` variables. Kills it first if it is running.
+    pub fn start_node(
+        &mut self,
+        node: NodeId,
+        environment: &[(&str, &str)],
+    ) -> Result<(), ClusterError> {
+        let added = environment.iter().map(|(name, value)| (OsString::from(name), value.into()));
+        let environment = self.options.environment.iter().cloned().chain(added);
+        let process = self.nodes.get_mut(&node).ok_or(ClusterError::UnknownNode(node))?;
+        process.start_process(&self.options.binary, environment)
+    }
+
+    /// Creates a node, registers it in the running cluster and starts it.
+    pub fn add_node(&mut self, role: Role) -> Result<NodeId, ClusterError> {
+        let client = Client::start(self.get_client_config())?;
+        let id = self.directory.allocate_id(role, &*block_on(client.fetch_cluster_map())?)?;
+        let spec = self.options.plan_node(id, &mut self.ports)?;
+        let map = block_on(client.register_node(id, &spec.advertised_address, &spec.zone))?;
+        let mut config = self.directory.add_node(&spec, &map)?;
+        config.address_overrides.clone_from(&self.client_config.node.address_overrides);
+        config.save()?;
+        self.nodes.insert(id, NodeProcess::new(config));
+        self.start_node(id, &[])?;
+        Ok(id)
+    }
+
+    pub fn signal_node(&self, node: NodeId, signal: Signal) -> Result<(), ClusterError> {
+        self.get_node(node)?.send_signal(signal)
+    }
+
+    /// Sends SIGKILL and waits for the exit.
+    pub fn kill_node(&mut self, node: NodeId) -> Result<(), ClusterError> {
+        self.get_node_mut(node).map(NodeProcess::kill_process)
+    }
+
+    /// Sends SIGKILL to all nodes at once and waits for their exits.
+    pub fn kill_nodes(&mut self) {
+        self.nodes.values().for_each(|node| drop(node.send_signal(Signal::KILL)));
+        self.nodes.values_mut().for_each(NodeProcess::kill_process);
+    }
+
+    /// Stops `node` gracefully and waits for its exit.
+    pub fn stop_node(&mut self, node: NodeId) -> Result<(), ClusterError> {
+        self.get_node_mut(node).map(|process| stop_processes(vec![process]))
+    }
+
+    /// Stops all nodes gracefully, the log nodes last, and waits for their exits.
+    pub fn stop_nodes(&mut self) {
+        let _ = std::fs::remove_file(self.directory.get_path().join(CLUSTER_FILE));
+        let (log_nodes, other_nodes) =
+            self.nodes.values_mut().partition(|node| node.config.id.role == Role::Log);
+        stop_processes(other_nodes);
+        stop_processes(log_nodes);
+    }
+
+    /// Returns the nodes that have exited since the last call, other than through this type.
+    pub fn reap_exited_nodes(&mut self) -> Vec<(NodeId, ExitStatus)> {
+        self.nodes.iter_mut().filter_map(|(id, node)| Some((*id, node.reap_process()?))).collect()
+    }
+
+    /// Waits until every running node listens and every group has a leader, then writes
+    /// `cluster.json`. Fails as soon as a node exits.
+    pub fn wait_until_ready(&mut self) -> Result<(), ClusterError> {
+        self.wait_until_serving()?;
+        self.write_cluster_file()
+    }
+
+    /// Like [`Self::wait_until_ready`], but does not write `cluster.json`.
+    pub fn wait_until_serving(&mut self) -> Result<(), ClusterError> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        let client = Client::start(self.get_client_config())?.with_timeout(PROBE_TIMEOUT);
+        let mut unready_nodes: Vec<_> = self.list_pids().into_iter().map(|(id, _)| id).collect();
+        loop {
+            if let Some((node, status)) = self.reap_exited_nodes().pop() {
+                let log_tail = self.nodes[&node].read_log_tail();
+                return Err(ClusterError::NodeExited { node, status, log_tail });
+            }
+            let mut cause = None;
+            unready_nodes.retain(|node| {
+                let result = probe_node(&self.nodes[node].config);
+                result.inspect_err(|error| cause = Some(format!("{node}: {error}"))).is_err()
+            });
+            match probe_groups(&client).err().map(|error| error.to_string()).or(cause) {
+                None => return Ok(()),
+                Some(cause) if Instant::now() >= deadline => {
+                    let directory = self.directory.get_path().to_owned();
+                    return Err(ClusterError::NotReady { directory, cause });
+                }
+                Some(_) => sleep(POLL_INTERVAL),
+            }
+        }
+    }
+
+    pub fn describe_cluster(&self) -> ClusterFile {
+        let describe_node = |node: &NodeProcess| NodeEntry {
+            id: node.config.id,
+            role: node.config.id.role,
+            pid: node.last_pid,
+            data_dir: node.config.data_dir.clone(),
+            argv: node
+                .build_argv(&self.options.binary)
+                .map(|text| text.display().to_string())
+                .into(),
+            address: node.config.listen_address.clone(),
+            zone: node.config.zone.clone(),
+            metrics_address: node.config.metrics_address,
+            log_file: node.get_log_path(),
+        };
+        let nodes = self.nodes.values().filter(|node| node.last_pid != 0).map(describe_node);
+        ClusterFile { url: self.get_url(), token: self.get_token(), nodes: nodes.collect() }
+    }
+
+    pub fn write_cluster_file(&self) -> Result<(), ClusterError> {
+        let path = self.directory.get_path().join(CLUSTER_FILE);
+        Ok(files::write_json(&path, &self.describe_cluster())?)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.kill_nodes();
+    }
+}
+
+fn stop_processes(mut processes: Vec<&mut NodeProcess>) {
+    // SIGCONT lets a frozen node handle the SIGTERM.
+    processes.retain(|process| {
+        [Signal::TERM, Signal::CONT].iter().all(|signal| process.send_signal(*signal).is_ok())
+    });
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while !processes.is_empty() && Instant::now() < deadline {
+        sleep(POLL_INTERVAL);
+        processes.retain_mut(|process| process.reap_process().is_none());
+    }
+    processes.into_iter().for_each(NodeProcess::kill_process);
+}

@@ -1,0 +1,111 @@
+//! The certificate authorities of a cluster directory, and their rotation.
+//!
+//! A rotation has three steps. The files of each step must reach every node before the next step.
+//! Then each node always trusts the authority of every other node's certificate.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{NodeId, Role};
+use tailfold_transport::{
+    NodeConfig, TransportError, authority::Authority, credentials::TRUSTED_AUTHORITIES_FILE, files,
+};
+
+use crate::{ClusterDirectory, ClusterError};
+
+const AUTHORITY_FILE: &str = "authority.json";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RotationStep {
+    /// Step 1: the nodes trust the old and the new authority.
+    TrustedNewAuthority,
+    /// Step 2: the nodes have certificates of the new authority.
+    ReissuedCertificates,
+    /// Step 3: the nodes trust only the new authority.
+    RetiredOldAuthority,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Authorities {
+    format_version: u32,
+    signing: Authority,
+    /// Trusted, between steps 1 and 2.
+    next: Option<Authority>,
+    /// Trusted, between steps 2 and 3.
+    previous: Option<Authority>,
+}
+
+impl Authorities {
+    pub(crate) fn generate() -> Result<Self, TransportError> {
+        let signing = Authority::generate(&format!("c{:016x}", rand::random::<u64>()), 1)?;
+        Ok(Self { format_version: FORMAT_VERSION, signing, next: None, previous: None })
+    }
+
+    pub(crate) fn load(directory: &Path) -> Result<Self, TransportError> {
+        let path = directory.join(AUTHORITY_FILE);
+        let authorities: Self = files::read_json(&path)?;
+        files::check_format_version(&path, authorities.format_version, FORMAT_VERSION)?;
+        Ok(authorities)
+    }
+
+    pub(crate) fn save(&self, directory: &Path) -> Result<(), TransportError> {
+        files::write_json(&directory.join(AUTHORITY_FILE), self)
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> &str {
+        self.signing.get_cluster_id()
+    }
+
+    pub(crate) fn write_trusted_authorities(
+        &self,
+        node: &NodeConfig,
+    ) -> Result<(), TransportError> {
+        let authorities = [&self.signing].into_iter().chain(&self.next).chain(&self.previous);
+        let bundle: String = authorities.map(Authority::get_certificate_pem).collect();
+        files::replace_file(&node.directory.join(TRUSTED_AUTHORITIES_FILE), &bundle)
+    }
+
+    /// A gateway's certificate also names its host, which HTTPS clients verify.
+    pub(crate) fn issue_identity(&self, node: &NodeConfig) -> Result<(), TransportError> {
+        let host =
+            node.advertised_address.rsplit_once(':').filter(|_| node.id.role == Role::Gateway);
+        let host = host.map(|(host, _)| host.trim_matches(['[', ']']));
+        self.signing.issue_identity(node.id, host, &node.directory)
+    }
+}
+
+impl ClusterDirectory {
+    /// Gives `node` a new key and certificate.
+    pub fn renew_certificate(&self, node: NodeId) -> Result<(), ClusterError> {
+        Ok(self.authorities.issue_identity(&self.load_node(node)?)?)
+    }
+
+    /// Performs the next step of a rotation in every node directory. If it is interrupted, the
+    /// next call performs the same step.
+    pub fn rotate_authority(&mut self) -> Result<RotationStep, ClusterError> {
+        let nodes = self.list_nodes()?.into_iter().map(|node| self.load_node(node));
+        let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
+        let authorities = &mut self.authorities;
+        let step = if authorities.previous.take().is_some() {
+            RotationStep::RetiredOldAuthority
+        } else if let Some(next) = authorities.next.take() {
+            authorities.previous = Some(std::mem::replace(&mut authorities.signing, next));
+            RotationStep::ReissuedCertificates
+        } else {
+            authorities.next = Some(authorities.signing.generate_successor()?);
+            RotationStep::TrustedNewAuthority
+        };
+        for node in &nodes {
+            match step {
+                RotationStep::ReissuedCertificates => authorities.issue_identity(node)?,
+                _ => authorities.write_trusted_authorities(node)?,
+            }
+        }
+        files::sync_file_system(self.get_path())?;
+        self.authorities.save(self.get_path())?;
+        files::sync_file_system(self.get_path())?;
+        Ok(step)
+    }
+}
