@@ -1,1 +1,23 @@
 //! The node agent that runs workloads.
+//!
+//! An agent has no durable state. Shard leaders connect to it, assign workloads and push inputs;
+//! it folds them and answers with conditional steps. [`Agent`] is the state machine without I/O,
+//! and [`run_node`] drives it with real sockets.
+
+mod config;
+mod fetcher;
+mod host;
+mod inputs;
+mod journal;
+mod machine;
+mod node;
+mod port;
+mod replica;
+mod schedule;
+mod shard;
+mod slot;
+mod uploader;
+
+pub use config::AgentConfig;
+pub use machine::Agent;
+pub use node::{NodeError, run_node};

@@ -15,7 +15,7 @@ use crate::{
     AppId, DeploymentId, Error, InputOffset, LaneId, NodeId, Term, WorkloadIndex, define_batch,
     deployment::{Boundary, Deployment},
     records::{InputBatch, InputRecord},
-    step::{Position, SnapshotPart, SnapshotRecord, StepBatch},
+    step::{Position, SnapshotPart, SnapshotRecord, StepBatch, StepVerdict},
 };
 
 /// The longest time between two reports of an agent to a leader.
@@ -28,9 +28,17 @@ pub enum AgentMessage {
     Hello { term: Term, address: String, lane: LaneId },
     /// From the leader: deployments that it has not yet sent on this connection, oldest first.
     Deployments(Vec<(AppId, Deployment)>),
-    /// From the leader.
+    /// From the leader. An agent reports at once after a batch with an input or an assignment.
     Feed(FeedBatch),
-    /// From the leader: the answer to one [`Notice::HistoryRequest`].
+    /// From the agent, on either connection. `from` is the first input that the agent lacks, or
+    /// `None` if it has no instance. The answer's inputs end at `end` or near `limit_bytes`.
+    HistoryRequest {
+        workload: WorkloadIndex,
+        from: Option<InputOffset>,
+        end: InputOffset,
+        limit_bytes: u32,
+    },
+    /// From the leader, on the connection of the request.
     History { workload: WorkloadIndex, result: Result<Box<History>, Error> },
     /// From the agent. Renews its lease.
     Report(Report),
@@ -51,11 +59,9 @@ pub enum FeedItem<'a> {
         workload: WorkloadIndex,
         next_input_offset: InputOffset,
     },
-    /// The recipient's own step was refused. `position` is the committed position.
-    StepRefused {
-        workload: WorkloadIndex,
-        position: Position,
-    },
+    /// The recipient's own step, which would have advanced the workload to `end`, was refused.
+    /// `position` is the committed position.
+    StepRefused { workload: WorkloadIndex, verdict: StepVerdict, end: InputOffset, position: Position },
     /// Another agent's step committed.
     Progress {
         workload: WorkloadIndex,
@@ -120,11 +126,6 @@ pub struct Report {
 pub enum Notice {
     /// The agent has folded the workload up to its committed position.
     Ready(WorkloadIndex),
-    /// `instance_offset` is the next input offset of the instance that the agent holds.
-    HistoryRequest {
-        workload: WorkloadIndex,
-        instance_offset: Option<InputOffset>,
-    },
     /// A restore and replay of the workload would take too long for a takeover.
     StandbyNeeded(WorkloadIndex),
     Load(Load),

@@ -165,6 +165,10 @@ pub struct ShardStatus {
     pub oldest_snapshot_age: Duration,
     /// Agents that hold a lease.
     pub agents: Vec<NodeId>,
+    /// Suspicions of an agent since this leader was elected.
+    pub hedge_count: u64,
+    /// Ended leases and moves because of load since this leader was elected.
+    pub move_count: u64,
     /// Up to ten workloads with waiting inputs, longest without progress first. Empty for a
     /// scoped token.
     pub lagging_workloads: Vec<WorkloadInfo>,

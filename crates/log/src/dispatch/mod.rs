@@ -1,14 +1,60 @@
 //! The leader's side of the agent protocol: placement, leases and the delivery of inputs.
+//!
+//! A dispatcher exists while its replica leads the shard. It decides who computes steps, never
+//! whether a step commits, so none of its state has to survive a change of leader.
 
+mod affinity;
+mod balancer;
+mod config;
+mod dormancy;
+mod health;
+mod history;
+mod link;
+mod recruiter;
+mod roster;
+mod route;
+mod router;
+
+use std::time::Duration;
+
+pub use config::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::{
-    ConnectionId, MonotonicTime, NodeId, Term, WorkloadIndex, agent::AgentMessage,
+    ConnectionId, MonotonicTime, NodeId, Term, WorkloadIndex,
+    agent::{AgentMessage, FeedItem, Notice, Placement, Report},
+    limits::MAX_CHUNK_BYTES,
+    records::InputRecord,
+    step::{SnapshotPart, Step, StepVerdict},
+    time::select_earliest,
 };
 use tailfold_storage::GroupStore;
 
+use self::{
+    balancer::Balancer,
+    dormancy::DormancyScanner,
+    health::Status,
+    history::{HistoryReader, HistoryRequest},
+    link::Urgency,
+    recruiter::Recruiter,
+    roster::{LinkIndex, Roster},
+    router::{Router, TICK_INTERVAL},
+};
 use crate::{
     service::{Context, Session},
-    shard::{apply::ApplyObserver, proposals::Proposals, state::ShardState},
+    shard::{
+        apply::ApplyObserver,
+        command::Command,
+        proposals::Proposals,
+        state::ShardState,
+        workload::{SnapshotRefusal, Workload},
+    },
 };
+
+/// Appends wait while this many inputs wait for responsive agents.
+const MAX_BACKLOG_COUNT: u64 = 32_768;
+/// The interval of the check whether a leaving agent has handed over all its workloads.
+const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
+const MAX_QUEUED_AGENT_BYTES: usize = 256 << 20;
 
 /// The parts of a shard that its dispatcher uses.
 pub struct ShardAccess<'a> {
@@ -17,55 +63,335 @@ pub struct ShardAccess<'a> {
     pub proposals: &'a mut Proposals,
 }
 
-/// Exists while this replica leads the shard.
-pub struct Dispatcher {}
+/// Counts since the start of the leadership.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DispatchCounters {
+    /// Suspicions of an agent.
+    pub hedge_count: u64,
+    /// Ended leases, and workloads that were moved because of load.
+    pub move_count: u64,
+}
+
+impl DispatchCounters {
+    fn record_hedge(&mut self) {
+        self.hedge_count += 1;
+        metrics::counter!("tailfold_takeovers_total", "reason" => "hedge").increment(1);
+    }
+
+    fn record_move(&mut self, reason: &'static str) {
+        self.move_count += 1;
+        metrics::counter!("tailfold_takeovers_total", "reason" => reason).increment(1);
+    }
+}
+
+pub struct Dispatcher {
+    router: Router,
+    recruiter: Recruiter,
+    balancer: Balancer,
+    dormancy_scanner: DormancyScanner,
+    history_reader: HistoryReader,
+    proposed_placement: Placement,
+    next_flush_at: MonotonicTime,
+    next_tick_at: MonotonicTime,
+    /// No agent can need attention before this time, unless a message resets it.
+    next_check_at: MonotonicTime,
+    /// Whether the last check skipped failure detection because the leader itself was late.
+    was_late: bool,
+    deployment_count: usize,
+    is_backlogged: bool,
+}
 
 impl Dispatcher {
-    pub fn new(_context: &mut Context<'_>, _state: &ShardState, _term: Term, _seed: u64) -> Self {
-        Self {}
+    pub fn new(
+        context: &mut Context<'_>,
+        state: &ShardState,
+        config: DispatchConfig,
+        term: Term,
+        seed: u64,
+    ) -> Self {
+        let now = context.now.monotonic;
+        let mut roster = Roster::new(context.group, config, &state.placement);
+        let recruiter = Recruiter::new(context, &mut roster, &state.placement, term, seed);
+        roster.update_statuses(now);
+        Self {
+            router: Router::new(roster, state, now),
+            recruiter,
+            balancer: Balancer::new(now, seed),
+            dormancy_scanner: DormancyScanner::default(),
+            history_reader: HistoryReader::default(),
+            proposed_placement: state.placement.clone(),
+            next_flush_at: now,
+            next_tick_at: now,
+            next_check_at: now,
+            was_late: false,
+            deployment_count: 0,
+            is_backlogged: false,
+        }
     }
 
+    /// Handles a message from an agent.
     pub fn handle_message(
         &mut self,
-        _context: &mut Context<'_>,
-        _shard: ShardAccess<'_>,
-        _session: Session,
-        _message: AgentMessage,
+        context: &mut Context<'_>,
+        shard: ShardAccess<'_>,
+        session: Session,
+        message: AgentMessage,
     ) {
+        let Session { connection, peer: agent, .. } = session;
+        if shard.proposals.get_queued_agent_bytes() > MAX_QUEUED_AGENT_BYTES {
+            context.network.close(connection);
+            return self.handle_disconnection(context, connection);
+        }
+        match message {
+            AgentMessage::Report(report) => {
+                if let Some(link) = self.find_link(connection) {
+                    self.handle_report(context.now.monotonic, shard, link, report);
+                }
+            }
+            AgentMessage::HistoryRequest { workload, from, end, limit_bytes } => {
+                let request = HistoryRequest { connection, workload, from, end, limit_bytes };
+                let workload = shard.state.get_workload(workload);
+                self.history_reader.start_read(context, shard.store, workload, request);
+            }
+            AgentMessage::Upload { part: SnapshotPart::Chunk(chunk), .. } if chunk.len() > MAX_CHUNK_BYTES => {
+                tracing::warn!(%agent, size_bytes = chunk.len(), "ignoring an oversized chunk");
+            }
+            AgentMessage::Upload { workload, part } => {
+                shard.proposals.push_command(Command::Snapshot { agent, workload, part });
+            }
+            _ => tracing::warn!(%agent, "ignoring a message that only a leader sends"),
+        }
     }
 
-    pub fn handle_disconnection(&mut self, _context: &mut Context<'_>, _connection: ConnectionId) {}
+    fn handle_report(&mut self, now: MonotonicTime, shard: ShardAccess<'_>, index: LinkIndex, report: Report) {
+        let hedge_timeout = self.router.roster.config.get_hedge_timeout();
+        let link = self.router.roster.get_link_mut(index);
+        link.channel.acknowledge_bytes(report.acknowledged_bytes);
+        let unanswered_since = link.channel.get_unanswered_since();
+        link.health.renew_lease(now, unanswered_since.is_none_or(|since| now < since + hedge_timeout));
+        if !link.status.is_responsive() {
+            self.next_check_at = self.next_check_at.min(now);
+        }
+        if !report.steps.is_empty() {
+            shard.proposals.push_command(Command::Steps { agent: link.node, steps: report.steps });
+        }
+        for notice in report.notices {
+            let channel = &mut self.router.roster.get_link_mut(index).channel;
+            match notice {
+                Notice::Ready(workload) => self.router.update_route(shard.state, workload, |route| {
+                    if let Some(feed) = route.find_feed(index) {
+                        feed.is_ready |= !feed.is_stale;
+                    }
+                }),
+                Notice::StandbyNeeded(workload) => {
+                    self.router.update_route(shard.state, workload, |route| route.is_slow_to_restore = true);
+                }
+                Notice::Load(load) => channel.load = load,
+                Notice::Stopping => {
+                    channel.is_stopping = true;
+                    self.next_check_at = self.next_check_at.min(now);
+                }
+            }
+        }
+        self.router.refresh_stale_feeds(shard.state, index);
+    }
+
+    pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        let Some(index) = self.find_link(connection) else { return };
+        let roster = &mut self.router.roster;
+        if roster.get_link(index).health.has_lease {
+            let agent = roster.get_link(index).node;
+            tracing::info!(shard = %roster.shard, %agent, "the agent disconnected");
+            roster.counters.record_move("disconnection");
+        }
+        roster.get_link_mut(index).disconnect(context);
+        self.next_check_at = self.next_check_at.min(context.now.monotonic);
+    }
+
+    fn find_link(&self, connection: ConnectionId) -> Option<LinkIndex> {
+        self.router.roster.find_link(|link| link.channel.connection == Some(connection))
+    }
 
     /// Runs after entries are applied and before the queued commands are proposed.
-    pub fn poll(
-        &mut self,
-        _context: &mut Context<'_>,
-        _shard: ShardAccess<'_>,
-    ) -> Option<MonotonicTime> {
-        None
+    pub fn poll(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) -> Option<MonotonicTime> {
+        let state = shard.state;
+        self.history_reader.collect_reads(context, shard.store);
+        let is_new_map = self.recruiter.apply_cluster_map(context, &mut self.router.roster);
+        let deployment_count = state.deployments.iter().map(Vec::len).sum();
+        let is_deployed = std::mem::replace(&mut self.deployment_count, deployment_count) != deployment_count;
+        if is_new_map || is_deployed || self.next_check_at <= context.now.monotonic {
+            self.check_agents(context, shard);
+        }
+        let flush_deadline = self.flush_links(context);
+        select_earliest(flush_deadline, Some(self.next_check_at))
     }
 
-    /// Returns whether appends should wait for the agents.
+    /// Detects failures, moves workloads, dials agents and schedules the next check.
+    fn check_agents(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) {
+        let (now, state) = (context.now.monotonic, shard.state);
+        let hedge_timeout = self.router.roster.config.get_hedge_timeout();
+        // After a pause of the leader, the agents' answers can still be in the socket buffers.
+        self.was_late = !self.was_late && now > self.next_check_at + hedge_timeout / 4;
+        if !self.was_late {
+            self.router.roster.detect_failures(context);
+        }
+        self.router.set_time(now);
+        let is_changed = self.router.roster.update_statuses(now);
+        let is_tick = self.next_tick_at <= now;
+        let has_waiting_inputs = state.counters.processed_input_count < state.counters.input_count;
+        let is_handover = self.router.roster.links.iter().any(|link| link.status == Status::Leaving);
+        if is_changed || is_handover || (is_tick && has_waiting_inputs) {
+            let feed_counts = self.router.sweep_routes(state);
+            self.dismiss_agents(context, &feed_counts);
+            // A link must be down, without assignments, before it is dialed again.
+            if self.router.roster.update_statuses(now) {
+                self.router.sweep_routes(state);
+            }
+        }
+        if is_tick {
+            // Aligned ticks let all shards of a lane share one wake-up.
+            let interval_us = TICK_INTERVAL.as_micros() as u64;
+            self.next_tick_at = MonotonicTime((now.0 + 1).next_multiple_of(interval_us));
+            self.dormancy_scanner.request_snapshots(now, state, &mut self.router);
+            self.balancer.balance_load(now, &mut self.router.roster);
+            self.replicate_placement(shard.proposals);
+        }
+        let roster = &mut self.router.roster;
+        let has_workloads = !state.workloads.is_empty();
+        let dial_deadline = self.recruiter.dial_agents(context, roster, has_workloads, has_waiting_inputs);
+        for link in roster.links.iter_mut().filter(|link| link.is_connected()) {
+            link.channel.send_deployments(context, &state.deployments);
+        }
+        let failure_deadline = match self.was_late {
+            true => Some(now + hedge_timeout / 4),
+            false => roster.get_failure_deadline(now),
+        };
+        let handover_deadline = is_handover.then(|| now + HANDOVER_CHECK_INTERVAL);
+        let deadlines = [dial_deadline, failure_deadline, handover_deadline];
+        self.next_check_at = deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min);
+    }
+
+    /// Disconnects the leaving agents that have no assignments or cannot hand them over.
+    fn dismiss_agents(&mut self, context: &mut Context<'_>, feed_counts: &[u32]) {
+        let roster = &mut self.router.roster;
+        let has_substitute = roster.links.iter().any(|link| link.status > Status::Leaving);
+        for (link, feed_count) in roster.links.iter_mut().zip(feed_counts) {
+            let is_done = if has_substitute { *feed_count == 0 } else { link.channel.is_stopping };
+            if link.status == Status::Leaving && is_done {
+                if link.is_home {
+                    roster.counters.record_move("drain");
+                }
+                link.disconnect(context);
+            }
+        }
+    }
+
+    fn replicate_placement(&mut self, proposals: &mut Proposals) {
+        let roster = &self.router.roster;
+        let placement = Placement { agents: roster.list_lease_holders(), overrides: roster.overrides.clone() };
+        if placement != self.proposed_placement {
+            self.proposed_placement = placement.clone();
+            proposals.push_command(Command::SetPlacement(placement));
+        }
+    }
+
+    /// Sends the outboxes that are due, and returns the time of the next one.
+    ///
+    /// A frame costs far more than an input, so the interval grows with the number of frames in
+    /// a flush. At low load the interval has passed before the next input arrives.
+    fn flush_links(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        let now = context.now.monotonic;
+        let roster = &mut self.router.roster;
+        let (hedge_timeout, limit_bytes) = (roster.config.get_hedge_timeout(), roster.config.window_bytes / 2);
+        let (mut frame_count, mut deadline) = (0, None);
+        let (mut has_responsive_agent, mut has_full_window) = (false, false);
+        for link in &mut roster.links {
+            let channel = &mut link.channel;
+            match channel.schedule_flush(now, self.next_flush_at) {
+                Some(flush_at) if flush_at <= now => {
+                    channel.flush_outbox(context);
+                    frame_count += 1;
+                }
+                flush_at => deadline = select_earliest(deadline, flush_at),
+            }
+            has_responsive_agent |= link.status.is_responsive();
+            has_full_window |= channel.get_unacknowledged_bytes() > limit_bytes
+                && now < link.health.renewed_at + hedge_timeout;
+        }
+        if frame_count > 0 {
+            self.next_flush_at = now + roster.config.compute_flush_interval(frame_count);
+            self.next_check_at = self.next_check_at.min(now + hedge_timeout);
+        }
+        self.is_backlogged =
+            has_responsive_agent && (has_full_window || self.router.backlog_count > MAX_BACKLOG_COUNT);
+        deadline
+    }
+
+    /// Returns whether appends should wait for the agents. False while no agent responds.
     pub fn is_backlogged(&self) -> bool {
-        false
+        self.is_backlogged
     }
 
     /// Returns the workload's owner and standby.
-    pub fn get_assignment(
-        &self,
-        _state: &ShardState,
-        _workload: WorkloadIndex,
-    ) -> (Option<NodeId>, Option<NodeId>) {
-        (None, None)
+    pub fn get_assignment(&self, workload: WorkloadIndex) -> (Option<NodeId>, Option<NodeId>) {
+        let roster = &self.router.roster;
+        let feeds = self.router.routes.get(workload.0 as usize).map_or(&[][..], |route| &route.feeds);
+        let find_assignee = |is_owner: bool| {
+            let mut links = feeds.iter().filter(|feed| feed.duty.is_owner == is_owner).map(|feed| feed.link);
+            links.find(|link| roster.get_link(*link).status.is_responsive())
+        };
+        let owner = find_assignee(true).or_else(|| roster.select_owner(workload));
+        let get_node = |link| roster.get_link(link).node;
+        (owner.map(get_node), find_assignee(false).filter(|link| Some(*link) != owner).map(get_node))
     }
 
     /// Returns the agents that hold a lease.
     pub fn list_agents(&self) -> Vec<NodeId> {
-        Vec::new()
+        self.router.roster.list_lease_holders()
+    }
+
+    pub fn get_counters(&self) -> DispatchCounters {
+        self.router.roster.counters
     }
 
     /// Closes the connections when the leadership ends.
-    pub fn close(self, _context: &mut Context<'_>) {}
+    pub fn close(mut self, context: &mut Context<'_>) {
+        for link in &mut self.router.roster.links {
+            link.disconnect(context);
+        }
+    }
 }
 
-impl ApplyObserver for Dispatcher {}
+impl ApplyObserver for Dispatcher {
+    #[inline]
+    fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+        self.router.route_input(index, workload, input);
+    }
+
+    #[inline]
+    fn handle_step(&mut self, agent: NodeId, step: &Step<'_>, verdict: StepVerdict, workload: &Workload) {
+        self.router.route_verdict(agent, step, verdict, workload);
+    }
+
+    fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {
+        let mut links = self.router.roster.links.iter_mut();
+        if let Some(link) = links.find(|link| link.node == agent && link.is_connected()) {
+            let urgency = if size_bytes >= 32 << 10 { Urgency::NextFlush } else { Urgency::Piggyback };
+            link.channel.push_item(&FeedItem::ChunkStored { size_bytes: size_bytes as u32 }, urgency);
+        }
+    }
+
+    fn handle_snapshot(
+        &mut self,
+        agent: NodeId,
+        index: WorkloadIndex,
+        verdict: Result<(), SnapshotRefusal>,
+        _workload: &Workload,
+    ) {
+        if let Err(refusal) = verdict {
+            let shard = self.router.roster.shard;
+            tracing::debug!(%shard, %agent, workload = %index, "refused a snapshot: {refusal}");
+            metrics::counter!("tailfold_refused_snapshots_total").increment(1);
+        }
+    }
+}

@@ -27,7 +27,7 @@ use super::{
     workload::{SnapshotRefusal, Workload},
 };
 use crate::{
-    dispatch::{Dispatcher, ShardAccess},
+    dispatch::{DispatchConfig, Dispatcher, ShardAccess},
     request::Requester,
     service::{Context, Session},
 };
@@ -46,9 +46,9 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(context: &mut Context<'_>, state: &ShardState, term: Term, seed: u64) -> Self {
+    pub fn new(context: &mut Context<'_>, state: &ShardState, config: DispatchConfig, term: Term, seed: u64) -> Self {
         Self {
-            dispatcher: Dispatcher::new(context, state, term, seed),
+            dispatcher: Dispatcher::new(context, state, config, term, seed),
             proposals: Proposals::default(),
             reads: Reads::default(),
             subscriptions: Subscriptions::default(),

@@ -29,6 +29,7 @@ use tailfold_storage::{GroupStore, StorageError};
 
 use self::{leader::Leader, state::ShardState};
 use crate::{
+    dispatch::DispatchConfig,
     request::Requester,
     service::{Context, Service, Session},
 };
@@ -38,6 +39,7 @@ pub struct Shard {
     store: GroupStore,
     leader: Option<Leader>,
     last_barrier_id: u64,
+    dispatch_config: DispatchConfig,
     seed: u64,
 }
 
@@ -46,10 +48,11 @@ impl Shard {
     pub fn restore(
         store: GroupStore,
         state: Option<&[u8]>,
+        dispatch_config: DispatchConfig,
         seed: u64,
     ) -> Result<Self, DecodeError> {
         let state = state.map(ShardState::decode_checkpoint).transpose()?.unwrap_or_default();
-        Ok(Self { state, store, leader: None, last_barrier_id: 0, seed })
+        Ok(Self { state, store, leader: None, last_barrier_id: 0, dispatch_config, seed })
     }
 }
 
@@ -98,7 +101,7 @@ impl Service for Shard {
             leader.close(context);
         }
         let term = context.consensus.get_leading_term();
-        self.leader = term.map(|term| Leader::new(context, &self.state, term, self.seed ^ term.0));
+        self.leader = term.map(|term| Leader::new(context, &self.state, self.dispatch_config, term, self.seed ^ term.0));
     }
 
     fn handle_read_barrier(&mut self, _context: &mut Context<'_>, barrier_id: u64) {

@@ -21,7 +21,7 @@ pub struct Describer<'a, 'b> {
 impl Describer<'_, '_> {
     pub fn describe_workload(&self, index: WorkloadIndex) -> Option<WorkloadInfo> {
         let workload = self.state.get_workload(index)?;
-        let (owner, standby) = self.dispatcher.get_assignment(self.state, index);
+        let (owner, standby) = self.dispatcher.get_assignment(index);
         Some(WorkloadInfo {
             app: workload.app,
             key: workload.key.to_string(),
@@ -82,6 +82,8 @@ impl Describer<'_, '_> {
                 .time
                 .duration_since(oldest_snapshot_at.unwrap_or(state.time)),
             agents: self.dispatcher.list_agents(),
+            hedge_count: self.dispatcher.get_counters().hedge_count,
+            move_count: self.dispatcher.get_counters().move_count,
             lagging_workloads: if include_workloads { self.list_lagging() } else { Vec::new() },
         }
     }

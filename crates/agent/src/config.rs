@@ -1,0 +1,36 @@
+//! The settings of an agent.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AgentConfig {
+    /// An instance without inputs for this long is evicted, and restored on its next input.
+    pub idle_timeout_ms: u64,
+    /// The total size of linear memories above which the least recently used are evicted.
+    pub max_instance_bytes: u64,
+    /// The inputs that the agent buffers per shard. It reads further ones from the shard later.
+    pub max_buffered_input_bytes: usize,
+    /// A workload that takes longer than this to restore and replay asks for a standby.
+    pub standby_threshold_us: u64,
+    /// Snapshots are at least this many inputs apart, whatever their replay cost.
+    pub min_snapshot_interval_inputs: u64,
+    /// Snapshots are due after this many inputs, whatever their replay cost.
+    pub max_snapshot_interval_inputs: u64,
+    /// An input that is estimated to take longer moves its workload to a background thread.
+    pub heavy_input_us: u64,
+}
+
+impl Default for AgentConfig {
+    fn default() -> Self {
+        Self {
+            idle_timeout_ms: 10 * 60 * 1000,
+            max_instance_bytes: 16 << 30,
+            max_buffered_input_bytes: 32 << 20,
+            standby_threshold_us: 50_000,
+            min_snapshot_interval_inputs: 1,
+            max_snapshot_interval_inputs: u32::MAX.into(),
+            heavy_input_us: 200,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The resources that all shards of an agent share: jobs, compiled modules and metrics.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+};
+
+use bytes::Bytes;
+use metrics::{Counter, counter};
+use tailfold_protocol::{
+    Digest, GroupId, WorkloadIndex,
+    deployment::Deployment,
+    machine::{Executor, JobClass},
+};
+use tailfold_runtime::{EncodedSnapshot, Program, Runtime, RuntimeError};
+
+use crate::{
+    AgentConfig,
+    inputs::InputRun,
+    replica::{FoldCost, Replica},
+};
+
+/// The result of a job.
+pub enum Completion {
+    Compiled { key: Digest, result: Result<Program, RuntimeError> },
+    Workload { shard: GroupId, workload: WorkloadIndex, result: JobResult },
+}
+
+pub enum JobResult {
+    /// A restore or a fold has ended. A fold returns its remaining inputs.
+    Returned { job_id: u64, result: Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError> },
+    Encoded(EncodedSnapshot),
+}
+
+pub struct Metrics {
+    pub inputs: Counter,
+    pub restores: Counter,
+    pub snapshots: Counter,
+    pub refused_steps: Counter,
+    pub divergences: Counter,
+}
+
+pub struct Host {
+    pub config: AgentConfig,
+    pub seed: u64,
+    pub metrics: Metrics,
+    /// The estimated fold time and the input count since the last tick.
+    pub fold_ns: u64,
+    pub input_count: u64,
+    runtime: Runtime,
+    executor: Arc<dyn Executor>,
+    /// By deployment digest. `None` during compilation.
+    programs: BTreeMap<Digest, Option<Program>>,
+    sender: mpsc::Sender<Completion>,
+    receiver: mpsc::Receiver<Completion>,
+    running_job_count: usize,
+    last_job_id: u64,
+}
+
+impl Host {
+    pub fn new(config: AgentConfig, runtime: Runtime, executor: Arc<dyn Executor>, seed: u64) -> Self {
+        let (sender, receiver) = mpsc::channel();
+        let metrics = Metrics {
+            inputs: counter!("tailfold_agent_inputs_total"),
+            restores: counter!("tailfold_agent_restores_total"),
+            snapshots: counter!("tailfold_agent_snapshots_total"),
+            refused_steps: counter!("tailfold_agent_refused_steps_total"),
+            divergences: counter!("tailfold_agent_divergences_total"),
+        };
+        Self {
+            config,
+            seed,
+            metrics,
+            fold_ns: 0,
+            input_count: 0,
+            runtime,
+            executor,
+            programs: BTreeMap::new(),
+            sender,
+            receiver,
+            running_job_count: 0,
+            last_job_id: 0,
+        }
+    }
+
+    pub fn allocate_job_id(&mut self) -> u64 {
+        self.last_job_id += 1;
+        self.last_job_id
+    }
+
+    pub fn spawn_job(&mut self, class: JobClass, job: impl FnOnce() -> Completion + Send + 'static) {
+        self.running_job_count += 1;
+        let sender = self.sender.clone();
+        // The receiver is gone if the agent has stopped.
+        self.executor.spawn(class, Box::new(move || drop(sender.send(job()))));
+    }
+
+    pub fn take_completion(&mut self) -> Option<Completion> {
+        if self.running_job_count == 0 {
+            return None;
+        }
+        self.receiver.try_recv().ok().inspect(|_| self.running_job_count -= 1)
+    }
+
+    /// Frees a large memory on another thread, because unmapping it takes milliseconds.
+    pub fn drop_replica(&self, replica: Box<Replica>) {
+        if replica.instance.get_memory_bytes() > 4 << 20 {
+            self.executor.spawn(JobClass::Background, Box::new(move || drop(replica)));
+        }
+    }
+
+    pub fn find_program(&self, key: &Digest) -> Option<&Program> {
+        self.programs.get(key)?.as_ref()
+    }
+
+    /// Returns whether the program is compiled or being compiled.
+    pub fn has_module(&self, key: &Digest) -> bool {
+        self.programs.contains_key(key)
+    }
+
+    pub fn compile_module(&mut self, deployment: Deployment, module: Bytes) {
+        let (key, runtime) = (deployment.compute_digest(), self.runtime.clone());
+        if !self.has_module(&key) {
+            self.programs.insert(key, None);
+            self.spawn_job(JobClass::Foreground, move || Completion::Compiled {
+                key,
+                result: runtime.load_program(&deployment, &module),
+            });
+        }
+    }
+
+    /// Returns whether the compilation succeeded.
+    pub fn record_compilation(&mut self, key: Digest, result: Result<Program, RuntimeError>) -> bool {
+        match result {
+            Ok(program) => self.programs.insert(key, Some(program)).is_some(),
+            Err(error) => {
+                tracing::error!(%error, deployment_digest = %key, "cannot load a module");
+                self.programs.remove(&key);
+                false
+            }
+        }
+    }
+
+    pub fn count_programs(&self) -> usize {
+ self.programs.len()
+}
+
+    /// Forgets the compiled programs that `is_needed` rejects. Instances keep their own handles.
+    pub fn retain_programs(&mut self, is_needed: impl Fn(&Digest) -> bool) {
+        self.programs.retain(|key, program| program.is_none() || is_needed(key));
+    }
+}

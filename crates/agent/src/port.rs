@@ -1,0 +1,83 @@
+//! An agent's two connections to a shard's leader, and the report that it is about to send.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    ConnectionId, GroupId, MonotonicTime,
+    agent::{AgentMessage, Notice, Report},
+    machine::{Network, Target},
+    message::Message,
+};
+
+const BULK_REDIAL_DELAY: Duration = Duration::from_millis(100);
+
+pub struct Port {
+    pub shard: GroupId,
+    /// The connection that the leader opened.
+    pub main: ConnectionId,
+    /// Carries large transfers, so that inputs and steps never wait behind them.
+    pub bulk: Option<ConnectionId>,
+    pub report: Report,
+    /// Whether the leader expects a report even if it has no steps and no notices.
+    pub is_report_due: bool,
+    /// Reused for the outputs of each step.
+    pub scratch: Vec<u8>,
+    leader: Target,
+    bulk_redial_at: MonotonicTime,
+}
+
+impl Port {
+    pub fn new(shard: GroupId, main: ConnectionId, leader: Target) -> Self {
+        let (report, scratch, bulk_redial_at) = Default::default();
+        Self { shard, main, bulk: None, report, is_report_due: true, scratch, leader, bulk_redial_at }
+    }
+
+    /// Returns the bulk connection, or `None` shortly after it failed.
+    pub fn open_bulk(&mut self, now: MonotonicTime, network: &mut dyn Network) -> Option<ConnectionId> {
+        if self.bulk.is_none() && self.bulk_redial_at <= now {
+            self.bulk = Some(network.connect(&self.leader));
+        }
+        self.bulk
+    }
+
+    pub fn close_bulk(&mut self, now: MonotonicTime, network: &mut dyn Network) {
+        if let Some(connection) = self.bulk.take() {
+            network.close(connection);
+            self.bulk_redial_at = now + BULK_REDIAL_DELAY;
+        }
+    }
+
+    /// Unlike after [`Self::close_bulk`], the next transfer can dial at once.
+    pub fn close_idle_bulk(&mut self, network: &mut dyn Network) {
+        self.bulk.take().into_iter().for_each(|connection| network.close(connection));
+    }
+
+    /// Returns when a transfer that [`Self::open_bulk`] refused can be tried again.
+    pub fn get_redial_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        (now < self.bulk_redial_at).then_some(self.bulk_redial_at)
+    }
+
+    pub fn send_message(&self, network: &mut dyn Network, connection: ConnectionId, message: AgentMessage) {
+        network.send(connection, &Message::Agent { shard: self.shard, message });
+    }
+
+    pub fn push_notice(&mut self, notice: Notice) {
+        self.report.notices.push(notice);
+    }
+
+    /// Sends the report unless it is empty and not due.
+    pub fn send_report(&mut self, network: &mut dyn Network) {
+        let report = &mut self.report;
+        if !std::mem::take(&mut self.is_report_due) && report.steps.is_empty() && report.notices.is_empty() {
+            return;
+        }
+        let message = AgentMessage::Report(std::mem::take(report));
+        let message = Message::Agent { shard: self.shard, message };
+        network.send(self.main, &message);
+        if let Message::Agent { message: AgentMessage::Report(sent), .. } = message {
+            *report = sent;
+            report.steps.0.clear();
+            report.notices.clear();
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! An agent's work for one shard: it routes the leader's messages to the slots.
+
+mod scope;
+mod table;
+mod upkeep;
+
+use std::time::Duration;
+
+pub use scope::Scope;
+use tailfold_protocol::{
+    ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
+    agent::{AgentMessage, FeedBatch, FeedItem, Load, Notice},
+    codec::DecodeError,
+    machine::Network,
+    message::Response,
+    shard::ShardResponse,
+    step::Position,
+    time::select_earliest,
+};
+
+use self::{
+    scope::{Catalog, Usage},
+    table::{Queues, Slots},
+};
+use crate::{
+    fetcher::{Fetcher, Resource},
+    host::{Host, JobResult},
+    port::Port,
+    uploader::Uploader,
+};
+
+/// The parameters that every handler needs.
+pub struct Environment<'a> {
+    pub now: MonotonicTime,
+    pub host: &'a mut Host,
+    pub network: &'a mut dyn Network,
+}
+
+pub struct Shard {
+    pub term: Term,
+    /// Whether `port.main` is open. Without a leader, no workload is assigned.
+    pub has_leader: bool,
+    pub port: Port,
+    slots: Slots,
+    queues: Queues,
+    fetcher: Fetcher,
+    uploader: Uploader,
+    usage: Usage,
+    catalog: Catalog,
+}
+
+impl Shard {
+    pub fn new(term: Term, port: Port) -> Self {
+        let (slots, queues, fetcher, uploader, usage, catalog) = Default::default();
+        Self { term, has_leader: true, port, slots, queues, fetcher, uploader, usage, catalog }
+    }
+
+    fn enter_scope<'a>(&'a mut self, environment: &'a mut Environment<'_>) -> (Scope<'a>, &'a mut Slots, &'a mut Queues) {
+        let Self { port, slots, queues, fetcher, uploader, usage, catalog, .. } = self;
+        let (now, host, network) = (environment.now, &mut *environment.host, &mut *environment.network);
+        (Scope { now, host, network, port, fetcher, uploader, usage, catalog }, slots, queues)
+    }
+
+    /// Closes the connections and ends every assignment. The instances remain.
+    pub fn detach_leader(&mut self, environment: &mut Environment<'_>) {
+        if std::mem::take(&mut self.has_leader) {
+            let (mut scope, slots, _) = self.enter_scope(environment);
+            scope.network.close(scope.port.main);
+            scope.port.close_bulk(scope.now, scope.network);
+            scope.fetcher.reset_requests(None);
+            scope.uploader.restart_uploads();
+            slots.iter_mut().filter(|slot| slot.duty.is_some()).for_each(|slot| slot.release(&mut scope));
+        }
+    }
+
+    /// Closes the bulk connection, and repeats what was outstanding on it.
+    pub fn reset_bulk(&mut self, environment: &mut Environment<'_>) {
+        self.port.close_bulk(environment.now, environment.network);
+        self.uploader.restart_uploads();
+        for index in self.fetcher.reset_requests(Some(self.port.main)) {
+            self.slots.find_slot(index).into_iter().for_each(|slot| self.queues.mark_runnable(slot));
+        }
+    }
+
+    pub fn handle_message(&mut self, environment: &mut Environment<'_>, connection: ConnectionId, message: AgentMessage) {
+        let is_main = connection == self.port.main;
+        let (mut scope, slots, queues) = self.enter_scope(environment);
+        match message {
+            AgentMessage::Feed(batch) if is_main => {
+                if let Err(error) = handle_feed(&mut scope, slots, queues, &batch) {
+                    tracing::error!(shard = %scope.port.shard, %error, "closing the leader's connection");
+                    self.detach_leader(environment);
+                }
+            }
+            AgentMessage::Deployments(deployments) if is_main => {
+                let mut latest = std::collections::BTreeMap::new();
+                for (app, deployment) in deployments {
+                    let (id, key) = (deployment.id, deployment.compute_digest());
+                    scope.catalog.insert((app, id), (deployment, key));
+                    latest.insert(app, id);
+                }
+                // A successor must not have to compile during a takeover.
+                for (app, id) in latest {
+                    scope.load_program(app, id);
+                }
+            }
+            AgentMessage::History { workload, result } => {
+                if let Some(request) = scope.fetcher.take_history_request(connection, workload)
+                    && let Some(slot) = slots.find_slot(workload)
+                {
+                    slot.handle_history(&mut scope, request.from, result);
+                    queues.mark_runnable(slot);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Handles a response on the bulk connection.
+    pub fn handle_response(&mut self, environment: &mut Environment<'_>, id: RequestId, result: Result<Response, Error>) {
+        let (mut scope, slots, queues) = self.enter_scope(environment);
+        let result = result.and_then(|response| match response {
+            Response::Shard(ShardResponse::Bytes(bytes)) => Ok(bytes),
+            _ => Err(Error::InvalidRequest("expected a response with bytes".into())),
+        });
+        match (scope.fetcher.take_resource(id), result) {
+            (Some(Resource::Module { app, deployment }), Ok(module)) => {
+                if let Some((deployment, _)) = scope.catalog.get(&(app, deployment)) {
+                    scope.host.compile_module(deployment.clone(), module);
+                }
+            }
+            (Some(resource @ Resource::Module { .. }), Err(error)) => {
+                tracing::debug!(shard = %scope.port.shard, ?resource, %error, "cannot read a module");
+                scope.fetcher.request_resource(resource);
+                self.reset_bulk(environment);
+            }
+            (Some(Resource::Chunk { workload, offset }), result) => {
+                if let Some(slot) = slots.find_slot(workload)
+                    && slot.handle_chunk(&mut scope, offset, result)
+                {
+                    queues.mark_runnable(slot);
+                }
+            }
+            (None, _) => {}
+        }
+    }
+
+    pub fn handle_job_result(&mut self, environment: &mut Environment<'_>, workload: WorkloadIndex, result: JobResult) {
+        let (mut scope, slots, queues) = self.enter_scope(environment);
+        if let Some(slot) = slots.find_slot(workload) {
+            slot.handle_job_result(&mut scope, result);
+            queues.mark_runnable(slot);
+        }
+    }
+
+    pub fn handle_compilation(&mut self) {
+        self.queues.expedite_retries();
+    }
+
+    /// Sends the steps, does queued work, and returns when more is due.
+    pub fn poll(&mut self, environment: &mut Environment<'_>) -> Option<MonotonicTime> {
+        if !self.has_leader {
+            return None;
+        }
+        let (mut scope, slots, queues) = self.enter_scope(environment);
+        slots.settle_dirty_slots(&mut scope, queues);
+        let run_deadline = slots.run_slots(&mut scope, queues);
+        let Scope { now, network, port, fetcher, uploader, .. } = scope;
+        port.send_report(network);
+        fetcher.send_requests(now, port, network);
+        let upload_deadline = uploader.send_parts(now, port, network);
+        select_earliest(run_deadline, select_earliest(upload_deadline, port.get_redial_deadline(now)))
+    }
+
+    /// Renews the lease, and resets transfers that have stopped.
+    pub fn handle_tick(&mut self, environment: &mut Environment<'_>) {
+        let now = environment.now;
+        self.port.is_report_due = true;
+        if self.uploader.has_timed_out(now) || self.port.bulk.is_some_and(|bulk| self.fetcher.has_timed_out(now, bulk)) {
+            self.reset_bulk(environment);
+        }
+    }
+
+    /// Reports the load during the last `period`, in which all shards folded for `total_ns`.
+    pub fn report_load(&mut self, period: Duration, total_ns: u64) {
+        let period_us = period.as_micros().max(1) as u64;
+        let to_load = |fold_ns: u64| u32::try_from(fold_ns.saturating_mul(1000) / period_us).unwrap_or(u32::MAX);
+        let hottest = if total_ns > 0 { self.slots.take_hottest() } else { Vec::new() };
+        let hottest = hottest.into_iter().map(|(index, load_ns)| (index, to_load(load_ns))).collect();
+        if self.has_leader {
+            self.port.push_notice(Notice::Load(Load { total: to_load(total_ns), hottest }));
+        }
+    }
+
+    /// See [`Slots::evict_instances`]. Also closes an unused bulk connection.
+    pub fn release_resources(
+        &mut self,
+        environment: &mut Environment<'_>,
+        cutoff: MonotonicTime,
+        instances: &mut Vec<(MonotonicTime, u64)>,
+    ) {
+        let (mut scope, slots, _) = self.enter_scope(environment);
+        slots.evict_instances(&mut scope, cutoff, instances);
+        if scope.fetcher.is_idle() && scope.uploader.is_idle() {
+            scope.port.close_idle_bulk(scope.network);
+        }
+    }
+
+    /// Returns whether `key` identifies one of an application's two latest deployments.
+    pub fn is_recent_deployment(&self, key: &Digest) -> bool {
+        (self.catalog.iter()).any(|((app, id), (_, other))| other == key && !self.catalog.contains_key(&(*app, *id + 2)))
+    }
+
+    pub fn inspect_instance(&self, workload: WorkloadIndex) -> Option<(Position, Digest)> {
+        self.slots.0.get(workload.0 as usize)?.as_ref()?.inspect_instance()
+    }
+}
+
+fn handle_feed(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, batch: &FeedBatch) -> Result<(), DecodeError> {
+    scope.port.report.acknowledged_bytes += batch.get_size_bytes() as u64;
+    for item in batch.iter() {
+        let slot = match item? {
+            FeedItem::Input { workload, input } => {
+                scope.port.is_report_due = true;
+                let Some(slot) = slots.find_slot(workload) else { continue };
+                if slot.handle_input(scope, &input) {
+                    queues.mark_dirty(slot);
+                    continue;
+                }
+                slot
+            }
+            FeedItem::StepCommitted { workload, next_input_offset } => {
+                let Some(slot) = slots.find_slot(workload) else { continue };
+                if !slot.handle_commit(scope, next_input_offset) {
+                    continue;
+                }
+                slot
+            }
+            FeedItem::StepRefused { workload, verdict, end, position } => {
+                let Some(slot) = slots.find_slot(workload) else { continue };
+                slot.handle_refusal(scope, verdict, end, position);
+                slot
+            }
+            FeedItem::Progress { workload, position, is_snapshot_point } => {
+                let Some(slot) = slots.find_slot(workload) else { continue };
+                slot.handle_progress(scope.now, position, is_snapshot_point);
+                slot
+            }
+            FeedItem::Assign(assignment) => {
+                scope.port.is_report_due = true;
+                let slot = slots.find_or_add_slot(&assignment);
+                slot.handle_assignment(scope, *assignment);
+                slot
+            }
+            FeedItem::SnapshotRequest(workload) => {
+                let Some(slot) = slots.find_slot(workload) else { continue };
+                slot.request_snapshot();
+                slot
+            }
+            FeedItem::Release(workload) => {
+                slots.find_slot(workload).into_iter().for_each(|slot| slot.release(scope));
+                continue;
+            }
+            FeedItem::ChunkStored { size_bytes } => {
+                scope.uploader.record_stored_chunk(scope.now, size_bytes as usize);
+                continue;
+            }
+        };
+        queues.mark_runnable(slot);
+    }
+    Ok(())
+}

@@ -1,0 +1,193 @@
+//! Advances a workload's instance over its inputs.
+//!
+//! A cheap input is folded on the event loop as it arrives. Other inputs wait in the queue and
+//! are folded one quantum at a time, in a background job if the workload is heavy, so that no
+//! workload delays its neighbours for long.
+
+use std::time::Duration;
+
+use tailfold_protocol::{InputOffset, machine::JobClass, records::InputRecord};
+use tailfold_runtime::RuntimeError;
+
+use super::{Instance, Need, Slot};
+use crate::{
+    host::{Completion, JobResult},
+    inputs::InputRun,
+    replica::{FoldCost, FoldTask, MAX_JOURNAL_BYTES, Replica},
+    shard::Scope,
+};
+
+const INLINE_QUANTUM_NS: u64 = 500_000;
+const JOB_QUANTUM_NS: u64 = 10_000_000;
+/// How long a workload stays heavy after an expensive input.
+const HEAVY_DURATION: Duration = Duration::from_secs(10);
+/// One workload buffers at most this fraction of the shard's inputs.
+const INPUT_SHARE_DIVISOR: usize = 4;
+/// No workload folds while the shard's uncommitted results are larger.
+const MAX_SHARD_JOURNAL_BYTES: usize = 16 << 20;
+/// A larger instance migrates in a job.
+const MAX_INLINE_MIGRATION_BYTES: usize = 1 << 20;
+
+impl Slot {
+    /// Returns whether the input was folded at once.
+    #[inline]
+    pub fn handle_input(&mut self, scope: &mut Scope<'_>, input: &InputRecord<'_>) -> bool {
+        (self.input_tail, self.used_at) = (self.input_tail.max(input.offset + 1), scope.now);
+        let is_owner = self.is_owner();
+        if let Instance::Present(replica) = &mut self.instance
+            && is_owner
+            && input.offset == replica.get_offset()
+            && input.offset < self.next_boundary_offset
+            && self.inline_ns < INLINE_QUANTUM_NS
+            && self.heavy_until <= scope.now
+            && self.accounted_journal_bytes < MAX_JOURNAL_BYTES
+            && scope.usage.journal_bytes < MAX_SHARD_JOURNAL_BYTES
+        {
+            let result = replica.apply_input(input);
+            let is_folded = result.is_ok();
+            self.record_fold(scope, result);
+            return is_folded;
+        }
+        let limit_bytes = scope.host.config.max_buffered_input_bytes;
+        if scope.usage.input_bytes < limit_bytes && self.inputs.get_size_bytes() < limit_bytes / INPUT_SHARE_DIVISOR {
+            self.inputs.push_input(input);
+            self.account_bytes(scope);
+        }
+        false
+    }
+
+    /// Does one quantum of the work that is not done when an input arrives.
+    pub fn run(&mut self, scope: &mut Scope<'_>) -> Need {
+        if self.duty.is_none() {
+            return Need::Event;
+        }
+        if scope.now < self.retry_at {
+            return Need::Retry;
+        }
+        let needs = [self.restore_instance(scope), self.fold_inputs(scope)];
+        let had_instance = !matches!(self.instance, Instance::Absent);
+        self.settle(scope);
+        let is_discarded = had_instance && matches!(self.instance, Instance::Absent);
+        let needs = [needs[0], needs[1], self.advance_snapshot(scope), self.fetch_history(scope)];
+        let fallback = if is_discarded { Need::Retry } else { Need::Event };
+        [Need::Run, Need::Fetch, Need::Retry].into_iter().find(|need| needs.contains(need)).unwrap_or(fallback)
+    }
+
+    /// Returns whether [`Self::run`] can have work after [`Self::settle`].
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        match &self.instance {
+            Instance::Present(replica) => replica.is_capturing || replica.get_offset() < self.input_tail,
+            _ => true,
+        }
+    }
+
+    /// A standby stays at the committed position, so that it can stop at a snapshot point.
+    fn get_fold_limit(&self) -> InputOffset {
+        match self.is_owner() {
+            true => self.input_tail,
+            false => self.snapshot.target.unwrap_or(self.committed_offset),
+        }
+    }
+
+    fn fold_inputs(&mut self, scope: &mut Scope<'_>) -> Need {
+        let limit = self.get_fold_limit();
+        let Instance::Present(replica) = &mut self.instance else { return Need::Event };
+        let offset = replica.get_offset();
+        let upcoming = &self.boundaries[self.boundaries.partition_point(|boundary| boundary.input_offset < offset)..];
+        self.next_boundary_offset = upcoming.first().map_or(InputOffset(u64::MAX), |next| next.input_offset);
+        let Some(run) = self.inputs.take_run(offset) else { return Need::Event };
+        let (due, later) = upcoming.split_at(upcoming.partition_point(|boundary| boundary.input_offset == offset));
+        if offset >= limit || replica.journal.get_size_bytes() >= MAX_JOURNAL_BYTES {
+            self.inputs.insert_run(run);
+            // The journal may be full only of results that `settle` is about to trim.
+            let can_trim = offset < limit && replica.journal.get_start() < self.committed_offset;
+            return if can_trim { Need::Run } else { Need::Event };
+        }
+        let migrations: Vec<_> = due.iter().filter_map(|next| scope.load_program(self.app, next.deployment)).collect();
+        if migrations.len() < due.len() || scope.usage.journal_bytes >= MAX_SHARD_JOURNAL_BYTES {
+            self.inputs.insert_run(run);
+            return Need::Retry;
+        }
+        let is_heavy = scope.now < self.heavy_until
+            || (!due.is_empty() && replica.instance.get_memory_bytes() > MAX_INLINE_MIGRATION_BYTES);
+        let mut task = FoldTask {
+            run,
+            migrations,
+            limit: later.first().map_or(limit, |next| next.input_offset.min(limit)),
+            budget_ns: if is_heavy { JOB_QUANTUM_NS } else { INLINE_QUANTUM_NS },
+            max_input_ns: if is_heavy { u64::MAX } else { scope.host.config.heavy_input_us * 1000 },
+        };
+        if is_heavy {
+            // The results so far must not wait for the job.
+            self.settle(scope);
+            let end = task.run.get_end();
+            if let Instance::Present(mut replica) = std::mem::replace(&mut self.instance, Instance::Absent) {
+                self.spawn_job(scope, JobClass::Background, end, move || {
+                    let cost = replica.run_task(&mut task)?;
+                    Ok((replica, cost, Some(task.run)))
+                });
+            }
+            return Need::Event;
+        }
+        let result = replica.run_task(&mut task);
+        self.inputs.insert_run(task.run);
+        self.record_fold(scope, result);
+        Need::Run
+    }
+
+    /// Runs `job`, which owns the instance and the inputs below `end` until it returns.
+    pub(super) fn spawn_job(
+        &mut self,
+        scope: &mut Scope<'_>,
+        class: JobClass,
+        end: InputOffset,
+        job: impl FnOnce() -> Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError> + Send + 'static,
+    ) {
+        let (shard, workload, job_id) = (scope.port.shard, self.index, scope.host.allocate_job_id());
+        self.instance = Instance::InJob { job_id, end, committed_at_start: self.committed_offset };
+        scope.host.spawn_job(class, move || {
+            let result = JobResult::Returned { job_id, result: job() };
+            Completion::Workload { shard, workload, result }
+        });
+    }
+
+    pub fn handle_job_result(&mut self, scope: &mut Scope<'_>, result: JobResult) {
+        match (result, &self.instance) {
+            (JobResult::Encoded(snapshot), _) => self.upload_snapshot(scope, snapshot),
+            (JobResult::Returned { job_id, result }, Instance::InJob { job_id: expected_id, committed_at_start, .. })
+                if job_id == *expected_id =>
+            {
+                let committed_at_start = *committed_at_start;
+                let result = result.map(|(replica, cost, run)| {
+                    // A busy standby is always one job behind the committed position.
+                    if run.is_some() && replica.get_offset() >= committed_at_start {
+                        self.send_ready_notice(scope);
+                    }
+                    self.instance = Instance::Present(replica);
+                    run.into_iter().for_each(|run| self.inputs.insert_run(run));
+                    cost
+                });
+                self.record_fold(scope, result);
+            }
+            (JobResult::Returned { .. }, _) => {}
+        }
+    }
+
+    #[inline]
+    fn record_fold(&mut self, scope: &mut Scope<'_>, result: Result<FoldCost, RuntimeError>) {
+        match result {
+            Ok(cost) => {
+                self.inline_ns += cost.total_ns;
+                self.load_ns += cost.total_ns;
+                scope.host.fold_ns += cost.total_ns;
+                scope.host.input_count += cost.input_count;
+                if cost.max_input_ns > scope.host.config.heavy_input_us * 1000 {
+                    self.heavy_until = scope.now + HEAVY_DURATION;
+                }
+            }
+            Err(error) => self.fail(scope, error),
+        }
+        self.account_bytes(scope);
+    }
+}

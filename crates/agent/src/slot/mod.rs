@@ -1,0 +1,309 @@
+//! Everything that an agent holds for one workload.
+//!
+//! This module tracks the committed position and sends steps. `fold` advances the instance,
+//! `restore` obtains it and its missing inputs, and `snapshot` captures it.
+//!
+//! # Invariants
+//!
+//! - A step is sent only from a position that this instance computed itself.
+//! - The journal is trimmed to a position of another agent only after the two were compared.
+//! - An instance is discarded when its position differs from the committed one at the same
+//!   offset. A refusal alone never discards it.
+
+mod fold;
+mod restore;
+mod snapshot;
+
+use std::{fmt::Display, time::Duration};
+
+use tailfold_protocol::{
+    AppId, DeploymentId, Digest, InputOffset, MonotonicTime, WorkloadIndex,
+    agent::{Assignment, Duty, Notice},
+    deployment::Boundary,
+    step::{Position, StepVerdict},
+};
+
+use self::{restore::Restore, snapshot::SnapshotState};
+use crate::{inputs::InputQueue, replica::Replica, shard::Scope};
+
+/// A report is sent early when its steps reach this size.
+const MAX_REPORT_BYTES: usize = 512 << 10;
+/// The delay before a restore that follows a failure.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+enum Instance {
+    Absent,
+    Restoring(Box<Restore>),
+    /// A job has the instance and the inputs below `end`.
+    InJob { job_id: u64, end: InputOffset, committed_at_start: InputOffset },
+    Present(Box<Replica>),
+}
+
+/// What a slot needs after a call of [`Slot::run`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// A message or a job's result.
+    Event,
+    Run,
+    /// A free history request.
+    Fetch,
+    /// A module, buffer space or the end of a delay.
+    Retry,
+}
+
+/// Which of its shard's queues hold the slot.
+#[derive(Default)]
+pub struct QueueFlags {
+    pub is_dirty: bool,
+    pub is_runnable: bool,
+    pub is_fetch_queued: bool,
+    pub is_retry_queued: bool,
+}
+
+pub struct Slot {
+    pub index: WorkloadIndex,
+    /// `None` while the workload is not assigned. The instance remains as a cache.
+    pub duty: Option<Duty>,
+    pub flags: QueueFlags,
+    pub used_at: MonotonicTime,
+    /// The estimated fold time since the shard last reset it.
+    pub load_ns: u64,
+    instance: Instance,
+    inputs: InputQueue,
+    input_tail: InputOffset,
+    committed_offset: InputOffset,
+    /// The end of the last step sent.
+    sent_offset: InputOffset,
+    /// Whether a step was refused while later ones are in flight. Sending resumes after the last
+    /// of them, so that a resend never duplicates a step that can still commit.
+    is_awaiting_verdicts: bool,
+    owes_ready_notice: bool,
+    has_requested_standby: bool,
+    /// The offset of the next boundary, or a lower value.
+    next_boundary_offset: InputOffset,
+    /// The fold time on the event loop since the last call of [`Self::settle`].
+    inline_ns: u64,
+    /// Inputs are folded in jobs until this time.
+    heavy_until: MonotonicTime,
+    accounted_journal_bytes: usize,
+    accounted_input_bytes: usize,
+    snapshot: SnapshotState,
+    /// A committed position that the instance has not been compared with.
+    unverified: Option<Box<Position>>,
+    retry_at: MonotonicTime,
+    app: AppId,
+    initial_deployment: DeploymentId,
+    boundaries: Vec<Boundary>,
+}
+
+impl Slot {
+    pub fn new(assignment: &Assignment) -> Self {
+        Self {
+            index: assignment.workload,
+            duty: None,
+            flags: QueueFlags::default(),
+            used_at: MonotonicTime(0),
+            load_ns: 0,
+            instance: Instance::Absent,
+            inputs: InputQueue::default(),
+            input_tail: InputOffset(0),
+            committed_offset: InputOffset(0),
+            sent_offset: InputOffset(0),
+            is_awaiting_verdicts: false,
+            owes_ready_notice: false,
+            has_requested_standby: false,
+            next_boundary_offset: InputOffset(0),
+            inline_ns: 0,
+            heavy_until: MonotonicTime(0),
+            accounted_journal_bytes: 0,
+            accounted_input_bytes: 0,
+            snapshot: SnapshotState::default(),
+            unverified: None,
+            retry_at: MonotonicTime(0),
+            app: assignment.app,
+            initial_deployment: assignment.initial_deployment,
+            boundaries: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn is_owner(&self) -> bool {
+        self.duty.is_some_and(|duty| duty.is_owner)
+    }
+
+    /// Verdicts may have been lost before an assignment, so an owner resends from its position.
+    pub fn handle_assignment(&mut self, scope: &mut Scope<'_>, assignment: Assignment) {
+        let offset = assignment.position.next_input_offset;
+        // Only a forced confirmation of a log replica can move a workload backward.
+        if offset < self.committed_offset || assignment.input_tail < self.input_tail {
+            self.evict(scope);
+        }
+        (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
+        (self.duty, self.used_at) = (Some(assignment.duty), scope.now);
+        (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
+        (self.input_tail, self.committed_offset, self.sent_offset) = (assignment.input_tail, offset, offset);
+        (self.owes_ready_notice, self.has_requested_standby, self.is_awaiting_verdicts) = (true, false, false);
+        self.snapshot.target = None;
+        self.record_position(assignment.position);
+    }
+
+    pub fn release(&mut self, scope: &mut Scope<'_>) {
+        (self.duty, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
+        self.account_bytes(scope);
+    }
+
+    /// Returns whether the slot has more to do than trimming its journal.
+    #[inline]
+    pub fn handle_commit(&mut self, scope: &mut Scope<'_>, next_input_offset: InputOffset) -> bool {
+        self.committed_offset = self.committed_offset.max(next_input_offset);
+        if let Instance::Present(replica) = &mut self.instance
+            && self.unverified.is_none()
+            && !self.is_awaiting_verdicts
+            && self.snapshot.captured.is_none()
+            && replica.get_offset() >= self.input_tail
+        {
+            replica.journal.trim(self.committed_offset);
+            self.account_bytes(scope);
+            return false;
+        }
+        true
+    }
+
+    pub fn handle_refusal(&mut self, scope: &mut Scope<'_>, verdict: StepVerdict, end: InputOffset, position: Position) {
+        scope.host.metrics.refused_steps.increment(1);
+        if verdict == StepVerdict::Invalid {
+            self.fail(scope, format_args!("the shard refused the step that ends at {end} as invalid"));
+        }
+        self.is_awaiting_verdicts = end < self.sent_offset;
+        if !self.is_awaiting_verdicts {
+            self.sent_offset = position.next_input_offset;
+        }
+        self.record_position(position);
+    }
+
+    pub fn handle_progress(&mut self, now: MonotonicTime, position: Position, is_snapshot_point: bool) {
+        if is_snapshot_point && self.duty == Some(Duty { is_owner: false, takes_snapshots: true }) {
+            self.snapshot.target.get_or_insert(position.next_input_offset);
+        }
+        self.used_at = now;
+        self.record_position(position);
+    }
+
+    fn record_position(&mut self, position: Position) {
+        self.committed_offset = self.committed_offset.max(position.next_input_offset);
+        match &mut self.unverified {
+            Some(unverified) => **unverified = position,
+            None => self.unverified = Some(Box::new(position)),
+        }
+    }
+
+    /// Checks the instance against the committed position, and sends its new steps and notices.
+    #[inline]
+    pub fn settle(&mut self, scope: &mut Scope<'_>) {
+        self.inline_ns = 0;
+        if self.unverified.is_some() {
+            self.verify_position(scope);
+        }
+        if self.duty.is_some() {
+            self.plan_snapshot(scope);
+        }
+        let is_owner = self.is_owner();
+        if let Instance::Present(replica) = &mut self.instance {
+            replica.journal.trim(self.committed_offset);
+            let (journal, port) = (&replica.journal, &mut *scope.port);
+            let start = self.committed_offset.max(journal.get_start());
+            if self.sent_offset <= start {
+                (self.sent_offset, self.is_awaiting_verdicts) = (start, false);
+            }
+            while is_owner && !self.is_awaiting_verdicts && self.sent_offset < journal.get_end() {
+                let steps = &mut port.report.steps;
+                self.sent_offset = journal.encode_step(self.index, self.sent_offset, &mut port.scratch, steps);
+                if steps.get_size_bytes() >= MAX_REPORT_BYTES {
+                    port.send_report(scope.network);
+                }
+            }
+            if replica.get_offset() >= self.committed_offset {
+                self.send_ready_notice(scope);
+            }
+        }
+        self.account_bytes(scope);
+    }
+
+    fn verify_position(&mut self, scope: &mut Scope<'_>) {
+        let Instance::Present(replica) = &self.instance else { return };
+        let Some(committed) = self.unverified.take_if(|position| position.next_input_offset <= replica.get_offset())
+        else {
+            return;
+        };
+        if let Some(own) = replica.journal.find_position(committed.next_input_offset)
+            && own != *committed
+        {
+            scope.host.metrics.divergences.increment(1);
+            self.fail(scope, format_args!("divergence: expected={committed:?}, actual={own:?}"));
+            self.unverified = Some(committed);
+        }
+    }
+
+    #[inline]
+    fn send_ready_notice(&mut self, scope: &mut Scope<'_>) {
+        if std::mem::take(&mut self.owes_ready_notice) && self.duty.is_some() {
+            scope.port.push_notice(Notice::Ready(self.index));
+        }
+    }
+
+    /// Discards the instance, and restores it after a delay.
+    #[cold]
+    fn fail(&mut self, scope: &mut Scope<'_>, cause: impl Display) {
+        tracing::error!(shard = %scope.port.shard, workload = %self.index, "discarding the instance: {cause}");
+        self.discard_instance(scope);
+        self.retry_at = scope.now + RETRY_DELAY;
+    }
+
+    fn discard_instance(&mut self, scope: &mut Scope<'_>) {
+        match std::mem::replace(&mut self.instance, Instance::Absent) {
+            Instance::Present(replica) => scope.host.drop_replica(replica),
+            Instance::Restoring(_) => scope.fetcher.cancel_chunks(self.index),
+            Instance::Absent | Instance::InJob { .. } => {}
+        }
+        self.next_boundary_offset = InputOffset(0);
+        self.snapshot.captured = None;
+    }
+
+    /// Frees the instance and the buffers. An assignment remains.
+    pub fn evict(&mut self, scope: &mut Scope<'_>) {
+        self.discard_instance(scope);
+        self.inputs = InputQueue::default();
+        self.account_bytes(scope);
+    }
+
+    /// Updates the shard's totals of buffered inputs and of results that wait for a commit.
+    #[inline]
+    fn account_bytes(&mut self, scope: &mut Scope<'_>) {
+        let journal_bytes = match &self.instance {
+            Instance::Present(replica) if self.is_owner() => replica.journal.get_size_bytes(),
+            _ => 0,
+        };
+        let (usage, input_bytes) = (&mut *scope.usage, self.inputs.get_size_bytes());
+        usage.journal_bytes = usage.journal_bytes + journal_bytes - self.accounted_journal_bytes;
+        usage.input_bytes = usage.input_bytes + input_bytes - self.accounted_input_bytes;
+        (self.accounted_journal_bytes, self.accounted_input_bytes) = (journal_bytes, input_bytes);
+    }
+
+    /// Returns whether every known input is committed, so that eviction loses no work.
+    pub fn is_idle(&self) -> bool {
+        self.committed_offset >= self.input_tail && !self.owes_ready_notice
+    }
+
+    pub fn get_replica(&mut self) -> Option<&mut Replica> {
+        match &mut self.instance {
+            Instance::Present(replica) => Some(replica),
+            _ => None,
+        }
+    }
+
+    /// Returns the position and the state digest of the instance, if it is on the event loop.
+    pub fn inspect_instance(&self) -> Option<(Position, Digest)> {
+        let Instance::Present(replica) = &self.instance else { return None };
+        Some((replica.instance.get_position(), replica.instance.compute_state_digest()))
+    }
+}

@@ -1,0 +1,186 @@
+//! Obtains a workload's instance and the inputs that it lacks from the shard.
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    ChunkOffset, Error, InputOffset, MonotonicTime,
+    agent::History,
+    machine::JobClass,
+    step::SnapshotRecord,
+};
+use tailfold_runtime::Workload;
+
+use super::{Instance, Need, RETRY_DELAY, Slot};
+use crate::{
+    fetcher::Resource,
+    inputs::InputRun,
+    replica::{FoldCost, Replica},
+    shard::Scope,
+};
+
+/// A larger snapshot is restored in a job.
+const MAX_INLINE_RESTORE_BYTES: u64 = 64 << 10;
+const MAX_INLINE_RESTORE_CHUNKS: usize = 4;
+/// The time that a restore on the event loop is charged.
+const INLINE_RESTORE_NS: u64 = 50_000;
+/// The next inputs are read while fewer bytes than this precede them in the queue.
+const READ_AHEAD_BYTES: usize = 2 << 20;
+
+/// A restore that waits for chunks or for its module.
+pub(super) struct Restore {
+    /// `None` for a workload that starts from its initial state.
+    snapshot: Option<SnapshotRecord>,
+    chunks: Vec<Option<Bytes>>,
+    started_at: MonotonicTime,
+}
+
+impl Restore {
+    fn get_offset(&self) -> InputOffset {
+        self.snapshot.as_ref().map_or(InputOffset(0), |snapshot| snapshot.manifest.position.next_input_offset)
+    }
+}
+
+impl Slot {
+    /// An evicted workload stays absent until there is a reason to restore it.
+    fn needs_instance(&self) -> bool {
+        !self.is_idle() || !self.inputs.is_empty() || self.snapshot.is_requested
+    }
+
+    /// Creates the instance if everything that it needs has arrived.
+    pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> Need {
+        let is_new = self.committed_offset == InputOffset(0);
+        if matches!(self.instance, Instance::Absent) && is_new && self.needs_instance() {
+            self.begin_restore(scope, None, Vec::new());
+        }
+        let Instance::Restoring(restore) = &mut self.instance else { return Need::Event };
+        let snapshot = restore.snapshot.as_ref();
+        let deployment = snapshot.map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
+        let Some(program) = scope.load_program(self.app, deployment) else { return Need::Retry };
+        if restore.chunks.iter().any(Option::is_none) {
+            return Need::Event;
+        }
+        let is_small = snapshot.is_none_or(|snapshot| snapshot.size_bytes <= MAX_INLINE_RESTORE_BYTES)
+            && restore.chunks.len() <= MAX_INLINE_RESTORE_CHUNKS;
+        if !is_new {
+            scope.host.metrics.restores.increment(1);
+            metrics::histogram!("tailfold_agent_restore_seconds").record(scope.now.duration_since(restore.started_at));
+        }
+        let (offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
+        let chunks: Vec<_> = restore.chunks.drain(..).flatten().collect();
+        let create_replica = move || {
+            let instance = match snapshot {
+                Some(snapshot) => Workload::restore(&program, &snapshot.manifest, &chunks)?,
+                None => Workload::new(&program)?,
+            };
+            Ok(Box::new(Replica::new(instance)))
+        };
+        if !is_small {
+            let job = move || Ok((create_replica()?, FoldCost::default(), None));
+            self.spawn_job(scope, JobClass::Foreground, offset, job);
+            return Need::Event;
+        }
+        scope.host.fold_ns += INLINE_RESTORE_NS;
+        match create_replica() {
+            Ok(replica) => self.instance = Instance::Present(replica),
+            Err(error) => {
+                self.fail(scope, error);
+                return Need::Retry;
+            }
+        }
+        Need::Event
+    }
+
+    fn begin_restore(&mut self, scope: &mut Scope<'_>, snapshot: Option<SnapshotRecord>, chunks: Vec<Bytes>) {
+        self.discard_instance(scope);
+        let mut chunks: Vec<_> = chunks.into_iter().map(Some).collect();
+        let offsets = snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
+        for offset in offsets.skip(chunks.len()) {
+            chunks.push(None);
+            scope.fetcher.request_resource(Resource::Chunk { workload: self.index, offset: *offset });
+        }
+        self.instance = Instance::Restoring(Box::new(Restore { snapshot, chunks, started_at: scope.now }));
+    }
+
+    /// Returns the offset of the first input that the instance will need from the queue.
+    fn get_needed_offset(&self) -> Option<InputOffset> {
+        match &self.instance {
+            Instance::Absent => None,
+            Instance::Restoring(restore) => Some(restore.get_offset()),
+            Instance::InJob { end, .. } => Some(*end),
+            Instance::Present(replica) => Some(replica.get_offset()),
+        }
+    }
+
+    /// Requests the snapshot or the next missing inputs.
+    pub(super) fn fetch_history(&mut self, scope: &mut Scope<'_>) -> Need {
+        let (range, is_blocked) = match self.get_needed_offset() {
+            None if scope.now < self.retry_at => return Need::Retry,
+            None if self.needs_instance() => ((None, self.inputs.get_start().unwrap_or(self.input_tail)), true),
+            None => return Need::Event,
+            Some(offset) => match self.inputs.find_gap(offset, self.input_tail) {
+                Some((gap, preceding_bytes)) if preceding_bytes < READ_AHEAD_BYTES => {
+                    ((Some(gap.start), gap.end), gap.start == offset)
+                }
+                _ => return Need::Event,
+            },
+        };
+        // A workload that has no next input may always read, because a full buffer can consist
+        // entirely of inputs that follow gaps.
+        let is_buffer_full = scope.usage.input_bytes >= scope.host.config.max_buffered_input_bytes;
+        if scope.fetcher.is_reading_history(self.index) || (is_buffer_full && !is_blocked) {
+            return Need::Event;
+        }
+        if !scope.fetcher.has_capacity(self.is_owner()) {
+            return Need::Fetch;
+        }
+        scope.fetcher.request_history(scope.now, (scope.port, scope.network), self.index, range);
+        Need::Event
+    }
+
+    /// Handles the answer to a request that started at `from`.
+    pub fn handle_history(&mut self, scope: &mut Scope<'_>, from: Option<InputOffset>, result: Result<Box<History>, Error>) {
+        let History { snapshot, chunks, inputs } = match result {
+            Ok(history) if self.duty.is_some() => *history,
+            Ok(_) => return,
+            Err(error) => return self.handle_read_error(scope, error),
+        };
+        let snapshot_offset = snapshot.as_ref().map(|snapshot| snapshot.manifest.position.next_input_offset);
+        let is_restore = match self.get_needed_offset() {
+            None => snapshot.is_some() || from.is_none(),
+            // A newer snapshot does not interrupt a restore, which might then never end.
+            Some(_) if matches!(self.instance, Instance::Restoring(_)) && from.is_none() => false,
+            Some(offset) => snapshot_offset.is_some_and(|snapshot_offset| snapshot_offset > offset),
+        };
+        if is_restore {
+            self.begin_restore(scope, snapshot, chunks);
+        }
+        InputRun::from_batch(inputs).into_iter().for_each(|run| self.inputs.insert_run(run));
+        self.account_bytes(scope);
+    }
+
+    /// Returns whether the chunk completes a download or fails it.
+    pub fn handle_chunk(&mut self, scope: &mut Scope<'_>, offset: ChunkOffset, result: Result<Bytes, Error>) -> bool {
+        let Instance::Restoring(restore) = &mut self.instance else { return false };
+        match result {
+            Ok(chunk) => {
+                let offsets = restore.snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
+                for (_, entry) in offsets.zip(&mut restore.chunks).filter(|(other, _)| **other == offset) {
+                    *entry = Some(chunk.clone());
+                }
+                restore.chunks.iter().all(Option::is_some)
+            }
+            Err(error) => {
+                self.discard_instance(scope);
+                self.handle_read_error(scope, error);
+                true
+            }
+        }
+    }
+
+    fn handle_read_error(&mut self, scope: &mut Scope<'_>, error: Error) {
+        tracing::warn!(shard = %scope.port.shard, workload = %self.index, %error, "cannot read the history");
+        if matches!(error, Error::Trimmed { .. }) {
+            self.discard_instance(scope);
+        }
+        self.retry_at = scope.now + RETRY_DELAY;
+    }
+}

@@ -1,0 +1,109 @@
+//! Takes a workload's snapshots.
+//!
+//! The owner declares a snapshot point in a step. The agent that takes snapshots, which is the
+//! standby if there is one, captures that position and uploads it once it is committed.
+
+use tailfold_protocol::{InputOffset, agent::Notice, machine::JobClass};
+use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
+
+use super::{Instance, Need, Slot};
+use crate::{
+    host::{Completion, JobResult},
+    replica::Replica,
+    schedule::SnapshotSchedule,
+    shard::Scope,
+};
+
+/// The memory that one quantum of a capture scans, and the time that it is charged.
+const CAPTURE_QUANTUM_BYTES: usize = 1 << 20;
+const CAPTURE_QUANTUM_NS: u64 = 500_000;
+/// The snapshot of a larger memory is encoded in a job.
+const MAX_INLINE_ENCODE_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct SnapshotState {
+    /// The snapshot point at which a standby stops.
+    pub target: Option<InputOffset>,
+    /// Whether the leader has asked for a snapshot.
+    pub is_requested: bool,
+    /// Waits for the commit of its position.
+    pub captured: Option<Box<CapturedSnapshot>>,
+    is_encoding: bool,
+}
+
+fn is_small(replica: &Replica) -> bool {
+    replica.instance.get_memory_bytes() <= MAX_INLINE_ENCODE_BYTES
+}
+
+impl Slot {
+    pub fn request_snapshot(&mut self) {
+        self.snapshot.is_requested = true;
+    }
+
+    /// Declares a snapshot point or begins a capture if one is due at the instance's position.
+    #[inline]
+    pub(super) fn plan_snapshot(&mut self, scope: &mut Scope<'_>) {
+        let (Instance::Present(replica), Some(duty)) = (&mut self.instance, self.duty) else { return };
+        let (offset, state, config) = (replica.get_offset(), &mut self.snapshot, &scope.host.config);
+        let seed = scope.host.seed ^ u64::from(self.index.0);
+        replica.schedule.update_threshold(seed, || replica.instance.estimate_snapshot_duration());
+        let is_due = if duty.is_owner {
+            if !self.has_requested_standby && replica.schedule.is_slow_to_restore(config) {
+                self.has_requested_standby = true;
+                scope.port.push_notice(Notice::StandbyNeeded(self.index));
+            }
+            let is_unsent = offset > self.sent_offset.max(self.committed_offset);
+            let is_current = offset == self.committed_offset && offset == self.input_tail;
+            (is_unsent && replica.schedule.is_due(config, offset)) || (state.is_requested && (is_unsent || is_current))
+        } else {
+            state.is_requested = false;
+            state.target.take_if(|target| *target <= offset) == Some(offset)
+        };
+        if !is_due {
+            return;
+        }
+        // A standby cannot capture a position that no step declares.
+        if duty.takes_snapshots || (state.is_requested && offset == self.committed_offset) {
+            let is_busy = replica.is_capturing || state.captured.is_some() || state.is_encoding;
+            if is_busy || !scope.uploader.has_capacity(is_small(replica)) {
+                return;
+            }
+            replica.instance.begin_snapshot();
+            replica.is_capturing = true;
+        }
+        replica.journal.mark_snapshot_point();
+        (replica.schedule, state.is_requested) = (SnapshotSchedule::new(offset), false);
+    }
+
+    /// Continues a capture, and encodes it once its position is committed and verified.
+    pub(super) fn advance_snapshot(&mut self, scope: &mut Scope<'_>) -> Need {
+        let Instance::Present(replica) = &mut self.instance else { return Need::Event };
+        if replica.is_capturing {
+            let Some(captured) = replica.instance.continue_snapshot(CAPTURE_QUANTUM_BYTES) else {
+                scope.host.fold_ns += CAPTURE_QUANTUM_NS;
+                return Need::Run;
+            };
+            (self.snapshot.captured, replica.is_capturing) = (Some(Box::new(captured)), false);
+        }
+        let is_committed = |captured: &mut Box<CapturedSnapshot>| {
+            captured.get_position().next_input_offset <= self.committed_offset
+        };
+        let Some(captured) = self.snapshot.captured.take_if(is_committed) else { return Need::Event };
+        if is_small(replica) {
+            self.upload_snapshot(scope, captured.encode());
+        } else {
+            self.snapshot.is_encoding = true;
+            let (shard, workload) = (scope.port.shard, self.index);
+            scope.host.spawn_job(JobClass::Background, move || {
+                Completion::Workload { shard, workload, result: JobResult::Encoded(captured.encode()) }
+            });
+        }
+        Need::Event
+    }
+
+    pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {
+        self.snapshot.is_encoding = false;
+        scope.host.metrics.snapshots.increment(1);
+        scope.uploader.push_snapshot(self.index, snapshot);
+    }
+}

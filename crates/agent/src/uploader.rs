@@ -1,0 +1,117 @@
+//! Sends snapshots to a shard at a rate that leaves room for its inputs and steps.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailfold_protocol::{
+    MonotonicTime, WorkloadIndex, agent::AgentMessage, machine::Network, step::SnapshotPart,
+};
+use tailfold_runtime::EncodedSnapshot;
+
+use crate::port::Port;
+
+/// A larger snapshot uses the bulk connection.
+const MAX_SMALL_SNAPSHOT_BYTES: usize = 64 << 10;
+/// Bounds the chunks that are sent and not yet committed.
+const WINDOW_BYTES: usize = 512 << 10;
+const BULK_BYTES_PER_MICROSECOND: usize = 64;
+/// No further snapshot of a class begins while that many of its bytes are queued.
+const MAX_QUEUED_SMALL_BYTES: usize = 4 << 20;
+const MAX_QUEUED_LARGE_BYTES: usize = 32 << 20;
+
+struct Upload {
+    workload: WorkloadIndex,
+    snapshot: EncodedSnapshot,
+    size_bytes: usize,
+    sent_chunk_count: usize,
+}
+
+#[derive(Default)]
+struct UploadQueue {
+    uploads: VecDeque<Upload>,
+    size_bytes: usize,
+}
+
+impl UploadQueue {
+    /// Returns the next message, and the size of its chunk.
+    fn take_part(&mut self) -> Option<(AgentMessage, usize)> {
+        let upload = self.uploads.front_mut()?;
+        let workload = upload.workload;
+        if let Some(chunk) = upload.snapshot.chunks.get(upload.sent_chunk_count) {
+            upload.sent_chunk_count += 1;
+            let part = SnapshotPart::Chunk(chunk.clone());
+            return Some((AgentMessage::Upload { workload, part }, chunk.len()));
+        }
+        let upload = self.uploads.pop_front()?;
+        self.size_bytes -= upload.size_bytes;
+        let part = SnapshotPart::Manifest(upload.snapshot.manifest);
+        Some((AgentMessage::Upload { workload, part }, 0))
+    }
+}
+
+#[derive(Default)]
+pub struct Uploader {
+    small: UploadQueue,
+    large: UploadQueue,
+    unstored_bytes: usize,
+    next_bulk_send_at: MonotonicTime,
+    /// The time of the last stored chunk, or of the send that ended an idle period.
+    progress_at: MonotonicTime,
+}
+
+impl Uploader {
+    pub fn has_capacity(&self, is_small: bool) -> bool {
+        self.small.size_bytes < MAX_QUEUED_SMALL_BYTES && (is_small || self.large.size_bytes < MAX_QUEUED_LARGE_BYTES)
+    }
+
+    pub fn push_snapshot(&mut self, workload: WorkloadIndex, snapshot: EncodedSnapshot) {
+        let size_bytes = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();
+        let queue = if size_bytes <= MAX_SMALL_SNAPSHOT_BYTES { &mut self.small } else { &mut self.large };
+        queue.size_bytes += size_bytes;
+        queue.uploads.push_back(Upload { workload, snapshot, size_bytes, sent_chunk_count: 0 });
+    }
+
+    pub fn record_stored_chunk(&mut self, now: MonotonicTime, size_bytes: usize) {
+        self.unstored_bytes = self.unstored_bytes.saturating_sub(size_bytes);
+        self.progress_at = now;
+    }
+
+    /// Returns whether sent chunks have waited for so long that they are probably lost.
+    pub fn has_timed_out(&self, now: MonotonicTime) -> bool {
+        self.unstored_bytes > 0 && self.progress_at + Duration::from_secs(5) <= now
+    }
+
+    /// Starts the unfinished uploads again, after chunks may have been lost.
+    pub fn restart_uploads(&mut self) {
+        self.unstored_bytes = 0;
+        for upload in [&mut self.small, &mut self.large].into_iter().filter_map(|queue| queue.uploads.front_mut()) {
+            upload.sent_chunk_count = 0;
+        }
+    }
+
+    /// Sends what the window and the rate allow, and returns the time of the next send.
+    pub fn send_parts(&mut self, now: MonotonicTime, port: &mut Port, network: &mut dyn Network) -> Option<MonotonicTime> {
+        if self.unstored_bytes == 0 {
+            self.progress_at = now;
+        }
+        while self.unstored_bytes < WINDOW_BYTES {
+            let (connection, (message, size_bytes)) = match self.small.take_part() {
+                Some(part) => (port.main, part),
+                None if self.large.uploads.is_empty() => return None,
+                None if now < self.next_bulk_send_at => return Some(self.next_bulk_send_at),
+                None => {
+                    let (connection, part) = (port.open_bulk(now, network)?, self.large.take_part()?);
+                    let delay_us = part.1 / BULK_BYTES_PER_MICROSECOND;
+                    self.next_bulk_send_at = now + Duration::from_micros(delay_us as u64);
+                    (connection, part)
+                }
+            };
+            self.unstored_bytes += size_bytes;
+            port.send_message(network, connection, message);
+        }
+        None
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unstored_bytes == 0 && self.small.uploads.is_empty() && self.large.uploads.is_empty()
+    }
+}

@@ -1,0 +1,86 @@
+//! The settings of a shard's dispatcher.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// How workloads leave an agent that stops answering. journal/takeover-policy.md compares them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TakeoverPolicy {
+    /// Hedging, and a standby for each workload that is slow to restore.
+    #[default]
+    StandbysByCost,
+    /// Removes the restore from every takeover. Off because it doubles the agents' fold time and
+    /// memory. Use it when many workloads are each just too cheap for a standby.
+    StandbysForAll,
+    /// Saves the standbys' memory. Off because a large workload then stalls for its whole
+    /// restore. Use it when a second copy of large states does not fit.
+    HedgingOnly,
+    /// Never duplicates work. Off because a frozen agent stalls its workloads for the whole
+    /// lease. Use it when agents routinely pause for longer than the hedge timeout.
+    LeaseOnly,
+    /// Two agents own every workload, and leases never expire. It shows that the step condition
+    /// alone keeps outputs correct, and has no use in production.
+    TwoOwnersForTests,
+}
+
+impl TakeoverPolicy {
+    pub(super) fn is_hedging(self) -> bool {
+        !matches!(self, Self::LeaseOnly | Self::TwoOwnersForTests)
+    }
+
+    pub(super) fn wants_standby(self, is_slow_to_restore: bool) -> bool {
+        self == Self::StandbysForAll || (self == Self::StandbysByCost && is_slow_to_restore)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DispatchConfig {
+    pub takeover_policy: TakeoverPolicy,
+    /// The time for which an agent may leave inputs unanswered before its successors get them.
+    pub hedge_timeout_ms: u64,
+    /// The time without a report after which an agent loses its lease.
+    pub lease_timeout_ms: u64,
+    /// The number of agents that a shard uses when the cluster has few.
+    pub min_agents_per_shard: usize,
+    /// After a flush to N agents, the next flush waits for N times this interval.
+    pub frame_interval_us: u64,
+    pub max_flush_interval_us: u64,
+    /// The unacknowledged bytes per agent above which inputs are skipped.
+    pub window_bytes: u64,
+    /// The age at which a snapshot with later inputs is replaced regardless of replay cost. A
+    /// quarter of the audit horizon applies if that is shorter.
+    pub max_snapshot_age_ms: u64,
+}
+
+impl Default for DispatchConfig {
+    fn default() -> Self {
+        Self {
+            takeover_policy: TakeoverPolicy::default(),
+            hedge_timeout_ms: 100,
+            lease_timeout_ms: 2000,
+            min_agents_per_shard: 3,
+            frame_interval_us: 250,
+            max_flush_interval_us: 3000,
+            window_bytes: 4 << 20,
+            max_snapshot_age_ms: 60 * 60 * 1000,
+        }
+    }
+}
+
+impl DispatchConfig {
+    pub(super) fn get_hedge_timeout(&self) -> Duration {
+        Duration::from_millis(self.hedge_timeout_ms)
+    }
+
+    pub(super) fn get_lease_timeout(&self) -> Duration {
+        Duration::from_millis(self.lease_timeout_ms)
+    }
+
+    pub(super) fn compute_flush_interval(&self, frame_count: u64) -> Duration {
+        let interval_us = self.frame_interval_us.saturating_mul(frame_count);
+        Duration::from_micros(interval_us.min(self.max_flush_interval_us))
+    }
+}

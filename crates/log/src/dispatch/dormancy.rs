@@ -1,0 +1,48 @@
+//! Requests snapshots of workloads whose replay cost alone would never cause one, so that they
+//! do not keep old segments from being trimmed.
+
+use std::time::Duration;
+
+use tailfold_protocol::{MonotonicTime, WorkloadIndex, agent::FeedItem};
+
+use super::{link::Urgency, router::Router};
+use crate::shard::state::ShardState;
+
+/// Bounds the restores that one tick can cause.
+const MAX_REQUESTS_PER_TICK: usize = 32;
+
+#[derive(Default)]
+pub(super) struct DormancyScanner {
+    next_index: usize,
+    next_scan_at: MonotonicTime,
+}
+
+impl DormancyScanner {
+    /// Continues the current scan of all workloads, or starts one if it is due.
+    pub fn request_snapshots(&mut self, now: MonotonicTime, state: &ShardState, router: &mut Router) {
+        if now < self.next_scan_at {
+            return;
+        }
+        let max_age = Duration::from_millis(router.roster.config.max_snapshot_age_ms)
+            .min(state.retention.audit_horizon / 4);
+        let cutoff = state.time.saturating_sub(max_age);
+        let mut request_count = 0;
+        while let Some(workload) = state.workloads.get(self.next_index) {
+            if request_count == MAX_REQUESTS_PER_TICK {
+                return;
+            }
+            let (index, route) = (WorkloadIndex(self.next_index as u32), &mut router.routes[self.next_index]);
+            self.next_index += 1;
+            let snapshots = &workload.snapshots;
+            if snapshots.latest_at <= cutoff && snapshots.latest_offset < workload.position.next_input_offset {
+                request_count += 1;
+                route.reconcile(&mut router.roster, index, workload);
+                for feed in route.feeds.iter_mut().filter(|feed| feed.duty.is_owner) {
+                    let request = FeedItem::SnapshotRequest(index);
+                    feed.push_item(&mut router.roster, index, &request, Urgency::NextFlush);
+                }
+            }
+        }
+        (self.next_index, self.next_scan_at) = (0, now + max_age / 4);
+    }
+}

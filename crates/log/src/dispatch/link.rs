@@ -1,0 +1,181 @@
+//! The leader's connection to one agent: its outbox and its flow control.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailfold_protocol::{
+    AppId, ConnectionId, MonotonicTime, NodeId, Term, WorkloadIndex,
+    agent::{AgentMessage, FeedBatch, FeedItem, Load},
+    deployment::Deployment,
+    message::Message,
+};
+
+use super::health::{Health, Status};
+use crate::service::Context;
+
+/// The longest time for which verdicts wait for an input to share their frame.
+const MAX_PIGGYBACK_DELAY: Duration = Duration::from_millis(20);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+
+/// How soon an item must reach the agent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    #[default]
+    Piggyback,
+    NextFlush,
+    /// Like `NextFlush`, and the agent is suspected unless it answers.
+    NeedsAnswer,
+}
+
+/// The state that ends with the connection.
+#[derive(Default)]
+pub(super) struct Channel {
+    pub connection: Option<ConnectionId>,
+    outbox: FeedBatch,
+    urgency: Urgency,
+    piggyback_deadline: Option<MonotonicTime>,
+    sent_bytes: u64,
+    acknowledged_bytes: u64,
+    /// The value of `sent_bytes` and the time after each batch that needs an answer.
+    unanswered: VecDeque<(u64, MonotonicTime)>,
+    /// By application id.
+    sent_deployment_counts: Vec<usize>,
+    /// Workloads whose assignment must be sent again when the window has room.
+    pub stale_workloads: VecDeque<WorkloadIndex>,
+    pub is_stopping: bool,
+    pub load: Load,
+}
+
+pub(super) struct Link {
+    pub node: NodeId,
+    pub zone: String,
+    pub is_home: bool,
+    /// Whether the cluster map marks the agent as draining or lacks it.
+    pub is_draining: bool,
+    /// Changes in `Roster::update_statuses` only.
+    pub status: Status,
+    pub health: Health,
+    pub channel: Channel,
+    pub redial_at: MonotonicTime,
+    redial_delay: Duration,
+}
+
+impl Link {
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            zone: String::new(),
+            is_home: false,
+            is_draining: false,
+            status: Status::Down,
+            health: Health::default(),
+            channel: Channel::default(),
+            redial_at: MonotonicTime(0),
+            redial_delay: MIN_REDIAL_DELAY,
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.channel.connection.is_some()
+    }
+
+    pub fn dial(&mut self, context: &mut Context<'_>, term: Term) {
+        let map = context.cluster_map;
+        let Some(target) = map.get_target(self.node, Default::default()) else { return };
+        let address = map.nodes.get(&context.node).map(|info| info.address.clone());
+        let (address, lane) = (address.unwrap_or_default(), map.get_lane(context.group));
+        let connection = Some(context.network.connect(&target));
+        self.channel = Channel { connection, ..Channel::default() };
+        self.health.renewed_at = context.now.monotonic;
+        self.channel.send_message(context, AgentMessage::Hello { term, address, lane });
+    }
+
+    /// Closes the connection and ends the lease.
+    pub fn disconnect(&mut self, context: &mut Context<'_>) {
+        let now = context.now.monotonic;
+        if let Some(connection) = std::mem::take(&mut self.channel).connection {
+            context.network.close(connection);
+        }
+        self.redial_delay = match self.health.has_lease {
+            true => MIN_REDIAL_DELAY,
+            false => MAX_REDIAL_DELAY.min(self.redial_delay * 2),
+        };
+        self.redial_at = now + self.redial_delay;
+        self.health.end_lease(now);
+    }
+}
+
+impl Channel {
+    #[inline]
+    pub fn push_item(&mut self, item: &FeedItem<'_>, urgency: Urgency) {
+        self.outbox.push(item);
+        self.urgency = self.urgency.max(urgency);
+    }
+
+    #[inline]
+    pub fn get_unacknowledged_bytes(&self) -> u64 {
+        self.sent_bytes - self.acknowledged_bytes + self.outbox.get_size_bytes() as u64
+    }
+
+    /// Returns when the oldest unanswered batch was sent.
+    pub fn get_unanswered_since(&self) -> Option<MonotonicTime> {
+        self.unanswered.front().map(|(_, sent_at)| *sent_at)
+    }
+
+    pub fn acknowledge_bytes(&mut self, acknowledged_bytes: u64) {
+        self.acknowledged_bytes = acknowledged_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
+        while self.unanswered.pop_front_if(|(end, _)| *end <= acknowledged_bytes).is_some() {}
+    }
+
+    /// Returns when the outbox should be sent, given the shard's next regular flush.
+    pub fn schedule_flush(
+        &mut self,
+        now: MonotonicTime,
+        next_flush_at: MonotonicTime,
+    ) -> Option<MonotonicTime> {
+        if self.outbox.is_empty() {
+            None
+        } else if self.urgency > Urgency::Piggyback {
+            Some(next_flush_at)
+        } else {
+            Some(next_flush_at.max(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY)))
+        }
+    }
+
+    pub fn flush_outbox(&mut self, context: &mut Context<'_>) {
+        self.sent_bytes += self.outbox.get_size_bytes() as u64;
+        if std::mem::take(&mut self.urgency) == Urgency::NeedsAnswer {
+            self.unanswered.push_back((self.sent_bytes, context.now.monotonic));
+        }
+        self.piggyback_deadline = None;
+        let batch = AgentMessage::Feed(std::mem::take(&mut self.outbox));
+        if let Message::Agent { message: AgentMessage::Feed(batch), .. } =
+            self.send_message(context, batch)
+        {
+            self.outbox = batch;
+            self.outbox.0.clear();
+        }
+    }
+
+    /// Sends the deployments that the agent has not received. `deployments` is by application id.
+    pub fn send_deployments(&mut self, context: &mut Context<'_>, deployments: &[Vec<Deployment>]) {
+        self.sent_deployment_counts.resize(deployments.len(), 0);
+        let mut unsent = Vec::new();
+        for ((app, history), sent_count) in (0..).zip(deployments).zip(&mut self.sent_deployment_counts) {
+            unsent.extend(history[*sent_count..].iter().map(|item| (AppId(app), item.clone())));
+            *sent_count = history.len();
+        }
+        if !unsent.is_empty() {
+            self.send_message(context, AgentMessage::Deployments(unsent));
+        }
+    }
+
+    /// Returns the sent message, so that the caller can reuse its buffers.
+    fn send_message(&self, context: &mut Context<'_>, message: AgentMessage) -> Message {
+        let message = Message::Agent { shard: context.group, message };
+        if let Some(connection) = self.connection {
+            context.network.send(connection, &message);
+        }
+        message
+    }
+}

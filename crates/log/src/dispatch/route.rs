@@ -1,0 +1,168 @@
+//! The assignments of one workload, and the rule that changes them.
+//!
+//! A planned move never interrupts output: the new agent first folds as a standby, and becomes
+//! the owner when it reports that it is ready. After a failure the successor owns at once, and a
+//! suspected owner keeps its assignment until the successor is ready.
+
+use arrayvec::ArrayVec;
+use tailfold_protocol::{
+    WorkloadIndex,
+    agent::{Assignment, Duty, FeedItem},
+};
+
+use super::{
+    config::TakeoverPolicy,
+    health::Status,
+    link::Urgency,
+    roster::{LinkIndex, Roster},
+};
+use crate::shard::workload::Workload;
+
+/// An acting owner, the intended owner and a standby.
+const MAX_FEEDS: usize = 3;
+
+/// One agent's assignment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Feed {
+    pub link: LinkIndex,
+    pub duty: Duty,
+    pub is_ready: bool,
+    /// Whether items were skipped, so that the agent needs the assignment again.
+    pub is_stale: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Route {
+    pub feeds: ArrayVec<Feed, MAX_FEEDS>,
+    /// The roster epoch that `feeds` reflects.
+    pub epoch: u32,
+    /// The number of boundaries in the latest assignments.
+    pub boundary_count: u32,
+    /// The tick of the last step, or of the input that ended the last idle period.
+    pub progress_tick: u32,
+    /// The number of waiting inputs, up to the limit that one workload adds to the backlog.
+    pub backlog_count: u16,
+    pub is_slow_to_restore: bool,
+    /// Whether inputs have waited for long although the owner responds.
+    pub is_stalled: bool,
+}
+
+type Plan = ArrayVec<(LinkIndex, Duty), MAX_FEEDS>;
+
+impl Feed {
+    /// Queues `item` unless the agent's window is full. A skipped item makes the feed stale.
+    #[inline]
+    pub fn push_item(
+        &mut self,
+        roster: &mut Roster,
+        index: WorkloadIndex,
+        item: &FeedItem<'_>,
+        urgency: Urgency,
+    ) {
+        if self.is_stale {
+            return;
+        }
+        let window_bytes = roster.config.window_bytes;
+        let channel = &mut roster.get_link_mut(self.link).channel;
+        if channel.get_unacknowledged_bytes() < window_bytes {
+            channel.push_item(item, urgency);
+        } else {
+            self.is_stale = true;
+            channel.stale_workloads.push_back(index);
+        }
+    }
+
+    pub fn push_assignment(&mut self, roster: &mut Roster, index: WorkloadIndex, workload: &Workload) {
+        let assignment = Assignment {
+            workload: index,
+            duty: self.duty,
+            app: workload.app,
+            initial_deployment: workload.initial_deployment,
+            boundaries: workload.boundaries.clone(),
+            position: workload.position,
+            input_tail: workload.input_tail,
+        };
+        self.push_item(roster, index, &FeedItem::Assign(Box::new(assignment)), Urgency::NeedsAnswer);
+    }
+
+    pub fn push_release(&self, roster: &mut Roster, index: WorkloadIndex) {
+        let channel = &mut roster.get_link_mut(self.link).channel;
+        channel.push_item(&FeedItem::Release(index), Urgency::NextFlush);
+    }
+}
+
+impl Route {
+    pub fn find_feed(&mut self, link: LinkIndex) -> Option<&mut Feed> {
+        self.feeds.iter_mut().find(|feed| feed.link == link)
+    }
+
+    /// Moves the assignments one step toward the roster's choice.
+    pub fn reconcile(&mut self, roster: &mut Roster, index: WorkloadIndex, workload: &Workload) {
+        self.epoch = roster.epoch;
+        let Some(plan) = self.plan_duties(roster, index) else { return };
+        self.feeds.retain(|feed| {
+            let is_planned = plan.iter().any(|(link, _)| *link == feed.link);
+            if !is_planned {
+                feed.push_release(roster, index);
+            }
+            is_planned
+        });
+        for (link, duty) in plan {
+            match self.find_feed(link) {
+                Some(feed) if feed.duty == duty => {}
+                Some(feed) => {
+                    feed.duty = duty;
+                    feed.push_assignment(roster, index, workload);
+                }
+                None => {
+                    let mut feed = Feed { link, duty, is_ready: false, is_stale: false };
+                    feed.push_assignment(roster, index, workload);
+                    self.feeds.push(feed);
+                }
+            }
+        }
+    }
+
+    /// Returns `None` if no agent responds.
+    fn plan_duties(&self, roster: &Roster, index: WorkloadIndex) -> Option<Plan> {
+        let policy = roster.config.takeover_policy;
+        let intended = roster.select_owner(index)?;
+        let has_second_owner = self.is_stalled || policy == TakeoverPolicy::TwoOwnersForTests;
+        let wants_standby = policy.wants_standby(self.is_slow_to_restore);
+        let successor = (has_second_owner || wants_standby)
+            .then(|| roster.select_successor(index, Some(intended)))
+            .flatten();
+
+        let get_status = |feed: &Feed| roster.get_link(feed.link).status;
+        let intended_feed = self.feeds.iter().find(|feed| feed.link == intended);
+        let is_settled = intended_feed.is_some_and(|feed| feed.is_ready);
+        // The agent that keeps the workload going until the intended owner is ready.
+        let interim = (self.feeds.iter())
+            .filter(|feed| !is_settled && feed.link != intended && (feed.duty.is_owner || feed.is_ready))
+            .max_by_key(|feed| (get_status(feed).is_responsive(), feed.duty.is_owner, feed.is_ready));
+        let intended_owns = has_second_owner
+            || intended_feed.is_some_and(|feed| feed.duty.is_owner)
+            || interim.is_none_or(|feed| get_status(feed) == Status::Suspected);
+
+        let mut plan = Plan::new();
+        let mut add_duty = |link, is_owner: bool| match plan.iter_mut().find(|entry| entry.0 == link) {
+            Some((_, duty)) => duty.is_owner |= is_owner,
+            None => plan.push((link, Duty { is_owner, takes_snapshots: false })),
+        };
+        if let Some(feed) = interim {
+            add_duty(feed.link, true);
+        }
+        add_duty(intended, intended_owns);
+        if let Some(successor) = successor {
+            add_duty(successor, has_second_owner);
+        }
+
+        let is_ready = |link| self.feeds.iter().any(|feed| feed.link == link && feed.is_ready);
+        let ready_standby = (plan.iter())
+            .position(|(link, duty)| Some(*link) == successor && !duty.is_owner && is_ready(*link));
+        let acting_owner = (plan.iter())
+            .position(|(link, duty)| duty.is_owner && roster.get_link(*link).status.is_responsive());
+        plan[ready_standby.or(acting_owner)?].1.takes_snapshots = true;
+        Some(plan)
+    }
+}

@@ -1,0 +1,202 @@
+//! Delivers each workload's inputs and verdicts to its agents, and tracks its progress.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    InputOffset, MonotonicTime, NodeId, WorkloadIndex,
+    agent::FeedItem,
+    records::InputRecord,
+    step::{Step, StepVerdict},
+};
+
+use super::{
+    health::Status,
+    link::Urgency,
+    roster::{LinkIndex, Roster},
+    route::Route,
+};
+use crate::shard::{state::ShardState, workload::Workload};
+
+/// The resolution of progress times.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// A workload gets a second owner when its inputs have waited for this long.
+const STALL_TICK_COUNT: u32 = 8;
+const MAX_STALL_HEDGES_PER_SWEEP: u32 = 16;
+/// A workload without progress for this long leaves an agent without a handover.
+const IDLE_TICK_COUNT: u32 = 8;
+/// Limits what one workload adds to the backlog, so that it cannot throttle its neighbours.
+const MAX_BACKLOG_PER_WORKLOAD: u64 = 2048;
+
+pub(super) struct Router {
+    pub roster: Roster,
+    /// By workload index.
+    pub routes: Vec<Route>,
+    /// The sum of `backlog_count` over the routes that are not stalled.
+    pub backlog_count: u64,
+    tick: u32,
+}
+
+impl Router {
+    pub fn new(roster: Roster, state: &ShardState, now: MonotonicTime) -> Self {
+        let mut router = Self { roster, routes: Vec::new(), backlog_count: 0, tick: 0 };
+        router.set_time(now);
+        for (index, workload) in (0..).map(WorkloadIndex).zip(&state.workloads) {
+            router.routes.push(Route::default());
+            router.record_backlog(index, workload, true);
+        }
+        router
+    }
+
+    pub fn set_time(&mut self, now: MonotonicTime) {
+        self.tick = (now.0 / TICK_INTERVAL.as_micros() as u64) as u32;
+    }
+
+    #[inline]
+    pub fn route_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+        if index.0 as usize >= self.routes.len() {
+            self.routes.resize_with(index.0 as usize + 1, Route::default);
+        }
+        self.record_backlog(index, workload, input.offset == workload.position.next_input_offset);
+        let route = &mut self.routes[index.0 as usize];
+        if route.boundary_count as usize != workload.boundaries.len() {
+            route.boundary_count = workload.boundaries.len() as u32;
+            for feed in &mut route.feeds {
+                feed.push_assignment(&mut self.roster, index, workload);
+            }
+        }
+        if route.epoch != self.roster.epoch {
+            route.reconcile(&mut self.roster, index, workload);
+        }
+        let item = FeedItem::Input { workload: index, input: *input };
+        for feed in &mut route.feeds {
+            feed.push_item(&mut self.roster, index, &item, Urgency::NeedsAnswer);
+        }
+    }
+
+    #[inline]
+    pub fn route_verdict(&mut self, agent: NodeId, step: &Step<'_>, verdict: StepVerdict, workload: &Workload) {
+        let (index, position) = (step.workload, workload.position);
+        let is_committed = verdict == StepVerdict::Committed;
+        self.record_backlog(index, workload, is_committed);
+        let route = &mut self.routes[index.0 as usize];
+        for feed in &mut route.feeds {
+            let is_author = self.roster.get_link(feed.link).node == agent;
+            let (item, urgency) = match (is_committed, is_author) {
+                (true, true) => {
+                    let next_input_offset = position.next_input_offset;
+                    (FeedItem::StepCommitted { workload: index, next_input_offset }, Urgency::Piggyback)
+                }
+                (true, false) => {
+                    let is_snapshot_point = step.is_snapshot_point;
+                    let item = FeedItem::Progress { workload: index, position, is_snapshot_point };
+                    (item, Urgency::Piggyback)
+                }
+                (false, true) => {
+ let end = InputOffset(step.expected.next_input_offset.0.saturating_add(step.input_count.into()));
+ (FeedItem::StepRefused { workload: index, verdict, end, position }, Urgency::NextFlush)
+}
+                (false, false) => continue,
+            };
+            // An agent stops at a limit of uncommitted outputs, so it waits for a large step.
+            let is_large = step.outputs.len() >= 64 << 10;
+            feed.push_item(&mut self.roster, index, &item, if is_large { Urgency::NextFlush } else { urgency });
+        }
+        if is_committed && route.is_stalled {
+            route.is_stalled = false;
+            self.backlog_count += u64::from(route.backlog_count);
+            route.reconcile(&mut self.roster, index, workload);
+        }
+    }
+
+    #[inline]
+    fn record_backlog(&mut self, index: WorkloadIndex, workload: &Workload, is_progress: bool) {
+        let route = &mut self.routes[index.0 as usize];
+        let waiting_count = workload.input_tail.0 - workload.position.next_input_offset.0;
+        let backlog_count = waiting_count.min(MAX_BACKLOG_PER_WORKLOAD);
+        if !route.is_stalled {
+            self.backlog_count = self.backlog_count + backlog_count - u64::from(route.backlog_count);
+        }
+        route.backlog_count = backlog_count as u16;
+        if is_progress {
+            route.progress_tick = self.tick;
+        }
+    }
+
+    /// Applies `update` to a workload's route, and reconciles the route if it has assignments.
+    pub fn update_route(&mut self, state: &ShardState, index: WorkloadIndex, update: impl FnOnce(&mut Route)) {
+        if let Some(route) = self.routes.get_mut(index.0 as usize)
+            && !route.feeds.is_empty()
+        {
+            update(route);
+            route.reconcile(&mut self.roster, index, &state.workloads[index.0 as usize]);
+        }
+    }
+
+    /// Repeats the assignments of stale feeds while the agent's window is at most half full.
+    pub fn refresh_stale_feeds(&mut self, state: &ShardState, link: LinkIndex) {
+        let limit_bytes = self.roster.config.window_bytes / 2;
+        while let channel = &mut self.roster.get_link_mut(link).channel
+            && channel.get_unacknowledged_bytes() <= limit_bytes
+            && let Some(index) = channel.stale_workloads.pop_front()
+        {
+            if let Some(feed) = self.routes[index.0 as usize].find_feed(link) {
+                feed.is_stale = false;
+                feed.push_assignment(&mut self.roster, index, &state.workloads[index.0 as usize]);
+            }
+        }
+    }
+
+    /// Reconciles the routes that cannot wait for their next input, and hedges stalled workloads.
+    /// Returns the number of assignments of each link.
+    pub fn sweep_routes(&mut self, state: &ShardState) -> Vec<u32> {
+        let roster = &mut self.roster;
+        let mut feed_counts = vec![0; roster.links.len()];
+        let can_hedge = roster.config.takeover_policy.is_hedging();
+        let mut hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_SWEEP } else { 0 };
+        for ((index, route), workload) in (0..).map(WorkloadIndex).zip(&mut self.routes).zip(&state.workloads) {
+            let idle_tick_count = self.tick.wrapping_sub(route.progress_tick);
+            let is_needed = route.backlog_count > 0 || route.is_slow_to_restore;
+            let mut is_leaving = false;
+            route.feeds.retain(|feed| match roster.get_link(feed.link).status {
+                Status::Down => false,
+                Status::Leaving if !is_needed && idle_tick_count >= IDLE_TICK_COUNT => {
+                    feed.push_release(roster, index);
+                    route.epoch = 0;
+                    false
+                }
+                status => {
+                    is_leaving |= status == Status::Leaving;
+                    // The agent must report again that it is ready after it recovers.
+                    if status == Status::Suspected && !feed.is_stale {
+                        (feed.is_ready, feed.is_stale) = (false, true);
+                        roster.get_link_mut(feed.link).channel.stale_workloads.push_back(index);
+                    }
+                    true
+                }
+            });
+            if route.epoch != roster.epoch && (is_needed || is_leaving) {
+                route.reconcile(roster, index, workload);
+                if !route.is_stalled {
+                    route.progress_tick = self.tick;
+                }
+            } else if route.backlog_count > 0
+                && idle_tick_count >= STALL_TICK_COUNT
+                && !route.is_stalled
+                && hedge_budget > 0
+            {
+                hedge_budget -= 1;
+                route.is_stalled = true;
+                self.backlog_count -= u64::from(route.backlog_count);
+                for feed in &mut route.feeds {
+                    feed.is_ready = false;
+                    feed.push_assignment(roster, index, workload);
+                }
+                route.reconcile(roster, index, workload);
+            }
+            for feed in &route.feeds {
+                feed_counts[usize::from(feed.link)] += 1;
+            }
+        }
+        feed_counts
+    }
+}
