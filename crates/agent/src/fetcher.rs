@@ -6,7 +6,8 @@ use std::{
 };
 
 use tailfold_protocol::{
-    AppId, ChunkOffset, ConnectionId, DeploymentId, InputOffset, MonotonicTime, RequestId, WorkloadIndex,
+    AppId, ChunkOffset, ConnectionId, DeploymentId, InputOffset, MonotonicTime, RequestId,
+    WorkloadIndex,
     agent::AgentMessage,
     machine::Network,
     message::{Message, Request},
@@ -52,7 +53,8 @@ impl Fetcher {
 
     /// Standbys use half of the capacity, so that a takeover never waits behind them.
     pub fn has_capacity(&self, is_owner: bool) -> bool {
-        self.histories.len() < if is_owner { MAX_HISTORY_REQUESTS } else { MAX_HISTORY_REQUESTS / 2 }
+        self.histories.len()
+            < if is_owner { MAX_HISTORY_REQUESTS } else { MAX_HISTORY_REQUESTS / 2 }
     }
 
     pub fn request_history(
@@ -63,17 +65,22 @@ impl Fetcher {
         (from, end): (Option<InputOffset>, InputOffset),
     ) {
         let is_long = from.is_some_and(|from| end.0 - from.0 > u64::from(FIRST_PAGE_BYTES) / 128);
-        let (connection, limit_bytes) = match is_long.then(|| port.open_bulk(now, network)).flatten() {
-            Some(bulk) => (bulk, BULK_PAGE_BYTES),
-            None => (port.main, FIRST_PAGE_BYTES),
-        };
+        let (connection, limit_bytes) =
+            match is_long.then(|| port.open_bulk(now, network)).flatten() {
+                Some(bulk) => (bulk, BULK_PAGE_BYTES),
+                None => (port.main, FIRST_PAGE_BYTES),
+            };
         self.histories.insert(workload, HistoryRequest { connection, sent_at: now, from });
         let request = AgentMessage::HistoryRequest { workload, from, end, limit_bytes };
         port.send_message(network, connection, request);
     }
 
     /// Returns the request that a history on `connection` answers.
-    pub fn take_history_request(&mut self, connection: ConnectionId, workload: WorkloadIndex) -> Option<HistoryRequest> {
+    pub fn take_history_request(
+        &mut self,
+        connection: ConnectionId,
+        workload: WorkloadIndex,
+    ) -> Option<HistoryRequest> {
         self.histories.get(&workload).filter(|request| request.connection == connection)?;
         self.histories.remove(&workload)
     }
@@ -81,20 +88,29 @@ impl Fetcher {
     pub fn request_resource(&mut self, resource: Resource) {
         if let Resource::Chunk { .. } = resource {
             self.queued.push_back(resource);
-        } else if !self.queued.contains(&resource) && !self.sent.values().any(|(sent, _)| *sent == resource) {
+        } else if !self.queued.contains(&resource)
+            && !self.sent.values().any(|(sent, _)| *sent == resource)
+        {
             self.queued.push_front(resource);
         }
     }
 
     pub fn cancel_chunks(&mut self, index: WorkloadIndex) {
-        self.queued.retain(|queued| !matches!(queued, Resource::Chunk { workload, .. } if *workload == index));
+        self.queued.retain(
+            |queued| !matches!(queued, Resource::Chunk { workload, .. } if *workload == index),
+        );
     }
 
     pub fn take_resource(&mut self, id: RequestId) -> Option<Resource> {
         self.sent.remove(&id).map(|(resource, _)| resource)
     }
 
-    pub fn send_requests(&mut self, now: MonotonicTime, port: &mut Port, network: &mut dyn Network) {
+    pub fn send_requests(
+        &mut self,
+        now: MonotonicTime,
+        port: &mut Port,
+        network: &mut dyn Network,
+    ) {
         while !self.queued.is_empty()
             && self.sent.len() < MAX_CHUNK_REQUESTS
             && let Some(connection) = port.open_bulk(now, network)
@@ -117,7 +133,8 @@ impl Fetcher {
     /// Returns whether a request on `bulk` has timed out.
     pub fn has_timed_out(&self, now: MonotonicTime, bulk: ConnectionId) -> bool {
         let histories = self.histories.values().filter(|request| request.connection == bulk);
-        let mut send_times = histories.map(|request| request.sent_at).chain(self.sent.values().map(|sent| sent.1));
+        let mut send_times =
+            histories.map(|request| request.sent_at).chain(self.sent.values().map(|sent| sent.1));
         send_times.any(|sent_at| sent_at + REQUEST_TIMEOUT <= now)
     }
 
@@ -127,7 +144,8 @@ impl Fetcher {
         for (resource, _) in std::mem::take(&mut self.sent).into_values().rev() {
             self.queued.push_front(resource);
         }
-        let lost = self.histories.extract_if(.., |_, request| Some(request.connection) != surviving);
+        let lost =
+            self.histories.extract_if(.., |_, request| Some(request.connection) != surviving);
         lost.map(|(workload, _)| workload).collect()
     }
 

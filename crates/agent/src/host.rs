@@ -28,7 +28,10 @@ pub enum Completion {
 
 pub enum JobResult {
     /// A restore or a fold has ended. A fold returns its remaining inputs.
-    Returned { job_id: u64, result: Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError> },
+    Returned {
+        job_id: u64,
+        result: Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError>,
+    },
     Encoded(EncodedSnapshot),
 }
 
@@ -58,7 +61,12 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(config: AgentConfig, runtime: Runtime, executor: Arc<dyn Executor>, seed: u64) -> Self {
+    pub fn new(
+        config: AgentConfig,
+        runtime: Runtime,
+        executor: Arc<dyn Executor>,
+        seed: u64,
+    ) -> Self {
         let (sender, receiver) = mpsc::channel();
         let metrics = Metrics {
             inputs: counter!("tailfold_agent_inputs_total"),
@@ -88,7 +96,11 @@ impl Host {
         self.last_job_id
     }
 
-    pub fn spawn_job(&mut self, class: JobClass, job: impl FnOnce() -> Completion + Send + 'static) {
+    pub fn spawn_job(
+        &mut self,
+        class: JobClass,
+        job: impl FnOnce() -> Completion + Send + 'static,
+    ) {
         self.running_job_count += 1;
         let sender = self.sender.clone();
         // The receiver is gone if the agent has stopped.
@@ -130,7 +142,11 @@ impl Host {
     }
 
     /// Returns whether the compilation succeeded.
-    pub fn record_compilation(&mut self, key: Digest, result: Result<Program, RuntimeError>) -> bool {
+    pub fn record_compilation(
+        &mut self,
+        key: Digest,
+        result: Result<Program, RuntimeError>,
+    ) -> bool {
         match result {
             Ok(program) => self.programs.insert(key, Some(program)).is_some(),
             Err(error) => {
@@ -142,8 +158,8 @@ impl Host {
     }
 
     pub fn count_programs(&self) -> usize {
- self.programs.len()
-}
+        self.programs.len()
+    }
 
     /// Forgets the compiled programs that `is_needed` rejects. Instances keep their own handles.
     pub fn retain_programs(&mut self, is_needed: impl Fn(&Digest) -> bool) {

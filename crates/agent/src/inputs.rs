@@ -38,7 +38,8 @@ impl InputRun {
     pub fn take_input(&mut self, offset: InputOffset) -> Option<InputRecord<'_>> {
         while self.start <= offset && self.start < self.end {
             let mut remainder = &self.batch.0[self.head..];
-            let input: InputRecord<'_> = decode_prefix(&mut remainder).expect("a run is well-formed");
+            let input: InputRecord<'_> =
+                decode_prefix(&mut remainder).expect("a run is well-formed");
             self.head = self.batch.0.len() - remainder.len();
             self.start = self.start + 1;
             if input.offset == offset {
@@ -103,7 +104,11 @@ impl InputQueue {
     }
 
     /// Returns the first range of missing inputs in `from..tail`, and the buffered bytes before it.
-    pub fn find_gap(&self, mut from: InputOffset, tail: InputOffset) -> Option<(std::ops::Range<InputOffset>, usize)> {
+    pub fn find_gap(
+        &self,
+        mut from: InputOffset,
+        tail: InputOffset,
+    ) -> Option<(std::ops::Range<InputOffset>, usize)> {
         let mut preceding_bytes = 0;
         for run in &self.runs {
             if run.start > from {
@@ -139,7 +144,8 @@ mod tests {
         for offset in [2, 3, 7, 8] {
             queue.push_input(&create_input(offset));
         }
-        let find_gap = |queue: &InputQueue| queue.find_gap(InputOffset(2), InputOffset(10)).unwrap().0;
+        let find_gap =
+            |queue: &InputQueue| queue.find_gap(InputOffset(2), InputOffset(10)).unwrap().0;
         assert_eq!(find_gap(&queue), InputOffset(4)..InputOffset(7));
 
         let mut batch = InputBatch::default();

@@ -184,7 +184,8 @@ mod tests {
             }
             let output = StepOutput { input_index: 0, body: OutputBody::Data(&[offset]) };
             encode_into(&output, journal.get_output_buffer());
-            journal.record_input(create_position(u64::from(offset) + 1, 1 + u32::from(offset >= 4)));
+            journal
+                .record_input(create_position(u64::from(offset) + 1, 1 + u32::from(offset >= 4)));
         }
         journal
     }

@@ -37,7 +37,12 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn new(config: AgentConfig, runtime: Runtime, executor: Arc<dyn Executor>, seed: u64) -> Self {
+    pub fn new(
+        config: AgentConfig,
+        runtime: Runtime,
+        executor: Arc<dyn Executor>,
+        seed: u64,
+    ) -> Self {
         Self {
             host: Host::new(config, runtime, executor, seed),
             shards: BTreeMap::new(),
@@ -50,14 +55,26 @@ impl Agent {
 
     /// Returns the position and the state digest of a live instance, or `None` if the agent has
     /// none or a job is using it. The position can be ahead of the committed one.
-    pub fn inspect_instance(&self, shard: GroupId, workload: WorkloadIndex) -> Option<(Position, Digest)> {
+    pub fn inspect_instance(
+        &self,
+        shard: GroupId,
+        workload: WorkloadIndex,
+    ) -> Option<(Position, Digest)> {
         self.shards.get(&shard)?.inspect_instance(workload)
     }
 
     /// Follows the sender of a `Hello`, unless a later leader is known or the agent is stopping.
-    fn attach_leader(&mut self, now: MonotonicTime, network: &mut dyn Network, term: Term, port: Port) {
+    fn attach_leader(
+        &mut self,
+        now: MonotonicTime,
+        network: &mut dyn Network,
+        term: Term,
+        port: Port,
+    ) {
         let shard = self.shards.get_mut(&port.shard);
-        if self.stop_deadline.is_some() || shard.as_ref().is_some_and(|shard| shard.has_leader && shard.term > term) {
+        if self.stop_deadline.is_some()
+            || shard.as_ref().is_some_and(|shard| shard.has_leader && shard.term > term)
+        {
             return network.close(port.main);
         }
         match shard {
@@ -76,13 +93,24 @@ impl Agent {
         (connection, node): (ConnectionId, NodeId),
         message: Message,
     ) {
-        if let Message::Agent { shard, message: AgentMessage::Hello { term, address, lane } } = message {
-            return self.attach_leader(now, network, term, Port::new(shard, connection, Target { node, address, lane }));
+        if let Message::Agent { shard, message: AgentMessage::Hello { term, address, lane } } =
+            message
+        {
+            return self.attach_leader(
+                now,
+                network,
+                term,
+                Port::new(shard, connection, Target { node, address, lane }),
+            );
         }
         let environment = &mut Environment { now, host: &mut self.host, network };
         match (message, find_shard(&mut self.shards, connection)) {
-            (Message::Agent { message, .. }, Some(shard)) => shard.handle_message(environment, connection, message),
-            (Message::Response { id, result }, Some(shard)) => shard.handle_response(environment, id, result),
+            (Message::Agent { message, .. }, Some(shard)) => {
+                shard.handle_message(environment, connection, message)
+            }
+            (Message::Response { id, result }, Some(shard)) => {
+                shard.handle_response(environment, id, result)
+            }
             _ => {}
         }
     }
@@ -115,20 +143,29 @@ impl Agent {
             shard.release_resources(environment, self.eviction_cutoff, &mut instances);
         }
         metrics::gauge!("tailfold_agent_instances").set(instances.len() as f64);
-        self.eviction_cutoff = compute_eviction_cutoff(instances, self.host.config.max_instance_bytes);
+        self.eviction_cutoff =
+            compute_eviction_cutoff(instances, self.host.config.max_instance_bytes);
         if self.host.count_programs() > MAX_CACHED_PROGRAMS {
-            self.host.retain_programs(|key| self.shards.values().any(|shard| shard.is_recent_deployment(key)));
+            self.host.retain_programs(|key| {
+                self.shards.values().any(|shard| shard.is_recent_deployment(key))
+            });
         }
     }
 }
 
-fn find_shard(shards: &mut BTreeMap<GroupId, Shard>, connection: ConnectionId) -> Option<&mut Shard> {
+fn find_shard(
+    shards: &mut BTreeMap<GroupId, Shard>,
+    connection: ConnectionId,
+) -> Option<&mut Shard> {
     let has_connection = |port: &Port| port.main == connection || port.bulk == Some(connection);
     shards.values_mut().find(|shard| shard.has_leader && has_connection(&shard.port))
 }
 
 /// Returns the time before which instances must go for the rest to fit in `limit_bytes`.
-fn compute_eviction_cutoff(mut instances: Vec<(MonotonicTime, u64)>, limit_bytes: u64) -> MonotonicTime {
+fn compute_eviction_cutoff(
+    mut instances: Vec<(MonotonicTime, u64)>,
+    limit_bytes: u64,
+) -> MonotonicTime {
     let mut total_bytes: u64 = instances.iter().map(|(_, size_bytes)| size_bytes).sum();
     let mut cutoff = MonotonicTime(0);
     if total_bytes > limit_bytes {
@@ -147,16 +184,22 @@ impl StateMachine for Agent {
     fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
         let now = now.monotonic;
         match event {
-            Event::Connected { connection, peer, .. } | Event::Message { connection, peer, .. } if peer.role != Role::Log => {
+            Event::Connected { connection, peer, .. } | Event::Message { connection, peer, .. }
+                if peer.role != Role::Log =>
+            {
                 tracing::warn!(%peer, "closing a connection from a peer that is not a log node");
                 network.close(connection);
             }
             Event::Connected { .. } => {}
-            Event::Message { connection, peer, message } => self.handle_message(now, network, (connection, peer), message),
+            Event::Message { connection, peer, message } => {
+                self.handle_message(now, network, (connection, peer), message)
+            }
             Event::Disconnected { connection, .. } => {
                 let environment = &mut Environment { now, host: &mut self.host, network };
                 match find_shard(&mut self.shards, connection) {
-                    Some(shard) if shard.port.main == connection => shard.detach_leader(environment),
+                    Some(shard) if shard.port.main == connection => {
+                        shard.detach_leader(environment)
+                    }
                     Some(shard) => shard.reset_bulk(environment),
                     None => {}
                 }

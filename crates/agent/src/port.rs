@@ -29,11 +29,24 @@ pub struct Port {
 impl Port {
     pub fn new(shard: GroupId, main: ConnectionId, leader: Target) -> Self {
         let (report, scratch, bulk_redial_at) = Default::default();
-        Self { shard, main, bulk: None, report, is_report_due: true, scratch, leader, bulk_redial_at }
+        Self {
+            shard,
+            main,
+            bulk: None,
+            report,
+            is_report_due: true,
+            scratch,
+            leader,
+            bulk_redial_at,
+        }
     }
 
     /// Returns the bulk connection, or `None` shortly after it failed.
-    pub fn open_bulk(&mut self, now: MonotonicTime, network: &mut dyn Network) -> Option<ConnectionId> {
+    pub fn open_bulk(
+        &mut self,
+        now: MonotonicTime,
+        network: &mut dyn Network,
+    ) -> Option<ConnectionId> {
         if self.bulk.is_none() && self.bulk_redial_at <= now {
             self.bulk = Some(network.connect(&self.leader));
         }
@@ -57,7 +70,12 @@ impl Port {
         (now < self.bulk_redial_at).then_some(self.bulk_redial_at)
     }
 
-    pub fn send_message(&self, network: &mut dyn Network, connection: ConnectionId, message: AgentMessage) {
+    pub fn send_message(
+        &self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+        message: AgentMessage,
+    ) {
         network.send(connection, &Message::Agent { shard: self.shard, message });
     }
 
@@ -68,7 +86,10 @@ impl Port {
     /// Sends the report unless it is empty and not due.
     pub fn send_report(&mut self, network: &mut dyn Network) {
         let report = &mut self.report;
-        if !std::mem::take(&mut self.is_report_due) && report.steps.is_empty() && report.notices.is_empty() {
+        if !std::mem::take(&mut self.is_report_due)
+            && report.steps.is_empty()
+            && report.notices.is_empty()
+        {
             return;
         }
         let message = AgentMessage::Report(std::mem::take(report));

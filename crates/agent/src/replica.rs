@@ -55,8 +55,13 @@ impl Replica {
     pub fn apply_input(&mut self, input: &InputRecord<'_>) -> Result<FoldCost, RuntimeError> {
         let outcome = self.instance.apply_input(input, 0, self.journal.get_output_buffer())?;
         self.journal.record_input(self.instance.get_position());
-        let cost = ReplayCost { input_count: 1, input_bytes: input.data.len() as u64, gas: outcome.gas_used };
-        let fold_ns = cost.estimate_duration().as_nanos() as u64 + u64::from(outcome.is_rejected) * REJECTION_NS;
+        let cost = ReplayCost {
+            input_count: 1,
+            input_bytes: input.data.len() as u64,
+            gas: outcome.gas_used,
+        };
+        let fold_ns = cost.estimate_duration().as_nanos() as u64
+            + u64::from(outcome.is_rejected) * REJECTION_NS;
         self.schedule.record_input(fold_ns);
         Ok(FoldCost { input_count: 1, total_ns: fold_ns, max_input_ns: fold_ns })
     }

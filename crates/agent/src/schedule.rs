@@ -47,9 +47,11 @@ impl SnapshotSchedule {
         }
         self.snapshot_ns = estimate_snapshot().as_nanos() as u64 + SNAPSHOT_OVERHEAD_NS;
         let limit_ns = MAX_REPLAY_NS.max(self.snapshot_ns * MIN_REPLAY_COST_FACTOR);
-        let random = xxhash_rust::xxh3::xxh3_64_with_seed(&self.snapshot_offset.0.to_le_bytes(), seed);
+        let random =
+            xxhash_rust::xxh3::xxh3_64_with_seed(&self.snapshot_offset.0.to_le_bytes(), seed);
         let jitter_percent = 75 + random % 50;
-        self.threshold_ns = limit_ns.min(self.snapshot_ns * REPLAY_COST_FACTOR) * jitter_percent / 100;
+        self.threshold_ns =
+            limit_ns.min(self.snapshot_ns * REPLAY_COST_FACTOR) * jitter_percent / 100;
         self.next_estimate_ns = self.replay_ns + ESTIMATE_INTERVAL_NS;
         if self.replay_ns < self.threshold_ns {
             self.next_estimate_ns = self.next_estimate_ns.min(self.threshold_ns);
@@ -60,13 +62,15 @@ impl SnapshotSchedule {
     pub fn is_due(&self, config: &AgentConfig, offset: InputOffset) -> bool {
         let input_count = offset.0 - self.snapshot_offset.0;
         input_count >= config.min_snapshot_interval_inputs.max(1)
-            && (self.replay_ns >= self.threshold_ns || input_count >= config.max_snapshot_interval_inputs)
+            && (self.replay_ns >= self.threshold_ns
+                || input_count >= config.max_snapshot_interval_inputs)
     }
 
     /// Returns whether a restore and the longest replay before the next snapshot are too slow.
     #[inline]
     pub fn is_slow_to_restore(&self, config: &AgentConfig) -> bool {
-        (self.snapshot_ns + self.replay_ns.max(self.threshold_ns)) / 1000 > config.standby_threshold_us
+        (self.snapshot_ns + self.replay_ns.max(self.threshold_ns)) / 1000
+            > config.standby_threshold_us
     }
 }
 
@@ -89,7 +93,8 @@ mod tests {
 
     #[test]
     fn bounds_the_replay_of_a_medium_state_and_varies_it_by_seed() {
-        let results: Vec<_> = (0..20).map(|seed| run_until_due(Duration::from_millis(5), seed)).collect();
+        let results: Vec<_> =
+            (0..20).map(|seed| run_until_due(Duration::from_millis(5), seed)).collect();
         assert!(results.iter().all(|(replay, is_slow)| replay.as_millis() < 50 && !is_slow));
         assert!(results.iter().any(|result| *result != results[0]));
     }

@@ -60,12 +60,14 @@ pub struct Uploader {
 
 impl Uploader {
     pub fn has_capacity(&self, is_small: bool) -> bool {
-        self.small.size_bytes < MAX_QUEUED_SMALL_BYTES && (is_small || self.large.size_bytes < MAX_QUEUED_LARGE_BYTES)
+        self.small.size_bytes < MAX_QUEUED_SMALL_BYTES
+            && (is_small || self.large.size_bytes < MAX_QUEUED_LARGE_BYTES)
     }
 
     pub fn push_snapshot(&mut self, workload: WorkloadIndex, snapshot: EncodedSnapshot) {
         let size_bytes = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();
-        let queue = if size_bytes <= MAX_SMALL_SNAPSHOT_BYTES { &mut self.small } else { &mut self.large };
+        let queue =
+            if size_bytes <= MAX_SMALL_SNAPSHOT_BYTES { &mut self.small } else { &mut self.large };
         queue.size_bytes += size_bytes;
         queue.uploads.push_back(Upload { workload, snapshot, size_bytes, sent_chunk_count: 0 });
     }
@@ -83,13 +85,21 @@ impl Uploader {
     /// Starts the unfinished uploads again, after chunks may have been lost.
     pub fn restart_uploads(&mut self) {
         self.unstored_bytes = 0;
-        for upload in [&mut self.small, &mut self.large].into_iter().filter_map(|queue| queue.uploads.front_mut()) {
+        for upload in [&mut self.small, &mut self.large]
+            .into_iter()
+            .filter_map(|queue| queue.uploads.front_mut())
+        {
             upload.sent_chunk_count = 0;
         }
     }
 
     /// Sends what the window and the rate allow, and returns the time of the next send.
-    pub fn send_parts(&mut self, now: MonotonicTime, port: &mut Port, network: &mut dyn Network) -> Option<MonotonicTime> {
+    pub fn send_parts(
+        &mut self,
+        now: MonotonicTime,
+        port: &mut Port,
+        network: &mut dyn Network,
+    ) -> Option<MonotonicTime> {
         if self.unstored_bytes == 0 {
             self.progress_at = now;
         }
@@ -99,7 +109,8 @@ impl Uploader {
                 None if self.large.uploads.is_empty() => return None,
                 None if now < self.next_bulk_send_at => return Some(self.next_bulk_send_at),
                 None => {
-                    let (connection, part) = (port.open_bulk(now, network)?, self.large.take_part()?);
+                    let (connection, part) =
+                        (port.open_bulk(now, network)?, self.large.take_part()?);
                     let delay_us = part.1 / BULK_BYTES_PER_MICROSECOND;
                     self.next_bulk_send_at = now + Duration::from_micros(delay_us as u64);
                     (connection, part)

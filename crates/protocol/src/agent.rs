@@ -61,7 +61,12 @@ pub enum FeedItem<'a> {
     },
     /// The recipient's own step, which would have advanced the workload to `end`, was refused.
     /// `position` is the committed position.
-    StepRefused { workload: WorkloadIndex, verdict: StepVerdict, end: InputOffset, position: Position },
+    StepRefused {
+        workload: WorkloadIndex,
+        verdict: StepVerdict,
+        end: InputOffset,
+        position: Position,
+    },
     /// Another agent's step committed.
     Progress {
         workload: WorkloadIndex,

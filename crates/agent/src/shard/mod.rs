@@ -55,9 +55,13 @@ impl Shard {
         Self { term, has_leader: true, port, slots, queues, fetcher, uploader, usage, catalog }
     }
 
-    fn enter_scope<'a>(&'a mut self, environment: &'a mut Environment<'_>) -> (Scope<'a>, &'a mut Slots, &'a mut Queues) {
+    fn enter_scope<'a>(
+        &'a mut self,
+        environment: &'a mut Environment<'_>,
+    ) -> (Scope<'a>, &'a mut Slots, &'a mut Queues) {
         let Self { port, slots, queues, fetcher, uploader, usage, catalog, .. } = self;
-        let (now, host, network) = (environment.now, &mut *environment.host, &mut *environment.network);
+        let (now, host, network) =
+            (environment.now, &mut *environment.host, &mut *environment.network);
         (Scope { now, host, network, port, fetcher, uploader, usage, catalog }, slots, queues)
     }
 
@@ -69,7 +73,10 @@ impl Shard {
             scope.port.close_bulk(scope.now, scope.network);
             scope.fetcher.reset_requests(None);
             scope.uploader.restart_uploads();
-            slots.iter_mut().filter(|slot| slot.duty.is_some()).for_each(|slot| slot.release(&mut scope));
+            slots
+                .iter_mut()
+                .filter(|slot| slot.duty.is_some())
+                .for_each(|slot| slot.release(&mut scope));
         }
     }
 
@@ -78,11 +85,19 @@ impl Shard {
         self.port.close_bulk(environment.now, environment.network);
         self.uploader.restart_uploads();
         for index in self.fetcher.reset_requests(Some(self.port.main)) {
-            self.slots.find_slot(index).into_iter().for_each(|slot| self.queues.mark_runnable(slot));
+            self.slots
+                .find_slot(index)
+                .into_iter()
+                .for_each(|slot| self.queues.mark_runnable(slot));
         }
     }
 
-    pub fn handle_message(&mut self, environment: &mut Environment<'_>, connection: ConnectionId, message: AgentMessage) {
+    pub fn handle_message(
+        &mut self,
+        environment: &mut Environment<'_>,
+        connection: ConnectionId,
+        message: AgentMessage,
+    ) {
         let is_main = connection == self.port.main;
         let (mut scope, slots, queues) = self.enter_scope(environment);
         match message {
@@ -117,7 +132,12 @@ impl Shard {
     }
 
     /// Handles a response on the bulk connection.
-    pub fn handle_response(&mut self, environment: &mut Environment<'_>, id: RequestId, result: Result<Response, Error>) {
+    pub fn handle_response(
+        &mut self,
+        environment: &mut Environment<'_>,
+        id: RequestId,
+        result: Result<Response, Error>,
+    ) {
         let (mut scope, slots, queues) = self.enter_scope(environment);
         let result = result.and_then(|response| match response {
             Response::Shard(ShardResponse::Bytes(bytes)) => Ok(bytes),
@@ -145,7 +165,12 @@ impl Shard {
         }
     }
 
-    pub fn handle_job_result(&mut self, environment: &mut Environment<'_>, workload: WorkloadIndex, result: JobResult) {
+    pub fn handle_job_result(
+        &mut self,
+        environment: &mut Environment<'_>,
+        workload: WorkloadIndex,
+        result: JobResult,
+    ) {
         let (mut scope, slots, queues) = self.enter_scope(environment);
         if let Some(slot) = slots.find_slot(workload) {
             slot.handle_job_result(&mut scope, result);
@@ -169,14 +194,19 @@ impl Shard {
         port.send_report(network);
         fetcher.send_requests(now, port, network);
         let upload_deadline = uploader.send_parts(now, port, network);
-        select_earliest(run_deadline, select_earliest(upload_deadline, port.get_redial_deadline(now)))
+        select_earliest(
+            run_deadline,
+            select_earliest(upload_deadline, port.get_redial_deadline(now)),
+        )
     }
 
     /// Renews the lease, and resets transfers that have stopped.
     pub fn handle_tick(&mut self, environment: &mut Environment<'_>) {
         let now = environment.now;
         self.port.is_report_due = true;
-        if self.uploader.has_timed_out(now) || self.port.bulk.is_some_and(|bulk| self.fetcher.has_timed_out(now, bulk)) {
+        if self.uploader.has_timed_out(now)
+            || self.port.bulk.is_some_and(|bulk| self.fetcher.has_timed_out(now, bulk))
+        {
             self.reset_bulk(environment);
         }
     }
@@ -184,9 +214,12 @@ impl Shard {
     /// Reports the load during the last `period`, in which all shards folded for `total_ns`.
     pub fn report_load(&mut self, period: Duration, total_ns: u64) {
         let period_us = period.as_micros().max(1) as u64;
-        let to_load = |fold_ns: u64| u32::try_from(fold_ns.saturating_mul(1000) / period_us).unwrap_or(u32::MAX);
+        let to_load = |fold_ns: u64| {
+            u32::try_from(fold_ns.saturating_mul(1000) / period_us).unwrap_or(u32::MAX)
+        };
         let hottest = if total_ns > 0 { self.slots.take_hottest() } else { Vec::new() };
-        let hottest = hottest.into_iter().map(|(index, load_ns)| (index, to_load(load_ns))).collect();
+        let hottest =
+            hottest.into_iter().map(|(index, load_ns)| (index, to_load(load_ns))).collect();
         if self.has_leader {
             self.port.push_notice(Notice::Load(Load { total: to_load(total_ns), hottest }));
         }
@@ -208,7 +241,9 @@ impl Shard {
 
     /// Returns whether `key` identifies one of an application's two latest deployments.
     pub fn is_recent_deployment(&self, key: &Digest) -> bool {
-        (self.catalog.iter()).any(|((app, id), (_, other))| other == key && !self.catalog.contains_key(&(*app, *id + 2)))
+        (self.catalog.iter()).any(|((app, id), (_, other))| {
+            other == key && !self.catalog.contains_key(&(*app, *id + 2))
+        })
     }
 
     pub fn inspect_instance(&self, workload: WorkloadIndex) -> Option<(Position, Digest)> {
@@ -216,7 +251,12 @@ impl Shard {
     }
 }
 
-fn handle_feed(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, batch: &FeedBatch) -> Result<(), DecodeError> {
+fn handle_feed(
+    scope: &mut Scope<'_>,
+    slots: &mut Slots,
+    queues: &mut Queues,
+    batch: &FeedBatch,
+) -> Result<(), DecodeError> {
     scope.port.report.acknowledged_bytes += batch.get_size_bytes() as u64;
     for item in batch.iter() {
         let slot = match item? {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tailfold_protocol::{AppId, DeploymentId, Digest, MonotonicTime, deployment::Deployment, machine::Network};
+use tailfold_protocol::{
+    AppId, DeploymentId, Digest, MonotonicTime, deployment::Deployment, machine::Network,
+};
 use tailfold_runtime::Program;
 
 use crate::{

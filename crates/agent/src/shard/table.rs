@@ -96,7 +96,11 @@ impl Slots {
     }
 
     /// Runs queued slots within a budget, and returns when more can run.
-    pub fn run_slots(&mut self, scope: &mut Scope<'_>, queues: &mut Queues) -> Option<MonotonicTime> {
+    pub fn run_slots(
+        &mut self,
+        scope: &mut Scope<'_>,
+        queues: &mut Queues,
+    ) -> Option<MonotonicTime> {
         if !queues.retry.is_empty() && queues.retry_at <= scope.now {
             for index in std::mem::take(&mut queues.retry) {
                 let Some(slot) = self.find_slot(index) else { continue };

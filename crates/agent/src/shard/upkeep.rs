@@ -23,7 +23,9 @@ impl Slots {
         for entry in &mut self.0 {
             let Some(slot) = entry else { continue };
             let (used_at, idle_duration) = (slot.used_at, scope.now.duration_since(slot.used_at));
-            if slot.duty.is_none() && (used_at < cutoff || idle_duration >= RELEASED_TIMEOUT.min(idle_timeout)) {
+            if slot.duty.is_none()
+                && (used_at < cutoff || idle_duration >= RELEASED_TIMEOUT.min(idle_timeout))
+            {
                 slot.evict(scope);
                 *entry = None;
             } else if slot.is_idle() && (used_at < cutoff || idle_duration >= idle_timeout) {
@@ -38,7 +40,9 @@ impl Slots {
     /// Returns the costliest owned workloads with their fold time since the last call.
     pub fn take_hottest(&mut self) -> Vec<(WorkloadIndex, u64)> {
         let mut hottest: Vec<_> = (self.iter_mut())
-            .map(|slot| (slot.index, std::mem::take(&mut slot.load_ns) * u64::from(slot.is_owner())))
+            .map(|slot| {
+                (slot.index, std::mem::take(&mut slot.load_ns) * u64::from(slot.is_owner()))
+            })
             .filter(|(_, load_ns)| *load_ns > 0)
             .collect();
         hottest.sort_unstable_by_key(|(index, load_ns)| (std::cmp::Reverse(*load_ns), *index));

@@ -49,7 +49,9 @@ impl Slot {
             return is_folded;
         }
         let limit_bytes = scope.host.config.max_buffered_input_bytes;
-        if scope.usage.input_bytes < limit_bytes && self.inputs.get_size_bytes() < limit_bytes / INPUT_SHARE_DIVISOR {
+        if scope.usage.input_bytes < limit_bytes
+            && self.inputs.get_size_bytes() < limit_bytes / INPUT_SHARE_DIVISOR
+        {
             self.inputs.push_input(input);
             self.account_bytes(scope);
         }
@@ -70,14 +72,19 @@ impl Slot {
         let is_discarded = had_instance && matches!(self.instance, Instance::Absent);
         let needs = [needs[0], needs[1], self.advance_snapshot(scope), self.fetch_history(scope)];
         let fallback = if is_discarded { Need::Retry } else { Need::Event };
-        [Need::Run, Need::Fetch, Need::Retry].into_iter().find(|need| needs.contains(need)).unwrap_or(fallback)
+        [Need::Run, Need::Fetch, Need::Retry]
+            .into_iter()
+            .find(|need| needs.contains(need))
+            .unwrap_or(fallback)
     }
 
     /// Returns whether [`Self::run`] can have work after [`Self::settle`].
     #[inline]
     pub fn has_work(&self) -> bool {
         match &self.instance {
-            Instance::Present(replica) => replica.is_capturing || replica.get_offset() < self.input_tail,
+            Instance::Present(replica) => {
+                replica.is_capturing || replica.get_offset() < self.input_tail
+            }
             _ => true,
         }
     }
@@ -94,23 +101,28 @@ impl Slot {
         let limit = self.get_fold_limit();
         let Instance::Present(replica) = &mut self.instance else { return Need::Event };
         let offset = replica.get_offset();
-        let upcoming = &self.boundaries[self.boundaries.partition_point(|boundary| boundary.input_offset < offset)..];
-        self.next_boundary_offset = upcoming.first().map_or(InputOffset(u64::MAX), |next| next.input_offset);
+        let upcoming = &self.boundaries
+            [self.boundaries.partition_point(|boundary| boundary.input_offset < offset)..];
+        self.next_boundary_offset =
+            upcoming.first().map_or(InputOffset(u64::MAX), |next| next.input_offset);
         let Some(run) = self.inputs.take_run(offset) else { return Need::Event };
-        let (due, later) = upcoming.split_at(upcoming.partition_point(|boundary| boundary.input_offset == offset));
+        let (due, later) =
+            upcoming.split_at(upcoming.partition_point(|boundary| boundary.input_offset == offset));
         if offset >= limit || replica.journal.get_size_bytes() >= MAX_JOURNAL_BYTES {
             self.inputs.insert_run(run);
             // The journal may be full only of results that `settle` is about to trim.
             let can_trim = offset < limit && replica.journal.get_start() < self.committed_offset;
             return if can_trim { Need::Run } else { Need::Event };
         }
-        let migrations: Vec<_> = due.iter().filter_map(|next| scope.load_program(self.app, next.deployment)).collect();
+        let migrations: Vec<_> =
+            due.iter().filter_map(|next| scope.load_program(self.app, next.deployment)).collect();
         if migrations.len() < due.len() || scope.usage.journal_bytes >= MAX_SHARD_JOURNAL_BYTES {
             self.inputs.insert_run(run);
             return Need::Retry;
         }
         let is_heavy = scope.now < self.heavy_until
-            || (!due.is_empty() && replica.instance.get_memory_bytes() > MAX_INLINE_MIGRATION_BYTES);
+            || (!due.is_empty()
+                && replica.instance.get_memory_bytes() > MAX_INLINE_MIGRATION_BYTES);
         let mut task = FoldTask {
             run,
             migrations,
@@ -122,7 +134,9 @@ impl Slot {
             // The results so far must not wait for the job.
             self.settle(scope);
             let end = task.run.get_end();
-            if let Instance::Present(mut replica) = std::mem::replace(&mut self.instance, Instance::Absent) {
+            if let Instance::Present(mut replica) =
+                std::mem::replace(&mut self.instance, Instance::Absent)
+            {
                 self.spawn_job(scope, JobClass::Background, end, move || {
                     let cost = replica.run_task(&mut task)?;
                     Ok((replica, cost, Some(task.run)))
@@ -142,9 +156,12 @@ impl Slot {
         scope: &mut Scope<'_>,
         class: JobClass,
         end: InputOffset,
-        job: impl FnOnce() -> Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError> + Send + 'static,
+        job: impl FnOnce() -> Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError>
+        + Send
+        + 'static,
     ) {
-        let (shard, workload, job_id) = (scope.port.shard, self.index, scope.host.allocate_job_id());
+        let (shard, workload, job_id) =
+            (scope.port.shard, self.index, scope.host.allocate_job_id());
         self.instance = Instance::InJob { job_id, end, committed_at_start: self.committed_offset };
         scope.host.spawn_job(class, move || {
             let result = JobResult::Returned { job_id, result: job() };
@@ -155,9 +172,10 @@ impl Slot {
     pub fn handle_job_result(&mut self, scope: &mut Scope<'_>, result: JobResult) {
         match (result, &self.instance) {
             (JobResult::Encoded(snapshot), _) => self.upload_snapshot(scope, snapshot),
-            (JobResult::Returned { job_id, result }, Instance::InJob { job_id: expected_id, committed_at_start, .. })
-                if job_id == *expected_id =>
-            {
+            (
+                JobResult::Returned { job_id, result },
+                Instance::InJob { job_id: expected_id, committed_at_start, .. },
+            ) if job_id == *expected_id => {
                 let committed_at_start = *committed_at_start;
                 let result = result.map(|(replica, cost, run)| {
                     // A busy standby is always one job behind the committed position.

@@ -35,7 +35,11 @@ enum Instance {
     Absent,
     Restoring(Box<Restore>),
     /// A job has the instance and the inputs below `end`.
-    InJob { job_id: u64, end: InputOffset, committed_at_start: InputOffset },
+    InJob {
+        job_id: u64,
+        end: InputOffset,
+        committed_at_start: InputOffset,
+    },
     Present(Box<Replica>),
 }
 
@@ -141,8 +145,10 @@ impl Slot {
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
         (self.duty, self.used_at) = (Some(assignment.duty), scope.now);
         (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
-        (self.input_tail, self.committed_offset, self.sent_offset) = (assignment.input_tail, offset, offset);
-        (self.owes_ready_notice, self.has_requested_standby, self.is_awaiting_verdicts) = (true, false, false);
+        (self.input_tail, self.committed_offset, self.sent_offset) =
+            (assignment.input_tail, offset, offset);
+        (self.owes_ready_notice, self.has_requested_standby, self.is_awaiting_verdicts) =
+            (true, false, false);
         self.snapshot.target = None;
         self.record_position(assignment.position);
     }
@@ -169,10 +175,19 @@ impl Slot {
         true
     }
 
-    pub fn handle_refusal(&mut self, scope: &mut Scope<'_>, verdict: StepVerdict, end: InputOffset, position: Position) {
+    pub fn handle_refusal(
+        &mut self,
+        scope: &mut Scope<'_>,
+        verdict: StepVerdict,
+        end: InputOffset,
+        position: Position,
+    ) {
         scope.host.metrics.refused_steps.increment(1);
         if verdict == StepVerdict::Invalid {
-            self.fail(scope, format_args!("the shard refused the step that ends at {end} as invalid"));
+            self.fail(
+                scope,
+                format_args!("the shard refused the step that ends at {end} as invalid"),
+            );
         }
         self.is_awaiting_verdicts = end < self.sent_offset;
         if !self.is_awaiting_verdicts {
@@ -181,7 +196,12 @@ impl Slot {
         self.record_position(position);
     }
 
-    pub fn handle_progress(&mut self, now: MonotonicTime, position: Position, is_snapshot_point: bool) {
+    pub fn handle_progress(
+        &mut self,
+        now: MonotonicTime,
+        position: Position,
+        is_snapshot_point: bool,
+    ) {
         if is_snapshot_point && self.duty == Some(Duty { is_owner: false, takes_snapshots: true }) {
             self.snapshot.target.get_or_insert(position.next_input_offset);
         }
@@ -217,7 +237,8 @@ impl Slot {
             }
             while is_owner && !self.is_awaiting_verdicts && self.sent_offset < journal.get_end() {
                 let steps = &mut port.report.steps;
-                self.sent_offset = journal.encode_step(self.index, self.sent_offset, &mut port.scratch, steps);
+                self.sent_offset =
+                    journal.encode_step(self.index, self.sent_offset, &mut port.scratch, steps);
                 if steps.get_size_bytes() >= MAX_REPORT_BYTES {
                     port.send_report(scope.network);
                 }
@@ -231,7 +252,8 @@ impl Slot {
 
     fn verify_position(&mut self, scope: &mut Scope<'_>) {
         let Instance::Present(replica) = &self.instance else { return };
-        let Some(committed) = self.unverified.take_if(|position| position.next_input_offset <= replica.get_offset())
+        let Some(committed) =
+            self.unverified.take_if(|position| position.next_input_offset <= replica.get_offset())
         else {
             return;
         };

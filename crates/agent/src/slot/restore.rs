@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    ChunkOffset, Error, InputOffset, MonotonicTime,
-    agent::History,
-    machine::JobClass,
+    ChunkOffset, Error, InputOffset, MonotonicTime, agent::History, machine::JobClass,
     step::SnapshotRecord,
 };
 use tailfold_runtime::Workload;
@@ -35,7 +33,9 @@ pub(super) struct Restore {
 
 impl Restore {
     fn get_offset(&self) -> InputOffset {
-        self.snapshot.as_ref().map_or(InputOffset(0), |snapshot| snapshot.manifest.position.next_input_offset)
+        self.snapshot
+            .as_ref()
+            .map_or(InputOffset(0), |snapshot| snapshot.manifest.position.next_input_offset)
     }
 }
 
@@ -53,16 +53,19 @@ impl Slot {
         }
         let Instance::Restoring(restore) = &mut self.instance else { return Need::Event };
         let snapshot = restore.snapshot.as_ref();
-        let deployment = snapshot.map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
+        let deployment = snapshot
+            .map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
         let Some(program) = scope.load_program(self.app, deployment) else { return Need::Retry };
         if restore.chunks.iter().any(Option::is_none) {
             return Need::Event;
         }
-        let is_small = snapshot.is_none_or(|snapshot| snapshot.size_bytes <= MAX_INLINE_RESTORE_BYTES)
+        let is_small = snapshot
+            .is_none_or(|snapshot| snapshot.size_bytes <= MAX_INLINE_RESTORE_BYTES)
             && restore.chunks.len() <= MAX_INLINE_RESTORE_CHUNKS;
         if !is_new {
             scope.host.metrics.restores.increment(1);
-            metrics::histogram!("tailfold_agent_restore_seconds").record(scope.now.duration_since(restore.started_at));
+            metrics::histogram!("tailfold_agent_restore_seconds")
+                .record(scope.now.duration_since(restore.started_at));
         }
         let (offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
         let chunks: Vec<_> = restore.chunks.drain(..).flatten().collect();
@@ -89,15 +92,23 @@ impl Slot {
         Need::Event
     }
 
-    fn begin_restore(&mut self, scope: &mut Scope<'_>, snapshot: Option<SnapshotRecord>, chunks: Vec<Bytes>) {
+    fn begin_restore(
+        &mut self,
+        scope: &mut Scope<'_>,
+        snapshot: Option<SnapshotRecord>,
+        chunks: Vec<Bytes>,
+    ) {
         self.discard_instance(scope);
         let mut chunks: Vec<_> = chunks.into_iter().map(Some).collect();
         let offsets = snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
         for offset in offsets.skip(chunks.len()) {
             chunks.push(None);
-            scope.fetcher.request_resource(Resource::Chunk { workload: self.index, offset: *offset });
+            scope
+                .fetcher
+                .request_resource(Resource::Chunk { workload: self.index, offset: *offset });
         }
-        self.instance = Instance::Restoring(Box::new(Restore { snapshot, chunks, started_at: scope.now }));
+        self.instance =
+            Instance::Restoring(Box::new(Restore { snapshot, chunks, started_at: scope.now }));
     }
 
     /// Returns the offset of the first input that the instance will need from the queue.
@@ -114,7 +125,9 @@ impl Slot {
     pub(super) fn fetch_history(&mut self, scope: &mut Scope<'_>) -> Need {
         let (range, is_blocked) = match self.get_needed_offset() {
             None if scope.now < self.retry_at => return Need::Retry,
-            None if self.needs_instance() => ((None, self.inputs.get_start().unwrap_or(self.input_tail)), true),
+            None if self.needs_instance() => {
+                ((None, self.inputs.get_start().unwrap_or(self.input_tail)), true)
+            }
             None => return Need::Event,
             Some(offset) => match self.inputs.find_gap(offset, self.input_tail) {
                 Some((gap, preceding_bytes)) if preceding_bytes < READ_AHEAD_BYTES => {
@@ -137,13 +150,19 @@ impl Slot {
     }
 
     /// Handles the answer to a request that started at `from`.
-    pub fn handle_history(&mut self, scope: &mut Scope<'_>, from: Option<InputOffset>, result: Result<Box<History>, Error>) {
+    pub fn handle_history(
+        &mut self,
+        scope: &mut Scope<'_>,
+        from: Option<InputOffset>,
+        result: Result<Box<History>, Error>,
+    ) {
         let History { snapshot, chunks, inputs } = match result {
             Ok(history) if self.duty.is_some() => *history,
             Ok(_) => return,
             Err(error) => return self.handle_read_error(scope, error),
         };
-        let snapshot_offset = snapshot.as_ref().map(|snapshot| snapshot.manifest.position.next_input_offset);
+        let snapshot_offset =
+            snapshot.as_ref().map(|snapshot| snapshot.manifest.position.next_input_offset);
         let is_restore = match self.get_needed_offset() {
             None => snapshot.is_some() || from.is_none(),
             // A newer snapshot does not interrupt a restore, which might then never end.
@@ -158,12 +177,19 @@ impl Slot {
     }
 
     /// Returns whether the chunk completes a download or fails it.
-    pub fn handle_chunk(&mut self, scope: &mut Scope<'_>, offset: ChunkOffset, result: Result<Bytes, Error>) -> bool {
+    pub fn handle_chunk(
+        &mut self,
+        scope: &mut Scope<'_>,
+        offset: ChunkOffset,
+        result: Result<Bytes, Error>,
+    ) -> bool {
         let Instance::Restoring(restore) = &mut self.instance else { return false };
         match result {
             Ok(chunk) => {
                 let offsets = restore.snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
-                for (_, entry) in offsets.zip(&mut restore.chunks).filter(|(other, _)| **other == offset) {
+                for (_, entry) in
+                    offsets.zip(&mut restore.chunks).filter(|(other, _)| **other == offset)
+                {
                     *entry = Some(chunk.clone());
                 }
                 restore.chunks.iter().all(Option::is_some)

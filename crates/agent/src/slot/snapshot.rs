@@ -43,8 +43,11 @@ impl Slot {
     /// Declares a snapshot point or begins a capture if one is due at the instance's position.
     #[inline]
     pub(super) fn plan_snapshot(&mut self, scope: &mut Scope<'_>) {
-        let (Instance::Present(replica), Some(duty)) = (&mut self.instance, self.duty) else { return };
-        let (offset, state, config) = (replica.get_offset(), &mut self.snapshot, &scope.host.config);
+        let (Instance::Present(replica), Some(duty)) = (&mut self.instance, self.duty) else {
+            return;
+        };
+        let (offset, state, config) =
+            (replica.get_offset(), &mut self.snapshot, &scope.host.config);
         let seed = scope.host.seed ^ u64::from(self.index.0);
         replica.schedule.update_threshold(seed, || replica.instance.estimate_snapshot_duration());
         let is_due = if duty.is_owner {
@@ -54,7 +57,8 @@ impl Slot {
             }
             let is_unsent = offset > self.sent_offset.max(self.committed_offset);
             let is_current = offset == self.committed_offset && offset == self.input_tail;
-            (is_unsent && replica.schedule.is_due(config, offset)) || (state.is_requested && (is_unsent || is_current))
+            (is_unsent && replica.schedule.is_due(config, offset))
+                || (state.is_requested && (is_unsent || is_current))
         } else {
             state.is_requested = false;
             state.target.take_if(|target| *target <= offset) == Some(offset)
@@ -88,14 +92,18 @@ impl Slot {
         let is_committed = |captured: &mut Box<CapturedSnapshot>| {
             captured.get_position().next_input_offset <= self.committed_offset
         };
-        let Some(captured) = self.snapshot.captured.take_if(is_committed) else { return Need::Event };
+        let Some(captured) = self.snapshot.captured.take_if(is_committed) else {
+            return Need::Event;
+        };
         if is_small(replica) {
             self.upload_snapshot(scope, captured.encode());
         } else {
             self.snapshot.is_encoding = true;
             let (shard, workload) = (scope.port.shard, self.index);
-            scope.host.spawn_job(JobClass::Background, move || {
-                Completion::Workload { shard, workload, result: JobResult::Encoded(captured.encode()) }
+            scope.host.spawn_job(JobClass::Background, move || Completion::Workload {
+                shard,
+                workload,
+                result: JobResult::Encoded(captured.encode()),
             });
         }
         Need::Event

@@ -31,8 +31,8 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
         // TODO tailfold_gateway::install_exporter(&config)?;
     }
     match role {
-        Role::Log => drop(config),     // TODO tailfold_log::run_node(config)?,
-        Role::Agent => drop(config),   // TODO tailfold_agent::run_node(config)?,
+        Role::Log => drop(config), // TODO tailfold_log::run_node(config)?,
+        Role::Agent => tailfold_agent::run_node(config)?,
         Role::Gateway => drop(config), // TODO tailfold_gateway::run_node(config)?,
         Role::Client => bail!("{id} is a client and cannot be run"),
     }

@@ -19,7 +19,12 @@ pub(super) struct DormancyScanner {
 
 impl DormancyScanner {
     /// Continues the current scan of all workloads, or starts one if it is due.
-    pub fn request_snapshots(&mut self, now: MonotonicTime, state: &ShardState, router: &mut Router) {
+    pub fn request_snapshots(
+        &mut self,
+        now: MonotonicTime,
+        state: &ShardState,
+        router: &mut Router,
+    ) {
         if now < self.next_scan_at {
             return;
         }
@@ -31,10 +36,13 @@ impl DormancyScanner {
             if request_count == MAX_REQUESTS_PER_TICK {
                 return;
             }
-            let (index, route) = (WorkloadIndex(self.next_index as u32), &mut router.routes[self.next_index]);
+            let (index, route) =
+                (WorkloadIndex(self.next_index as u32), &mut router.routes[self.next_index]);
             self.next_index += 1;
             let snapshots = &workload.snapshots;
-            if snapshots.latest_at <= cutoff && snapshots.latest_offset < workload.position.next_input_offset {
+            if snapshots.latest_at <= cutoff
+                && snapshots.latest_offset < workload.position.next_input_offset
+            {
                 request_count += 1;
                 route.reconcile(&mut router.roster, index, workload);
                 for feed in route.feeds.iter_mut().filter(|feed| feed.duty.is_owner) {

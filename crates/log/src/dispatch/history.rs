@@ -9,7 +9,10 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{GroupStore, Query, ReadResult};
 
-use crate::{service::Context, shard::{store_reader::StoreReader, workload::Workload}};
+use crate::{
+    service::Context,
+    shard::{store_reader::StoreReader, workload::Workload},
+};
 
 /// The chunks of a larger snapshot are read on the agent's bulk connection.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
@@ -35,7 +38,7 @@ struct PendingRead {
 
 #[derive(Default)]
 pub(super) struct HistoryReader {
- reader: StoreReader<PendingRead>,
+    reader: StoreReader<PendingRead>,
 }
 
 impl HistoryReader {
@@ -58,7 +61,8 @@ impl HistoryReader {
         let needs_snapshot = match request.from {
             None => snapshots.latest_offset.0 > 0,
             Some(from) => {
-                from + snapshots.latest_size_bytes / SNAPSHOT_BYTES_PER_INPUT < snapshots.latest_offset
+                from + snapshots.latest_size_bytes / SNAPSHOT_BYTES_PER_INPUT
+                    < snapshots.latest_offset
             }
         };
         let next_offset =
@@ -121,14 +125,20 @@ impl PendingRead {
             }
             _ => {
                 let (workload, offset) = (self.request.workload, self.next_offset);
-                return Err(Error::NotFound(format!("the history of workload {workload} at offset {offset}")));
+                return Err(Error::NotFound(format!(
+                    "the history of workload {workload} at offset {offset}"
+                )));
             }
         }
         Ok(())
     }
 }
 
-fn send_history(context: &mut Context<'_>, request: &HistoryRequest, result: Result<Box<History>, Error>) {
+fn send_history(
+    context: &mut Context<'_>,
+    request: &HistoryRequest,
+    result: Result<Box<History>, Error>,
+) {
     let message = AgentMessage::History { workload: request.workload, result };
     context.network.send(request.connection, &Message::Agent { shard: context.group, message });
 }

@@ -123,7 +123,8 @@ impl Channel {
     }
 
     pub fn acknowledge_bytes(&mut self, acknowledged_bytes: u64) {
-        self.acknowledged_bytes = acknowledged_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
+        self.acknowledged_bytes =
+            acknowledged_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
         while self.unanswered.pop_front_if(|(end, _)| *end <= acknowledged_bytes).is_some() {}
     }
 
@@ -138,7 +139,10 @@ impl Channel {
         } else if self.urgency > Urgency::Piggyback {
             Some(next_flush_at)
         } else {
-            Some(next_flush_at.max(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY)))
+            Some(
+                next_flush_at
+                    .max(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY)),
+            )
         }
     }
 
@@ -161,7 +165,9 @@ impl Channel {
     pub fn send_deployments(&mut self, context: &mut Context<'_>, deployments: &[Vec<Deployment>]) {
         self.sent_deployment_counts.resize(deployments.len(), 0);
         let mut unsent = Vec::new();
-        for ((app, history), sent_count) in (0..).zip(deployments).zip(&mut self.sent_deployment_counts) {
+        for ((app, history), sent_count) in
+            (0..).zip(deployments).zip(&mut self.sent_deployment_counts)
+        {
             unsent.extend(history[*sent_count..].iter().map(|item| (AppId(app), item.clone())));
             *sent_count = history.len();
         }

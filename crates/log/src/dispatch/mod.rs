@@ -153,7 +153,9 @@ impl Dispatcher {
                 let workload = shard.state.get_workload(workload);
                 self.history_reader.start_read(context, shard.store, workload, request);
             }
-            AgentMessage::Upload { part: SnapshotPart::Chunk(chunk), .. } if chunk.len() > MAX_CHUNK_BYTES => {
+            AgentMessage::Upload { part: SnapshotPart::Chunk(chunk), .. }
+                if chunk.len() > MAX_CHUNK_BYTES =>
+            {
                 tracing::warn!(%agent, size_bytes = chunk.len(), "ignoring an oversized chunk");
             }
             AgentMessage::Upload { workload, part } => {
@@ -163,12 +165,19 @@ impl Dispatcher {
         }
     }
 
-    fn handle_report(&mut self, now: MonotonicTime, shard: ShardAccess<'_>, index: LinkIndex, report: Report) {
+    fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardAccess<'_>,
+        index: LinkIndex,
+        report: Report,
+    ) {
         let hedge_timeout = self.router.roster.config.get_hedge_timeout();
         let link = self.router.roster.get_link_mut(index);
         link.channel.acknowledge_bytes(report.acknowledged_bytes);
         let unanswered_since = link.channel.get_unanswered_since();
-        link.health.renew_lease(now, unanswered_since.is_none_or(|since| now < since + hedge_timeout));
+        link.health
+            .renew_lease(now, unanswered_since.is_none_or(|since| now < since + hedge_timeout));
         if !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }
@@ -178,13 +187,17 @@ impl Dispatcher {
         for notice in report.notices {
             let channel = &mut self.router.roster.get_link_mut(index).channel;
             match notice {
-                Notice::Ready(workload) => self.router.update_route(shard.state, workload, |route| {
-                    if let Some(feed) = route.find_feed(index) {
-                        feed.is_ready |= !feed.is_stale;
-                    }
-                }),
+                Notice::Ready(workload) => {
+                    self.router.update_route(shard.state, workload, |route| {
+                        if let Some(feed) = route.find_feed(index) {
+                            feed.is_ready |= !feed.is_stale;
+                        }
+                    })
+                }
                 Notice::StandbyNeeded(workload) => {
-                    self.router.update_route(shard.state, workload, |route| route.is_slow_to_restore = true);
+                    self.router.update_route(shard.state, workload, |route| {
+                        route.is_slow_to_restore = true
+                    });
                 }
                 Notice::Load(load) => channel.load = load,
                 Notice::Stopping => {
@@ -213,12 +226,17 @@ impl Dispatcher {
     }
 
     /// Runs after entries are applied and before the queued commands are proposed.
-    pub fn poll(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) -> Option<MonotonicTime> {
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        shard: ShardAccess<'_>,
+    ) -> Option<MonotonicTime> {
         let state = shard.state;
         self.history_reader.collect_reads(context, shard.store);
         let is_new_map = self.recruiter.apply_cluster_map(context, &mut self.router.roster);
         let deployment_count = state.deployments.iter().map(Vec::len).sum();
-        let is_deployed = std::mem::replace(&mut self.deployment_count, deployment_count) != deployment_count;
+        let is_deployed =
+            std::mem::replace(&mut self.deployment_count, deployment_count) != deployment_count;
         if is_new_map || is_deployed || self.next_check_at <= context.now.monotonic {
             self.check_agents(context, shard);
         }
@@ -239,7 +257,8 @@ impl Dispatcher {
         let is_changed = self.router.roster.update_statuses(now);
         let is_tick = self.next_tick_at <= now;
         let has_waiting_inputs = state.counters.processed_input_count < state.counters.input_count;
-        let is_handover = self.router.roster.links.iter().any(|link| link.status == Status::Leaving);
+        let is_handover =
+            self.router.roster.links.iter().any(|link| link.status == Status::Leaving);
         if is_changed || is_handover || (is_tick && has_waiting_inputs) {
             let feed_counts = self.router.sweep_routes(state);
             self.dismiss_agents(context, &feed_counts);
@@ -258,7 +277,8 @@ impl Dispatcher {
         }
         let roster = &mut self.router.roster;
         let has_workloads = !state.workloads.is_empty();
-        let dial_deadline = self.recruiter.dial_agents(context, roster, has_workloads, has_waiting_inputs);
+        let dial_deadline =
+            self.recruiter.dial_agents(context, roster, has_workloads, has_waiting_inputs);
         for link in roster.links.iter_mut().filter(|link| link.is_connected()) {
             link.channel.send_deployments(context, &state.deployments);
         }
@@ -288,7 +308,8 @@ impl Dispatcher {
 
     fn replicate_placement(&mut self, proposals: &mut Proposals) {
         let roster = &self.router.roster;
-        let placement = Placement { agents: roster.list_lease_holders(), overrides: roster.overrides.clone() };
+        let placement =
+            Placement { agents: roster.list_lease_holders(), overrides: roster.overrides.clone() };
         if placement != self.proposed_placement {
             self.proposed_placement = placement.clone();
             proposals.push_command(Command::SetPlacement(placement));
@@ -302,7 +323,8 @@ impl Dispatcher {
     fn flush_links(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let roster = &mut self.router.roster;
-        let (hedge_timeout, limit_bytes) = (roster.config.get_hedge_timeout(), roster.config.window_bytes / 2);
+        let (hedge_timeout, limit_bytes) =
+            (roster.config.get_hedge_timeout(), roster.config.window_bytes / 2);
         let (mut frame_count, mut deadline) = (0, None);
         let (mut has_responsive_agent, mut has_full_window) = (false, false);
         for link in &mut roster.links {
@@ -322,8 +344,8 @@ impl Dispatcher {
             self.next_flush_at = now + roster.config.compute_flush_interval(frame_count);
             self.next_check_at = self.next_check_at.min(now + hedge_timeout);
         }
-        self.is_backlogged =
-            has_responsive_agent && (has_full_window || self.router.backlog_count > MAX_BACKLOG_COUNT);
+        self.is_backlogged = has_responsive_agent
+            && (has_full_window || self.router.backlog_count > MAX_BACKLOG_COUNT);
         deadline
     }
 
@@ -335,14 +357,19 @@ impl Dispatcher {
     /// Returns the workload's owner and standby.
     pub fn get_assignment(&self, workload: WorkloadIndex) -> (Option<NodeId>, Option<NodeId>) {
         let roster = &self.router.roster;
-        let feeds = self.router.routes.get(workload.0 as usize).map_or(&[][..], |route| &route.feeds);
+        let feeds =
+            self.router.routes.get(workload.0 as usize).map_or(&[][..], |route| &route.feeds);
         let find_assignee = |is_owner: bool| {
-            let mut links = feeds.iter().filter(|feed| feed.duty.is_owner == is_owner).map(|feed| feed.link);
+            let mut links =
+                feeds.iter().filter(|feed| feed.duty.is_owner == is_owner).map(|feed| feed.link);
             links.find(|link| roster.get_link(*link).status.is_responsive())
         };
         let owner = find_assignee(true).or_else(|| roster.select_owner(workload));
         let get_node = |link| roster.get_link(link).node;
-        (owner.map(get_node), find_assignee(false).filter(|link| Some(*link) != owner).map(get_node))
+        (
+            owner.map(get_node),
+            find_assignee(false).filter(|link| Some(*link) != owner).map(get_node),
+        )
     }
 
     /// Returns the agents that hold a lease.
@@ -369,15 +396,23 @@ impl ApplyObserver for Dispatcher {
     }
 
     #[inline]
-    fn handle_step(&mut self, agent: NodeId, step: &Step<'_>, verdict: StepVerdict, workload: &Workload) {
+    fn handle_step(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        verdict: StepVerdict,
+        workload: &Workload,
+    ) {
         self.router.route_verdict(agent, step, verdict, workload);
     }
 
     fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {
         let mut links = self.router.roster.links.iter_mut();
         if let Some(link) = links.find(|link| link.node == agent && link.is_connected()) {
-            let urgency = if size_bytes >= 32 << 10 { Urgency::NextFlush } else { Urgency::Piggyback };
-            link.channel.push_item(&FeedItem::ChunkStored { size_bytes: size_bytes as u32 }, urgency);
+            let urgency =
+                if size_bytes >= 32 << 10 { Urgency::NextFlush } else { Urgency::Piggyback };
+            link.channel
+                .push_item(&FeedItem::ChunkStored { size_bytes: size_bytes as u32 }, urgency);
         }
     }
 

@@ -91,8 +91,10 @@ impl Recruiter {
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let is_outage = has_waiting_inputs && !roster.has_responsive_agent();
-        let is_wanted = |link: &Link| link.is_home && !link.is_connected() && (is_outage || !link.is_draining);
-        for link in roster.links.iter_mut().filter(|link| is_wanted(link) && link.redial_at <= now) {
+        let is_wanted =
+            |link: &Link| link.is_home && !link.is_connected() && (is_outage || !link.is_draining);
+        for link in roster.links.iter_mut().filter(|link| is_wanted(link) && link.redial_at <= now)
+        {
             link.dial(context, self.term);
         }
         let interval = if is_outage { OUTAGE_RECRUIT_INTERVAL } else { RECRUIT_INTERVAL };
@@ -143,7 +145,8 @@ fn find_or_add_link(roster: &mut Roster, node: NodeId) -> LinkIndex {
     if let Some(index) = roster.find_link(|link| link.node == node) {
         return index;
     }
-    let is_unused = |link: &Link| !link.is_home && !link.is_connected() && link.status == Status::Down;
+    let is_unused =
+        |link: &Link| !link.is_home && !link.is_connected() && link.status == Status::Down;
     let Some(index) = roster.find_link(is_unused) else {
         roster.links.push(Link::new(node));
         return (roster.links.len() - 1) as LinkIndex;

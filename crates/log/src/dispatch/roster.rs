@@ -119,7 +119,8 @@ impl Roster {
         let mut statuses: Vec<_> = self.links.iter().map(|link| derive_status(link, now)).collect();
         // A recruit stays while the shard has too few agents, or too few zones, without it.
         let is_member = |link: &&Link| link.is_home && derive_status(link, now).is_healthy();
-        let mut zones: Vec<_> = self.links.iter().filter(is_member).map(|link| &link.zone).collect();
+        let mut zones: Vec<_> =
+            self.links.iter().filter(is_member).map(|link| &link.zone).collect();
         for (link, status) in self.links.iter().zip(&mut statuses) {
             if *status == Status::Recruit {
                 let adds_zone = zones.iter().all(|zone| *zone == zones[0] && **zone != link.zone);
@@ -143,7 +144,10 @@ impl Roster {
     /// If the top-ranked home agent is unfit, the result is the agent that
     /// [`Self::select_successor`] returned for it, so that a standby becomes the owner.
     pub fn select_owner(&self, workload: WorkloadIndex) -> Option<LinkIndex> {
-        let pinned = self.overrides.get(&workload).and_then(|node| self.find_link(|link| link.node == *node));
+        let pinned = self
+            .overrides
+            .get(&workload)
+            .and_then(|node| self.find_link(|link| link.node == *node));
         let first = pinned.or_else(|| {
             let home_links = self.enumerate_links().filter(|(_, link)| link.is_home);
             let get_score = |link: &Link| compute_score(self.shard, workload, link.node);

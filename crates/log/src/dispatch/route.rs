@@ -72,7 +72,12 @@ impl Feed {
         }
     }
 
-    pub fn push_assignment(&mut self, roster: &mut Roster, index: WorkloadIndex, workload: &Workload) {
+    pub fn push_assignment(
+        &mut self,
+        roster: &mut Roster,
+        index: WorkloadIndex,
+        workload: &Workload,
+    ) {
         let assignment = Assignment {
             workload: index,
             duty: self.duty,
@@ -82,7 +87,12 @@ impl Feed {
             position: workload.position,
             input_tail: workload.input_tail,
         };
-        self.push_item(roster, index, &FeedItem::Assign(Box::new(assignment)), Urgency::NeedsAnswer);
+        self.push_item(
+            roster,
+            index,
+            &FeedItem::Assign(Box::new(assignment)),
+            Urgency::NeedsAnswer,
+        );
     }
 
     pub fn push_release(&self, roster: &mut Roster, index: WorkloadIndex) {
@@ -138,17 +148,22 @@ impl Route {
         let is_settled = intended_feed.is_some_and(|feed| feed.is_ready);
         // The agent that keeps the workload going until the intended owner is ready.
         let interim = (self.feeds.iter())
-            .filter(|feed| !is_settled && feed.link != intended && (feed.duty.is_owner || feed.is_ready))
-            .max_by_key(|feed| (get_status(feed).is_responsive(), feed.duty.is_owner, feed.is_ready));
+            .filter(|feed| {
+                !is_settled && feed.link != intended && (feed.duty.is_owner || feed.is_ready)
+            })
+            .max_by_key(|feed| {
+                (get_status(feed).is_responsive(), feed.duty.is_owner, feed.is_ready)
+            });
         let intended_owns = has_second_owner
             || intended_feed.is_some_and(|feed| feed.duty.is_owner)
             || interim.is_none_or(|feed| get_status(feed) == Status::Suspected);
 
         let mut plan = Plan::new();
-        let mut add_duty = |link, is_owner: bool| match plan.iter_mut().find(|entry| entry.0 == link) {
-            Some((_, duty)) => duty.is_owner |= is_owner,
-            None => plan.push((link, Duty { is_owner, takes_snapshots: false })),
-        };
+        let mut add_duty =
+            |link, is_owner: bool| match plan.iter_mut().find(|entry| entry.0 == link) {
+                Some((_, duty)) => duty.is_owner |= is_owner,
+                None => plan.push((link, Duty { is_owner, takes_snapshots: false })),
+            };
         if let Some(feed) = interim {
             add_duty(feed.link, true);
         }
@@ -160,8 +175,9 @@ impl Route {
         let is_ready = |link| self.feeds.iter().any(|feed| feed.link == link && feed.is_ready);
         let ready_standby = (plan.iter())
             .position(|(link, duty)| Some(*link) == successor && !duty.is_owner && is_ready(*link));
-        let acting_owner = (plan.iter())
-            .position(|(link, duty)| duty.is_owner && roster.get_link(*link).status.is_responsive());
+        let acting_owner = (plan.iter()).position(|(link, duty)| {
+            duty.is_owner && roster.get_link(*link).status.is_responsive()
+        });
         plan[ready_standby.or(acting_owner)?].1.takes_snapshots = true;
         Some(plan)
     }

@@ -52,7 +52,12 @@ impl Router {
     }
 
     #[inline]
-    pub fn route_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+    pub fn route_input(
+        &mut self,
+        index: WorkloadIndex,
+        workload: &Workload,
+        input: &InputRecord<'_>,
+    ) {
         if index.0 as usize >= self.routes.len() {
             self.routes.resize_with(index.0 as usize + 1, Route::default);
         }
@@ -74,7 +79,13 @@ impl Router {
     }
 
     #[inline]
-    pub fn route_verdict(&mut self, agent: NodeId, step: &Step<'_>, verdict: StepVerdict, workload: &Workload) {
+    pub fn route_verdict(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        verdict: StepVerdict,
+        workload: &Workload,
+    ) {
         let (index, position) = (step.workload, workload.position);
         let is_committed = verdict == StepVerdict::Committed;
         self.record_backlog(index, workload, is_committed);
@@ -84,7 +95,10 @@ impl Router {
             let (item, urgency) = match (is_committed, is_author) {
                 (true, true) => {
                     let next_input_offset = position.next_input_offset;
-                    (FeedItem::StepCommitted { workload: index, next_input_offset }, Urgency::Piggyback)
+                    (
+                        FeedItem::StepCommitted { workload: index, next_input_offset },
+                        Urgency::Piggyback,
+                    )
                 }
                 (true, false) => {
                     let is_snapshot_point = step.is_snapshot_point;
@@ -92,14 +106,24 @@ impl Router {
                     (item, Urgency::Piggyback)
                 }
                 (false, true) => {
- let end = InputOffset(step.expected.next_input_offset.0.saturating_add(step.input_count.into()));
- (FeedItem::StepRefused { workload: index, verdict, end, position }, Urgency::NextFlush)
-}
+                    let end = InputOffset(
+                        step.expected.next_input_offset.0.saturating_add(step.input_count.into()),
+                    );
+                    (
+                        FeedItem::StepRefused { workload: index, verdict, end, position },
+                        Urgency::NextFlush,
+                    )
+                }
                 (false, false) => continue,
             };
             // An agent stops at a limit of uncommitted outputs, so it waits for a large step.
             let is_large = step.outputs.len() >= 64 << 10;
-            feed.push_item(&mut self.roster, index, &item, if is_large { Urgency::NextFlush } else { urgency });
+            feed.push_item(
+                &mut self.roster,
+                index,
+                &item,
+                if is_large { Urgency::NextFlush } else { urgency },
+            );
         }
         if is_committed && route.is_stalled {
             route.is_stalled = false;
@@ -114,7 +138,8 @@ impl Router {
         let waiting_count = workload.input_tail.0 - workload.position.next_input_offset.0;
         let backlog_count = waiting_count.min(MAX_BACKLOG_PER_WORKLOAD);
         if !route.is_stalled {
-            self.backlog_count = self.backlog_count + backlog_count - u64::from(route.backlog_count);
+            self.backlog_count =
+                self.backlog_count + backlog_count - u64::from(route.backlog_count);
         }
         route.backlog_count = backlog_count as u16;
         if is_progress {
@@ -123,7 +148,12 @@ impl Router {
     }
 
     /// Applies `update` to a workload's route, and reconciles the route if it has assignments.
-    pub fn update_route(&mut self, state: &ShardState, index: WorkloadIndex, update: impl FnOnce(&mut Route)) {
+    pub fn update_route(
+        &mut self,
+        state: &ShardState,
+        index: WorkloadIndex,
+        update: impl FnOnce(&mut Route),
+    ) {
         if let Some(route) = self.routes.get_mut(index.0 as usize)
             && !route.feeds.is_empty()
         {
@@ -153,7 +183,9 @@ impl Router {
         let mut feed_counts = vec![0; roster.links.len()];
         let can_hedge = roster.config.takeover_policy.is_hedging();
         let mut hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_SWEEP } else { 0 };
-        for ((index, route), workload) in (0..).map(WorkloadIndex).zip(&mut self.routes).zip(&state.workloads) {
+        for ((index, route), workload) in
+            (0..).map(WorkloadIndex).zip(&mut self.routes).zip(&state.workloads)
+        {
             let idle_tick_count = self.tick.wrapping_sub(route.progress_tick);
             let is_needed = route.backlog_count > 0 || route.is_slow_to_restore;
             let mut is_leaving = false;

@@ -46,7 +46,13 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(context: &mut Context<'_>, state: &ShardState, config: DispatchConfig, term: Term, seed: u64) -> Self {
+    pub fn new(
+        context: &mut Context<'_>,
+        state: &ShardState,
+        config: DispatchConfig,
+        term: Term,
+        seed: u64,
+    ) -> Self {
         Self {
             dispatcher: Dispatcher::new(context, state, config, term, seed),
             proposals: Proposals::default(),

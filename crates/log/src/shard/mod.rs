@@ -101,7 +101,9 @@ impl Service for Shard {
             leader.close(context);
         }
         let term = context.consensus.get_leading_term();
-        self.leader = term.map(|term| Leader::new(context, &self.state, self.dispatch_config, term, self.seed ^ term.0));
+        self.leader = term.map(|term| {
+            Leader::new(context, &self.state, self.dispatch_config, term, self.seed ^ term.0)
+        });
     }
 
     fn handle_read_barrier(&mut self, _context: &mut Context<'_>, barrier_id: u64) {
