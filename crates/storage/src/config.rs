@@ -9,6 +9,11 @@ pub struct StoreConfig {
     pub seal_size_bytes: usize,
     /// The uncompressed size at which a block ends.
     pub block_size_bytes: usize,
+    /// The Zstandard level of blocks.
+    pub compression_level: i32,
+    /// The uncompressed size at which a table of outputs ends. A subscription that reads from disk
+    /// sorts one table at a time.
+    pub output_table_size_bytes: u64,
     /// The number of segments of one level that are merged into one.
     pub merge_fan_in: usize,
     /// The uncompressed size from which a segment is not merged again.
@@ -38,6 +43,8 @@ impl Default for StoreConfig {
         Self {
             seal_size_bytes: 16 << 20,
             block_size_bytes: 32 << 10,
+            compression_level: -1,
+            output_table_size_bytes: 4 << 20,
             merge_fan_in: 16,
             final_segment_size_bytes: 128 << 20,
             max_thinned_gap_inputs: 50_000,
@@ -58,6 +65,7 @@ impl StoreConfig {
         Self {
             seal_size_bytes: 4 << 10,
             block_size_bytes: 256,
+            output_table_size_bytes: 1 << 10,
             merge_fan_in: 3,
             final_segment_size_bytes: 16 << 10,
             cache_size_bytes: 64 << 10,

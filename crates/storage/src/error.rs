@@ -13,6 +13,9 @@ pub enum StorageError {
     /// The file is damaged, unreadable or missing. Repair it from a peer.
     #[error("{path} is corrupt: {reason}")]
     Corrupt { path: PathBuf, reason: String },
+    /// A record passed its checksum and is not valid.
+    #[error("a stored record is invalid: {0}")]
+    Malformed(tailfold_protocol::codec::DecodeError),
     /// The file was written by a newer release.
     #[error("{path} has format version {actual}, and this release reads {expected}; upgrade it")]
     UnsupportedVersion { path: PathBuf, expected: u32, actual: u32 },
@@ -22,6 +25,8 @@ pub enum StorageError {
     /// The durable content of the file is undefined. Stop the node.
     #[error("fsync of {path} failed: {source}; check the disk before restarting the node")]
     SyncFailed { path: PathBuf, source: io::Error },
+    #[error("invalid archive configuration: {0}")]
+    InvalidArchiveConfig(String),
     /// Retry later.
     #[error("the archive is unavailable: object={object}: {reason}")]
     ArchiveUnavailable { object: String, reason: String },

@@ -1,17 +1,30 @@
-//! The write-ahead log, segments and the archive.
+//! The durable state of a log node: one write-ahead log ([`wal`]) and a [`GroupStore`] for each
+//! replicated group. All I/O goes through [`fs::FileSystem`] and [`Archive`].
 
-pub mod fs;
-mod manual_executor;
-pub mod wal;
-
-pub use manual_executor::ManualExecutor;
-
-mod api;
+mod archive;
 mod config;
 mod error;
+mod file;
+pub mod fs;
+mod history;
+mod keys;
+mod manifest;
+mod manual_executor;
+mod memtable;
+mod node;
 mod query;
+mod record;
+mod segment;
+mod store;
+pub mod wal;
 
-pub use api::*;
+pub use archive::Archive;
 pub use config::StoreConfig;
 pub use error::StorageError;
+pub use file::STORE_FORMAT_VERSION;
+pub use keys::KeyRecord;
+pub use manifest::Checkpoint;
+pub use manual_executor::ManualExecutor;
+pub use node::Storage;
 pub use query::{MAX_READ_BYTES, Query, ReadResult, SequencedOutput, SequencedOutputBatch};
+pub use store::{CheckpointExport, CheckpointImport, GroupStore, PieceId, ReadPlan};

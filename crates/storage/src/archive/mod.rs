@@ -1,0 +1,163 @@
+//! Moves final segments to an object store.
+//!
+//! # Invariants
+//!
+//! - An object's name contains its content hash, so the replicas of a shard share one copy.
+//! - A replica deletes its local copy only after it has read the object back and compared its hash.
+//! - A stub keeps the segment's indexes, and every block of a workload's latest snapshot or of a
+//!   later input. So a takeover and the search for an offset never need the archive.
+
+mod client;
+
+use std::io;
+
+use bytes::Bytes;
+pub(crate) use client::ObjectStoreArchive;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{
+    StorageError,
+    file::{BlockHandle, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow, StoredFile},
+    history::History,
+    manifest::Manifest,
+    record::{Bound, Stream, Tails, get_tail},
+    segment::{Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage, StubMap},
+};
+
+const VERIFICATION_READ_BYTES: u64 = 8 << 20;
+
+/// A store of immutable objects. Every method blocks for a bounded time.
+pub trait Archive: Send + Sync {
+    /// Atomically creates or replaces an object, unless `pieces` yields an error.
+    fn put_object(&self, name: &str, pieces: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()>;
+
+    /// Returns `range` of an object, or its existing part. Fails with `NotFound` if the object does
+    /// not exist.
+    fn read_range(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<Bytes>;
+
+    /// Succeeds if the object does not exist.
+    fn delete_object(&self, name: &str) -> io::Result<()>;
+}
+
+fn create_archive_error(object: &str, reason: impl ToString) -> StorageError {
+    metrics::counter!("tailfold_archive_errors_total").increment(1);
+    StorageError::ArchiveUnavailable { object: object.to_owned(), reason: reason.to_string() }
+}
+
+/// Returns the verified stored bytes of a block that only the archive holds.
+pub(crate) fn read_archived_block<'a>(
+    segment: &Segment,
+    access: Access,
+    window: &'a mut ReadWindow,
+    handle: &BlockHandle,
+    readahead_end: u64,
+) -> Result<&'a [u8], StorageError> {
+    let object = segment.get_object_name();
+    if access == Access::LocalQuery {
+        return Err(StorageError::ArchiveUnavailable { object, reason: "not requested".to_owned() });
+    }
+    let Some(archive) = &segment.file.get_directory().storage.archive else {
+        return Err(create_archive_error(&object, "this node's configuration has no archive"));
+    };
+    let range = handle.offset..handle.get_end();
+    let fetched_range = range.start..readahead_end.min(range.start + PIECE_SIZE_BYTES).max(range.end);
+    let stored = window.get_or_read(range, fetched_range.clone(), |buffer, _| {
+        match archive.read_range(&object, fetched_range) {
+            Ok(bytes) if bytes.len() == buffer.len() => buffer.copy_from_slice(&bytes),
+            Ok(_) => return Err(create_archive_error(&object, "the object is truncated")),
+            // A peer trimmed the segment long ago, and its base segment replaces this trim.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && access == Access::Bulk => {
+                return Err(segment.file.report_damage(format!("the object {object} is missing")));
+            }
+            Err(error) => return Err(create_archive_error(&object, error)),
+        }
+        Ok(())
+    })?;
+    handle.verify_checksum(stored).map_err(|reason| create_archive_error(&object, reason))?;
+    Ok(stored)
+}
+
+pub(crate) fn delete_objects(archive: &dyn Archive, names: &[String]) -> Result<(), StorageError> {
+    names.iter().try_for_each(|name| archive.delete_object(name).map_err(|error| create_archive_error(name, error)))
+}
+
+/// Uploads `manifest.segments[index]` unless the archive holds it, and returns its replacement.
+pub(crate) fn archive_segment(archive: &dyn Archive, manifest: &Manifest, index: usize) -> Result<Segment, StorageError> {
+    let segment = &manifest.segments[index];
+    let (file, name) = (&segment.file, segment.get_object_name());
+    let store_object = || {
+        if is_object_intact(archive, &name, file)? {
+            return Ok(());
+        }
+        let mut verifier = FileVerifier::default();
+        let mut pieces = std::iter::from_fn(|| {
+            let is_complete = verifier.is_complete(file);
+            (!is_complete).then(|| verifier.verify_piece(file, Bytes::copy_from_slice).map_err(io::Error::other))
+        });
+        archive.put_object(&name, &mut pieces)?;
+        let is_intact = is_object_intact(archive, &name, file)?;
+        is_intact.then_some(()).ok_or_else(|| io::Error::other("the uploaded object differs from the file"))
+    };
+    store_object().map_err(|error| create_archive_error(&name, error))?;
+
+    let mut reader = SegmentReader::new(segment, Access::Bulk);
+    let handles = list_local_blocks(&mut reader, manifest, index)?;
+    let (stub, stub_map) = FileWriter::write_file(file.get_directory(), FileKind::Stub, |writer| {
+        let mut map = StubMap::new();
+        for handle in &handles {
+            let copy = writer.copy_block(handle, reader.read_stored_block(handle, 0)?)?;
+            map.push((handle.offset, copy.offset));
+        }
+        writer.write_value(&map)
+    })?;
+    let object = ArchivedObject { hash: file.hash, size_bytes: file.size_bytes, stub_map };
+    Ok(Segment { file: stub, stage: Stage::Archived(object), ..segment.clone() })
+}
+
+fn is_object_intact(archive: &dyn Archive, name: &str, file: &StoredFile) -> io::Result<bool> {
+    let mut hasher = Xxh3::new();
+    for start in (0..file.size_bytes).step_by(VERIFICATION_READ_BYTES as usize) {
+        let end = file.size_bytes.min(start + VERIFICATION_READ_BYTES);
+        match archive.read_range(name, start..end) {
+            Ok(bytes) if bytes.len() as u64 == end - start => hasher.update(&bytes),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => return Ok(false),
+        }
+    }
+    Ok(hasher.digest128() == file.hash)
+}
+
+/// Returns the blocks that the stub of `manifest.segments[index]` keeps, in file order.
+fn list_local_blocks(reader: &mut SegmentReader<'_>, manifest: &Manifest, index: usize) -> Result<Vec<BlockHandle>, StorageError> {
+    let previous = manifest.segments[..index].last();
+    let read_tails = |segment| SegmentReader::new(segment, Access::Bulk).read_all_tails();
+    let previous_tails = previous.map(read_tails).transpose()?.unwrap_or_default();
+    let tails = reader.read_all_tails()?;
+    let selection = select_latest_snapshots(manifest, &previous_tails, &tails)?;
+    let root = reader.read_root()?;
+    let mut handles = Vec::new();
+    for table in &root.tables {
+        if table.stream != Stream::Outputs {
+            let entries = reader.read_block_index(table)?;
+            let needed = entries.iter().filter(|entry| selection.is_block_needed(table.stream, entry, &previous_tails, &tails));
+            handles.extend(needed.map(|entry| entry.handle));
+        }
+        handles.push(table.block_index);
+    }
+    handles.extend(root.tail_pages.iter().chain([&reader.segment.root]));
+    Ok(handles)
+}
+
+/// Selects what a takeover needs, for each workload that has records between the two tails.
+fn select_latest_snapshots(manifest: &Manifest, previous_tails: &[Tails], tails: &[Tails]) -> Result<Selection, StorageError> {
+    let history = History { segments: &manifest.segments, memtables: &[], access: Access::Query };
+    let read_latest_snapshot = |workload: u32| {
+        let has_records = previous_tails.get(workload as usize) != tails.get(workload as usize);
+        match get_tail(&manifest.tails, workload, Stream::Snapshots).key_end.checked_sub(1) {
+            Some(offset) if has_records => history.find_record(workload, Stream::Snapshots, Bound::Key(offset), SnapshotReferences::decode),
+            _ => Ok(None),
+        }
+    };
+    let snapshots = (0..tails.len() as u32).map(read_latest_snapshot);
+    Ok(Selection::select_from_snapshots(snapshots.collect::<Result<Vec<_>, _>>()?))
+}

@@ -1,0 +1,251 @@
+//! Executes queries over consecutive segments and memtables.
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    codec::{DecodeError, decode_value},
+    records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
+};
+
+use crate::{
+    MAX_READ_BYTES, Query, ReadResult, SequencedOutput, SequencedOutputBatch, StorageError,
+    memtable::Memtable,
+    record::{Bound, Record, Stream, Tail, Visitor},
+    segment::{Access, Segment, SegmentReader},
+};
+
+/// `segments` followed by `memtables`. Each of them is a source.
+pub(crate) struct History<'a> {
+    pub segments: &'a [Segment],
+    pub memtables: &'a [&'a Memtable],
+    pub access: Access,
+}
+
+/// Timestamps precede 1970 only in a query, where 0 selects the same inputs.
+pub(crate) fn compute_order_after(time: Timestamp) -> u64 {
+    time.0.saturating_add(1).max(0).cast_unsigned()
+}
+
+impl History<'_> {
+    /// Executes any query except `Blob`. A batch ends at `max_bytes`.
+    pub fn execute_query(&self, query: Query, max_bytes: usize) -> Result<ReadResult, StorageError> {
+        match query {
+            Query::Inputs { workload, from, limit } => {
+                let mut batch = InputBatch::default();
+                self.scan_batch(workload.0, Stream::Inputs, Bound::Key(from.0), limit, |record| {
+                    let (offset, timestamp) = (InputOffset(record.id.key), Timestamp(record.id.order.cast_signed()));
+                    batch.push(&InputRecord { offset, timestamp, data: record.payload });
+                    Ok(batch.get_size_bytes() < max_bytes)
+                })?;
+                Ok(ReadResult::Inputs(batch))
+            }
+            Query::Outputs { workload, from, limit } => self.read_outputs(workload, Bound::Key(from.0), limit),
+            Query::OutputsOfInputs { workload, from, limit } => self.read_outputs(workload, Bound::Order(from.0), limit),
+            Query::OffsetAtTime { workload, time } => {
+                let bound = Bound::Order(compute_order_after(time));
+                let offset = match self.find_record(workload.0, Stream::Inputs, bound, |record| Ok(record.id.key))? {
+                    Some(offset) => offset,
+                    None => self.read_tail_before(self.count_sources(), workload.0, Stream::Inputs)?.key_end,
+                };
+                Ok(ReadResult::Offset(InputOffset(offset)))
+            }
+            Query::SnapshotAtOrBefore { workload, offset } => match self.find_snapshot_offset(workload.0, offset.0)? {
+                Some(offset) => self.read_snapshot(workload, offset),
+                None => Ok(ReadResult::Snapshot(None)),
+            },
+            Query::SnapshotAtOrAfter { workload, offset } => self.read_snapshot(workload, offset.0),
+            Query::Chunk { workload, offset } => {
+                let mut content = None;
+                self.scan_batch(workload.0, Stream::Chunks, Bound::Key(offset.0), 1, |record| {
+                    content = Some(Bytes::copy_from_slice(record.payload));
+                    Ok(false)
+                })?;
+                Ok(ReadResult::Bytes(content))
+            }
+            Query::OutputsBySequence { from, limit } => self.read_sequences(from.0, limit),
+            Query::Blob { .. } => unreachable!("blobs are not part of the history"),
+        }
+    }
+
+    /// Converts the first record from `bound`.
+    pub fn find_record<T>(
+        &self,
+        workload: u32,
+        stream: Stream,
+        bound: Bound,
+        convert: impl Fn(&Record<'_>) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>, StorageError> {
+        let mut result = None;
+        self.scan_workload(workload, stream, bound, 1, &mut |record| {
+            result = Some(convert(record));
+            false
+        })?;
+        result.transpose().map_err(StorageError::Malformed)
+    }
+
+    /// Returns the offset of the latest snapshot at or before `offset`. It is retained unless it
+    /// precedes the first source.
+    pub fn find_snapshot_offset(&self, workload: u32, offset: u64) -> Result<Option<u64>, StorageError> {
+        let stream = Stream::Snapshots;
+        let index = self.find_source(0, workload, stream, Bound::Key(offset.saturating_add(1)))?;
+        let mut found = self.read_tail_before(index, workload, stream)?.key_end.checked_sub(1);
+        if index < self.count_sources() {
+            self.scan_source(index, workload, stream, Bound::Key(0), u32::MAX, &mut |record| {
+                let is_candidate = record.id.key <= offset;
+                if is_candidate {
+                    found = Some(record.id.key);
+                }
+                is_candidate
+            })?;
+        }
+        Ok(found)
+    }
+
+    fn read_snapshot(&self, workload: WorkloadIndex, offset: u64) -> Result<ReadResult, StorageError> {
+        let decode = |record: &Record<'_>| decode_value(record.payload);
+        self.find_record(workload.0, Stream::Snapshots, Bound::Key(offset), decode).map(ReadResult::Snapshot)
+    }
+
+    fn read_outputs(&self, workload: WorkloadIndex, bound: Bound, limit: u32) -> Result<ReadResult, StorageError> {
+        let mut batch = OutputBatch::default();
+        self.scan_batch(workload.0, Stream::Outputs, bound, limit, |record| {
+            batch.push(&decode_output(record)?);
+            Ok(batch.get_size_bytes() < MAX_READ_BYTES)
+        })?;
+        Ok(ReadResult::Outputs(batch))
+    }
+
+    fn read_sequences(&self, from: u64, limit: u32) -> Result<ReadResult, StorageError> {
+        let (mut batch, mut result) = (SequencedOutputBatch::default(), Ok(()));
+        let end = from.saturating_add(limit.into());
+        let mut visit = |record: &Record<'_>| {
+            if record.sequence >= end || batch.get_size_bytes() >= MAX_READ_BYTES {
+                return false;
+            }
+            let (sequence, workload) = (OutputSequence(record.sequence), WorkloadIndex(record.id.workload));
+            result = decode_output(record).map(|record| batch.push(&SequencedOutput { sequence, workload, record }));
+            result.is_ok()
+        };
+        let index = self.segments.partition_point(|segment| segment.extent.sequence_end <= from);
+        if let Some(segment) = self.segments.get(index) {
+            if from < segment.extent.first_sequence {
+                return Err(StorageError::Trimmed { requested: from, first: segment.extent.first_sequence });
+            }
+            SegmentReader::new(segment, self.access).scan_sequences(from, &mut visit)?;
+        } else {
+            self.memtables.iter().all(|memtable| {
+                let (range, outputs) = (memtable.get_output_range(), memtable.get_stream(Stream::Outputs));
+                (from.max(range.start)..range.end).all(|sequence| visit(&outputs.get_record((sequence - range.start) as usize)))
+            });
+        }
+        result.map_err(StorageError::Malformed)?;
+        Ok(ReadResult::SequencedOutputs(batch))
+    }
+
+    /// Passes up to `limit` records to `push` while it returns true. Fails with `Trimmed` if
+    /// `bound` is a key that is no longer retained.
+    fn scan_batch(
+        &self,
+        workload: u32,
+        stream: Stream,
+        bound: Bound,
+        limit: u32,
+        mut push: impl FnMut(&Record<'_>) -> Result<bool, DecodeError>,
+    ) -> Result<(), StorageError> {
+        let (mut first_key, mut remaining_count, mut result) = (None, limit, Ok(true));
+        self.scan_workload(workload, stream, bound, limit, &mut |record| {
+            first_key.get_or_insert(record.id.key);
+            if remaining_count > 0 {
+                remaining_count -= 1;
+                result = push(record);
+            }
+            remaining_count > 0 && result == Ok(true)
+        })?;
+        result.map_err(StorageError::Malformed)?;
+        if let Bound::Key(requested) = bound {
+            let first = match first_key {
+                Some(key) => key,
+                None => self.read_tail_before(self.count_sources(), workload, stream)?.key_end,
+            };
+            if requested < first {
+                return Err(StorageError::Trimmed { requested, first });
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits one workload's records from `bound`, and reads only the sources that hold some.
+    fn scan_workload(
+        &self,
+        workload: u32,
+        stream: Stream,
+        mut bound: Bound,
+        expected_count: u32,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), StorageError> {
+        let mut index = self.find_source(0, workload, stream, bound)?;
+        while index < self.count_sources() && self.scan_source(index, workload, stream, bound, expected_count, visit)? {
+            index += 1;
+            bound = Bound::Key(self.read_tail_before(index, workload, stream)?.key_end);
+            if index < self.count_sources() && !bound.precedes(self.read_tail_before(index + 1, workload, stream)?) {
+                index = self.find_source(index + 1, workload, stream, bound)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn scan_source(
+        &self,
+        index: usize,
+        workload: u32,
+        stream: Stream,
+        bound: Bound,
+        expected_count: u32,
+        visit: &mut Visitor<'_>,
+    ) -> Result<bool, StorageError> {
+        match self.segments.get(index) {
+            Some(segment) => SegmentReader::new(segment, self.access).scan_workload(workload, stream, bound, expected_count, visit),
+            None => {
+                let buffer = self.memtables[index - self.segments.len()].get_stream(stream);
+                Ok(buffer.scan_workload(workload, bound, visit))
+            }
+        }
+    }
+
+    /// Returns the first source from `start` whose tail follows `bound`, or the source count.
+    ///
+    /// The search gallops back from the end, so its cost depends on the age of the record and not
+    /// on the length of the history.
+    fn find_source(&self, start: usize, workload: u32, stream: Stream, bound: Bound) -> Result<usize, StorageError> {
+        let (mut low, mut high, mut step) = (start, self.count_sources(), 1usize);
+        while low < high {
+            let index = high.saturating_sub(step).max(low.midpoint(high));
+            if bound.precedes(self.read_tail_before(index + 1, workload, stream)?) {
+                (high, step) = (index, step.saturating_mul(4));
+            } else {
+                low = index + 1;
+            }
+        }
+        Ok(low)
+    }
+
+    /// Returns the tail of the source before `index`.
+    fn read_tail_before(&self, index: usize, workload: u32, stream: Stream) -> Result<Tail, StorageError> {
+        let Some(index) = index.checked_sub(1) else { return Ok(Tail::default()) };
+        match self.segments.get(index) {
+            Some(segment) => SegmentReader::new(segment, self.access).read_tail(workload, stream),
+            None => Ok(self.memtables[index - self.segments.len()].get_stream(stream).get_tail(workload)),
+        }
+    }
+
+    fn count_sources(&self) -> usize {
+        self.segments.len() + self.memtables.len()
+    }
+}
+
+#[inline]
+fn decode_output<'a>(record: &Record<'a>) -> Result<OutputRecord<'a>, DecodeError> {
+    let (chain_check, body) = decode_value(record.payload)?;
+    let (offset, input_offset) = (OutputOffset(record.id.key), InputOffset(record.id.order));
+    Ok(OutputRecord { offset, input_offset, chain_check, body })
+}

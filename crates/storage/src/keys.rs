@@ -1,0 +1,270 @@
+//! Idempotency keys in immutable runs sorted by hash.
+//!
+//! The high bits of a hash select a bucket of about 16 keys. Sixteen buckets form a page, and
+//! sixteen pages a partition. A partition's filter holds the low 16 bits of each of its hashes, so
+//! an absent key costs a disk read in about one of 4,000 runs searched, and a present key costs
+//! one. The filters stay in memory, at 2.4 bytes per key, while the node's quota lasts.
+
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    InputOffset, LogIndex, Timestamp,
+    codec::{decode_sequence, encode_into, encode_value},
+};
+
+use crate::{
+    StorageError,
+    file::{BlockHandle, Directory, FileKind, FileReader, FileWriter, StoredFile},
+    fs::WriteMode,
+    node::Permit,
+};
+
+const KEYS_PER_BUCKET: usize = 16;
+const BUCKETS_PER_PAGE: usize = 16;
+const PAGES_PER_PARTITION: usize = 16;
+const BUCKETS_PER_PARTITION: usize = BUCKETS_PER_PAGE * PAGES_PER_PARTITION;
+
+/// The input that an idempotency key was first used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    pub offset: InputOffset,
+    pub timestamp: Timestamp,
+    #[serde(with = "postcard::fixint::le")]
+    pub payload_hash: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct KeyEntry {
+    #[serde(with = "postcard::fixint::le")]
+    hash: u128,
+    record: KeyRecord,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Filter {
+    /// Each is a sequence of [`KeyEntry`].
+    pages: [BlockHandle; PAGES_PER_PARTITION],
+    /// For each page and bucket, the number of keys up to the bucket's end.
+    bucket_ends: [[u32; BUCKETS_PER_PAGE]; PAGES_PER_PARTITION],
+    /// Two bytes for each key.
+    #[serde(with = "serde_bytes")]
+    fingerprints: Vec<u8>,
+}
+
+impl Filter {
+    /// Returns the page that can hold `hash`.
+    #[inline]
+    fn find_page(&self, bucket: usize, hash: u128) -> Option<BlockHandle> {
+        let ends = self.bucket_ends.as_flattened();
+        let start = bucket.checked_sub(1).map_or(0, |previous| ends[previous]);
+        let fingerprints = self.fingerprints.as_chunks().0.get(start as usize..ends[bucket] as usize)?;
+        fingerprints.contains(&compute_fingerprint(hash)).then(|| self.pages[bucket / BUCKETS_PER_PAGE])
+    }
+}
+
+struct Partition {
+    handle: BlockHandle,
+    filter: OnceLock<(Box<Filter>, Permit)>,
+}
+
+/// The part of the log that a run covers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct KeyRunExtent {
+    pub first_index: LogIndex,
+    pub last_index: LogIndex,
+    pub first_time: Timestamp,
+    pub last_time: Timestamp,
+    pub level: u8,
+}
+
+/// A run's entry in the manifest.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct KeyRun {
+    pub file: Arc<StoredFile>,
+    /// The handle of each partition's filter.
+    root: BlockHandle,
+    /// An upper bound, which determines the partition count.
+    pub key_count: u64,
+    pub extent: KeyRunExtent,
+    #[serde(skip)]
+    partitions: Arc<OnceLock<Vec<Partition>>>,
+}
+
+fn compute_fingerprint(hash: u128) -> [u8; 2] {
+    (hash as u16).to_le_bytes()
+}
+
+/// Never decreases as `hash` increases.
+fn compute_bucket(hash: u128, partition_count: usize) -> usize {
+    (((hash >> 64) * (partition_count * BUCKETS_PER_PARTITION) as u128) >> 64) as usize
+}
+
+impl KeyRun {
+    /// Writes the keys of a memtable, which are in any order.
+    pub fn write_keys(
+        directory: &Arc<Directory>,
+        keys: &hashbrown::HashMap<u128, KeyRecord>,
+        first_index: LogIndex,
+        last_index: LogIndex,
+    ) -> Result<Self, StorageError> {
+        let mut entries: Vec<_> = keys.iter().map(|(&hash, &record)| KeyEntry { hash, record }).collect();
+        entries.sort_unstable_by_key(|entry| entry.hash);
+        let timestamps = entries.iter().map(|entry| entry.record.timestamp);
+        let first_time = timestamps.clone().min().unwrap_or_default();
+        let last_time = timestamps.max().unwrap_or_default();
+        let extent = KeyRunExtent { first_index, last_index, first_time, last_time, level: 0 };
+        let mut entries = entries.into_iter();
+        Self::write_run(directory, keys.len() as u64, extent, || Ok(entries.next()))
+    }
+
+    /// Merges consecutive runs, oldest first. Keeps the newest record of a hash.
+    pub fn merge_runs(runs: &[Self]) -> Result<Self, StorageError> {
+        let (first, last) = (&runs[0], &runs[runs.len() - 1]);
+        let KeyRunExtent { first_index, first_time, level, .. } = first.extent;
+        let extent = KeyRunExtent { first_index, first_time, level: level + 1, ..last.extent };
+        let key_count = runs.iter().map(|run| run.key_count).sum();
+        let mut cursors = runs.iter().map(RunCursor::open).collect::<Result<Vec<_>, _>>()?;
+        Self::write_run(first.file.get_directory(), key_count, extent, || {
+            let heads = cursors.iter().rev().filter_map(|cursor| cursor.entries.last());
+            let Some(&next) = heads.min_by_key(|entry| entry.hash) else { return Ok(None) };
+            for cursor in &mut cursors {
+                if cursor.entries.pop_if(|entry| entry.hash == next.hash).is_some() {
+                    cursor.refill_entries()?;
+                }
+            }
+            Ok(Some(next))
+        })
+    }
+
+    /// `next_entry` returns at most `key_count` entries in hash order.
+    fn write_run(
+        directory: &Arc<Directory>,
+        key_count: u64,
+        extent: KeyRunExtent,
+        mut next_entry: impl FnMut() -> Result<Option<KeyEntry>, StorageError>,
+    ) -> Result<Self, StorageError> {
+        let partition_count = (key_count as usize).div_ceil(KEYS_PER_BUCKET * BUCKETS_PER_PARTITION);
+        let mut partitions = Vec::with_capacity(partition_count);
+        let (file, root) = FileWriter::write_file(directory, FileKind::Keys, |writer| {
+            let (mut pending, mut page, mut bucket) = (next_entry()?, Vec::new(), 0);
+            for _ in 0..partition_count {
+                let mut filter = Filter { pages: Default::default(), bucket_ends: Default::default(), fingerprints: Vec::new() };
+                for (handle, bucket_ends) in filter.pages.iter_mut().zip(&mut filter.bucket_ends) {
+                    for bucket_end in bucket_ends {
+                        while let Some(entry) = pending.filter(|entry| compute_bucket(entry.hash, partition_count) == bucket) {
+                            encode_into(&entry, &mut page);
+                            filter.fingerprints.extend(compute_fingerprint(entry.hash));
+                            pending = next_entry()?;
+                        }
+                        *bucket_end = filter.fingerprints.len() as u32 / 2;
+                        bucket += 1;
+                    }
+                    *handle = writer.write_uncompressed_block(&page)?;
+                    page.clear();
+                }
+                let handle = writer.write_uncompressed_block(&encode_value(&filter))?;
+                let partition = Partition { handle, filter: OnceLock::new() };
+                partition.retain_filter(directory, filter);
+                partitions.push(partition);
+            }
+            assert!(pending.is_none(), "the keys of a run are sorted by hash");
+            writer.write_value(&partitions.iter().map(|partition| partition.handle).collect::<Vec<_>>())
+        })?;
+        Ok(Self { file, root, key_count, extent, partitions: Arc::new(partitions.into()) })
+    }
+
+    pub fn find_key(&self, hash: u128) -> Result<Option<KeyRecord>, StorageError> {
+        let partitions = self.get_partitions()?;
+        let bucket = compute_bucket(hash, partitions.len());
+        let Some(partition) = partitions.get(bucket / BUCKETS_PER_PARTITION) else { return Ok(None) };
+        let find_page = |filter: &Filter| filter.find_page(bucket % BUCKETS_PER_PARTITION, hash);
+        let page = match partition.filter.get() {
+            Some((filter, _)) => find_page(filter),
+            None => self.load_filter(partition, find_page)?,
+        };
+        let Some(page) = page else { return Ok(None) };
+        let entries = self.read_page(&mut self.open_reader(), &page, 0)?;
+        Ok(entries.iter().find(|entry| entry.hash == hash).map(|entry| entry.record))
+    }
+
+    /// Returns whether the run was written, searched or loaded since it was opened.
+    pub fn is_loaded(&self) -> bool {
+        self.partitions.get().is_some()
+    }
+
+    /// Loads the filters, so that lookups on the lane need not.
+    pub fn load_filters(&self) -> Result<(), StorageError> {
+        let mut partitions = self.get_partitions()?.iter().filter(|partition| partition.filter.get().is_none());
+        partitions.try_for_each(|partition| self.load_filter(partition, |_| ()))
+    }
+
+    fn load_filter<T>(&self, partition: &Partition, inspect: impl FnOnce(&Filter) -> T) -> Result<T, StorageError> {
+        let filter = self.open_reader().read_value(&partition.handle)?;
+        let result = inspect(&filter);
+        partition.retain_filter(self.file.get_directory(), filter);
+        Ok(result)
+    }
+
+    fn get_partitions(&self) -> Result<&[Partition], StorageError> {
+        if let Some(partitions) = self.partitions.get() {
+            return Ok(partitions);
+        }
+        let handles: Vec<BlockHandle> = self.open_reader().read_value(&self.root)?;
+        let partitions = handles.into_iter().map(|handle| Partition { handle, filter: OnceLock::new() });
+        Ok(self.partitions.get_or_init(|| partitions.collect()))
+    }
+
+    fn open_reader(&self) -> FileReader<'_> {
+        FileReader::new(&self.file, WriteMode::Buffered)
+    }
+
+    fn read_page(&self, reader: &mut FileReader<'_>, page: &BlockHandle, readahead_end: u64) -> Result<Vec<KeyEntry>, StorageError> {
+        let block = reader.read_block(page, readahead_end)?;
+        decode_sequence(&block).collect::<Result<_, _>>().map_err(|error| self.file.report_damage(error))
+    }
+}
+
+impl Partition {
+    /// Keeps `filter` in memory if the quota allows it.
+    fn retain_filter(&self, directory: &Directory, mut filter: Filter) {
+        let size_bytes = size_of::<Filter>() + filter.fingerprints.len();
+        if let Some(permit) = directory.storage.key_filter_quota.try_acquire(size_bytes as u64) {
+            filter.fingerprints.shrink_to_fit();
+            self.filter.get_or_init(|| (Box::new(filter), permit));
+        }
+    }
+}
+
+/// Reads a run in hash order.
+struct RunCursor<'a> {
+    run: &'a KeyRun,
+    reader: FileReader<'a>,
+    partitions: std::slice::Iter<'a, Partition>,
+    /// The unread entries of the current partition, last first. Empty at the end of the run.
+    entries: Vec<KeyEntry>,
+}
+
+impl<'a> RunCursor<'a> {
+    fn open(run: &'a KeyRun) -> Result<Self, StorageError> {
+        let reader = FileReader::new(&run.file, WriteMode::Direct);
+        let mut cursor = Self { run, reader, partitions: run.get_partitions()?.iter(), entries: Vec::new() };
+        cursor.refill_entries()?;
+        Ok(cursor)
+    }
+
+    #[inline]
+    fn refill_entries(&mut self) -> Result<(), StorageError> {
+        while self.entries.is_empty() && let Some(partition) = self.partitions.next() {
+            let pages = match partition.filter.get() {
+                Some((filter, _)) => filter.pages,
+                None => self.reader.read_value::<Filter>(&partition.handle)?.pages,
+            };
+            for page in &pages {
+                self.entries.extend(self.run.read_page(&mut self.reader, page, u64::MAX)?);
+            }
+            self.entries.reverse();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,165 @@
+//! The manifest: a checkpoint and the files that hold everything applied up to it.
+//!
+//! ```text
+//! "TAILMNFT" | version: u32 | Manifest (postcard) | zeros | XXH3-64 of all preceding bytes
+//! ```
+//!
+//! It is replaced by a rename, after every file that it references is durable.
+
+use std::{path::Path, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    Digest, LogIndex, Term, Timestamp,
+    codec::{decode_prefix, encode_into},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    StorageError,
+    file::{BlockHandle, Directory, FileWriter, STORE_FORMAT_VERSION, StoredFile},
+    fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode},
+    keys::KeyRun,
+    record::Tails,
+    segment::Segment,
+};
+
+pub(crate) const MANIFEST_NAME: &str = "manifest";
+pub(crate) const TEMPORARY_MANIFEST_NAME: &str = "manifest.new";
+const MANIFEST_MAGIC: &[u8; 8] = b"TAILMNFT";
+
+/// The replicated state that is not in the store, after the entry at `index`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: LogIndex,
+    pub term: Term,
+    pub consensus_state: Bytes,
+    pub service_state: Bytes,
+}
+
+/// Committed times. None of them ever decreases.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Times {
+    pub shard_time: Timestamp,
+    pub horizon_start: Timestamp,
+    pub key_expiry: Timestamp,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Blob {
+    pub digest: Digest,
+    pub file: Arc<StoredFile>,
+    pub content: BlockHandle,
+}
+
+/// An object in the archive whose segment was trimmed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ExpiredObject {
+    pub name: String,
+    /// In shard time.
+    pub delete_at: Timestamp,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    /// `None` before the first seal.
+    pub checkpoint: Option<Checkpoint>,
+    /// At the checkpoint.
+    pub times: Times,
+    /// At the checkpoint, by workload index.
+    pub tails: Arc<Vec<Tails>>,
+    /// In log order.
+    pub segments: Vec<Segment>,
+    /// In log order.
+    pub key_runs: Vec<KeyRun>,
+    pub blobs: Vec<Blob>,
+    pub expired_objects: Vec<ExpiredObject>,
+}
+
+impl Manifest {
+    pub fn get_index(&self) -> LogIndex {
+        self.checkpoint.as_ref().map_or(LogIndex(0), |checkpoint| checkpoint.index)
+    }
+
+    pub fn get_output_tail(&self) -> u64 {
+        self.segments.last().map_or(0, |segment| segment.extent.sequence_end)
+    }
+
+    pub fn find_blob(&self, digest: &Digest) -> Option<&Blob> {
+        self.blobs.iter().find(|blob| blob.digest == *digest)
+    }
+
+    pub fn list_files(&self) -> impl Iterator<Item = &Arc<StoredFile>> {
+        let segments = self.segments.iter().map(|segment| &segment.file);
+        let key_runs = self.key_runs.iter().map(|run| &run.file);
+        segments.chain(key_runs).chain(self.blobs.iter().map(|blob| &blob.file))
+    }
+
+    /// In the order of [`Self::list_files`].
+    pub fn list_files_mut(&mut self) -> impl Iterator<Item = &mut Arc<StoredFile>> {
+        let segments = self.segments.iter_mut().map(|segment| &mut segment.file);
+        let key_runs = self.key_runs.iter_mut().map(|run| &mut run.file);
+        segments.chain(key_runs).chain(self.blobs.iter_mut().map(|blob| &mut blob.file))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = [&MANIFEST_MAGIC[..], &STORE_FORMAT_VERSION.to_le_bytes()].concat();
+        encode_into(self, &mut bytes);
+        let checksum_size = size_of::<u64>();
+        bytes.resize((bytes.len() + checksum_size).next_multiple_of(BLOCK_SIZE_BYTES) - checksum_size, 0);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Returns a manifest whose files are not attached. `path` is for error messages.
+    pub fn decode(bytes: &[u8], path: &Path) -> Result<Self, StorageError> {
+        let split_parts = || {
+            let (content, checksum) = bytes.split_last_chunk()?;
+            let (version, body) = content.strip_prefix(MANIFEST_MAGIC)?.split_first_chunk()?;
+            (xxh3_64(content) == u64::from_le_bytes(*checksum)).then(|| (u32::from_le_bytes(*version), body))
+        };
+        match split_parts() {
+            None => Err(StorageError::new_corrupt(path, "manifest checksum mismatch")),
+            Some((STORE_FORMAT_VERSION, mut body)) => {
+                decode_prefix(&mut body).map_err(|error| StorageError::new_corrupt(path, error))
+            }
+            Some((actual, _)) => {
+                let (path, expected) = (path.to_owned(), STORE_FORMAT_VERSION);
+                Err(StorageError::UnsupportedVersion { path, expected, actual })
+            }
+        }
+    }
+
+    /// Reads the manifest in `directory`, bypassing the page cache. Its files are not attached.
+    pub fn read(file_system: &dyn FileSystem, directory: &Path) -> Result<Self, StorageError> {
+        let path = directory.join(MANIFEST_NAME);
+        let read_bytes = || {
+            let file = file_system.open_file(&path, WriteMode::Direct)?;
+            let size_bytes = file.get_size_bytes()? as usize;
+            let mut bytes = AlignedBuffer::new_zeroed(size_bytes - size_bytes % BLOCK_SIZE_BYTES);
+            file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+        };
+        Self::decode(&read_bytes().map_err(StorageError::wrap_read(&path))?, &path)
+    }
+
+    /// Durably replaces the manifest. After a non-fatal error the previous manifest is in effect.
+    pub fn write(&self, directory: &Directory) -> Result<(), StorageError> {
+        let path = directory.path.join(MANIFEST_NAME);
+        let temporary_path = directory.path.join(TEMPORARY_MANIFEST_NAME);
+        let mut writer = FileWriter::create(directory, temporary_path.clone())?;
+        writer.write_bytes(&self.encode())?;
+        writer.finish()?;
+        // Makes the names of new files durable before a manifest that references them.
+        directory.sync_entries()?;
+        let rename = || directory.storage.file_system.rename_file(&temporary_path, &path);
+        directory.change_entry("replace", &path, rename).map_err(|error| match error {
+            // Either manifest can be in effect, so no file can be deleted safely.
+            StorageError::Io { source, .. } if source.kind() != std::io::ErrorKind::StorageFull => {
+                StorageError::wrap_sync(&path)(source)
+            }
+            other => other,
+        })?;
+        directory.sync_entries()
+    }
+}

@@ -1,0 +1,186 @@
+//! Rewrites consecutive segments as one, for merges and for trimming.
+//!
+//! A block of a single workload and a full output table are copied without recompression.
+
+use super::{Access, BlockEntry, Extent, Segment, SegmentReader, SegmentWriter, Selection, Stage, Table};
+use crate::{
+    StorageError,
+    record::{RecordCodec, Stream, Tails},
+};
+
+const KEYED_STREAMS: [Stream; 3] = [Stream::Inputs, Stream::Chunks, Stream::Snapshots];
+
+/// Merges `segments`, which follow `previous`. Thins their snapshots if `stage` is `Final`.
+pub(crate) fn merge_segments(
+    previous: Option<&Segment>,
+    segments: &[Segment],
+    stage: Stage,
+) -> Result<Segment, StorageError> {
+    let last = segments.last().expect("a merge has at least one segment");
+    let directory = last.file.get_directory();
+    let config = &directory.storage.config;
+    let selection = if stage == Stage::Final {
+        let previous_tails = previous.map(read_tails).transpose()?.unwrap_or_default();
+        Selection::select_for_thinning(segments, &previous_tails, config.max_thinned_gap_inputs)?
+    } else {
+        Selection::default()
+    };
+    let Extent { first_index, first_sequence, .. } = segments[0].extent;
+    let extent = Extent { first_index, first_sequence, ..last.extent };
+    SegmentWriter::write_segment(directory, extent, stage, &read_tails(last)?, |writer| {
+        for stream in KEYED_STREAMS {
+            let tables = list_tables(segments, stream)?;
+            merge_tables(writer, stream, open_cursors(&tables)?, &selection)?;
+        }
+        let output_tables = list_tables(segments, Stream::Outputs)?;
+        let mut tables = output_tables.as_slice();
+        while let Some((_, first_table)) = tables.first() {
+            let mut size_bytes = first_table.raw_bytes;
+            let fitting_tables = tables[1..].iter().take_while(|(_, table)| {
+                size_bytes += table.raw_bytes;
+                size_bytes <= config.output_table_size_bytes
+            });
+            let (group, remainder) = tables.split_at(1 + fitting_tables.count());
+            match group {
+                [(segment, table)] => copy_table(writer, segment, table)?,
+                _ => merge_tables(writer, Stream::Outputs, open_cursors(group)?, &selection)?,
+            }
+            tables = remainder;
+        }
+        Ok(())
+    })
+}
+
+/// Replaces `segments`, which start the history and end before the horizon, with a base segment.
+pub(crate) fn trim_segments(segments: &[Segment]) -> Result<Segment, StorageError> {
+    let last = segments.last().expect("a trim has at least one segment");
+    let selection = Selection::select_for_trimming(segments)?;
+    let first_index = segments[0].extent.first_index;
+    let extent = Extent { first_index, first_sequence: last.extent.sequence_end, ..last.extent };
+    let directory = last.file.get_directory();
+    SegmentWriter::write_segment(directory, extent, Stage::Base, &read_tails(last)?, |writer| {
+        for stream in KEYED_STREAMS {
+            let (mut cursors, mut previous_tails) = (Vec::new(), Vec::new());
+            for segment in segments {
+                let tails = read_tails(segment)?;
+                for mut cursor in open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)? {
+                    let is_needed = |entry: &_| selection.is_block_needed(stream, entry, &previous_tails, &tails);
+                    cursor.entries.retain(is_needed);
+                    cursors.push(cursor);
+                }
+                previous_tails = tails;
+            }
+            merge_tables(writer, stream, cursors, &selection)?;
+        }
+        Ok(())
+    })
+}
+
+fn read_tails(segment: &Segment) -> Result<Vec<Tails>, StorageError> {
+    SegmentReader::new(segment, Access::Bulk).read_all_tails()
+}
+
+fn list_tables(segments: &[Segment], stream: Stream) -> Result<Vec<(&Segment, Table)>, StorageError> {
+    let mut tables = Vec::new();
+    for segment in segments {
+        let root = SegmentReader::new(segment, Access::Bulk).read_root()?;
+        tables.extend(root.list_tables(stream).map(|table| (segment, *table)));
+    }
+    Ok(tables)
+}
+
+fn copy_table(writer: &mut SegmentWriter<'_>, segment: &Segment, table: &Table) -> Result<(), StorageError> {
+    let mut reader = SegmentReader::new(segment, Access::Bulk);
+    for entry in reader.read_block_index(table)?.iter() {
+        writer.copy_block(entry, reader.read_stored_block(&entry.handle, table.block_index.offset)?)?;
+    }
+    writer.finish_table(table.stream)
+}
+
+/// `cursors` are in log order, so concatenating them for each workload sorts its records.
+fn merge_tables(
+    writer: &mut SegmentWriter<'_>,
+    stream: Stream,
+    mut cursors: Vec<TableCursor<'_>>,
+    selection: &Selection,
+) -> Result<(), StorageError> {
+    while let Some(workload) = cursors.iter().filter_map(TableCursor::peek_workload).min() {
+        for cursor in &mut cursors {
+            cursor.copy_workload(writer, workload, stream, selection)?;
+        }
+    }
+    writer.finish_table(stream)
+}
+
+fn open_cursors<'a>(tables: &[(&'a Segment, Table)]) -> Result<Vec<TableCursor<'a>>, StorageError> {
+    let open_cursor = |&(segment, table): &(&'a Segment, Table)| {
+        let mut reader = SegmentReader::new(segment, Access::Bulk);
+        Ok(TableCursor {
+            entries: reader.read_block_index(&table)?.iter().rev().copied().collect(),
+            reader,
+            readahead_end: table.block_index.offset,
+            block: Vec::new(),
+            block_position: 0,
+            codec: RecordCodec::default(),
+            block_workload: None,
+        })
+    };
+    tables.iter().map(open_cursor).collect()
+}
+
+struct TableCursor<'a> {
+    reader: SegmentReader<'a>,
+    readahead_end: u64,
+    /// The unread blocks, last first.
+    entries: Vec<BlockEntry>,
+    block: Vec<u8>,
+    block_position: usize,
+    codec: RecordCodec,
+    /// The workload of the record at `block_position`, if one remains.
+    block_workload: Option<u32>,
+}
+
+impl TableCursor<'_> {
+    fn peek_workload(&self) -> Option<u32> {
+        self.block_workload.or_else(|| Some(self.entries.last()?.first.workload))
+    }
+
+    fn copy_workload(
+        &mut self,
+        writer: &mut SegmentWriter<'_>,
+        workload: u32,
+        stream: Stream,
+        selection: &Selection,
+    ) -> Result<(), StorageError> {
+        let keys = selection.get_keys(workload, stream);
+        let min_copied_bytes = self.reader.segment.file.get_directory().storage.config.block_size_bytes;
+        while self.peek_workload() == Some(workload) {
+            if self.block_workload.take().is_none() {
+                let entry = self.entries.pop().expect("peek_workload found a block");
+                if entry.has_single_workload()
+                    && entry.handle.raw_bytes as usize >= min_copied_bytes
+                    && keys.covers(entry.first.key, entry.last.key)
+                {
+                    writer.copy_block(&entry, self.reader.read_stored_block(&entry.handle, self.readahead_end)?)?;
+                    continue;
+                }
+                self.block = self.reader.read_block(&entry.handle, self.readahead_end)?;
+                (self.block_position, self.codec) = (0, RecordCodec::default());
+            }
+            let mut remainder = &self.block[self.block_position..];
+            while !remainder.is_empty() {
+                let mut codec = self.codec;
+                let record = codec.decode_record(&mut remainder).map_err(self.reader.wrap_decode())?;
+                if record.id.workload != workload {
+                    self.block_workload = Some(record.id.workload);
+                    break;
+                }
+                (self.block_position, self.codec) = (self.block.len() - remainder.len(), codec);
+                if keys.intersects(record.id.key, record.id.key) {
+                    writer.append_record(&record)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! Segments: the records of a contiguous range of log indexes, sorted by workload and key.
+//!
+//! ```text
+//! manifest -> root -> table -> block index -> data blocks
+//!                  -> tail pages
+//! ```
+//!
+//! A segment has at most one table for each stream, except that its outputs are divided into
+//! tables of contiguous sequences, so that a subscription decodes one table at a time. The tail
+//! pages cover every workload, also one without records in the segment, so that a binary search
+//! over the segments finds any offset or time without an index in memory.
+
+mod merge;
+mod reader;
+mod retention;
+mod writer;
+
+use std::sync::Arc;
+
+pub(crate) use merge::{merge_segments, trim_segments};
+pub(crate) use reader::{Access, SegmentReader};
+pub(crate) use retention::{Selection, SnapshotReferences};
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{LogIndex, Timestamp};
+pub(crate) use writer::{SegmentWriter, write_memtable};
+
+use crate::{
+    file::{BlockHandle, StoredFile},
+    record::{RecordId, Stream},
+};
+
+const WORKLOADS_PER_TAIL_PAGE: usize = 256;
+
+/// A segment's entry in the manifest.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    /// The segment, or its stub if it is archived.
+    pub file: Arc<StoredFile>,
+    pub root: BlockHandle,
+    pub raw_bytes: u64,
+    pub extent: Extent,
+    pub stage: Stage,
+}
+
+/// The part of the shard's history that a segment covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub first_index: LogIndex,
+    pub last_index: LogIndex,
+    pub first_sequence: u64,
+    pub sequence_end: u64,
+    /// The shard time at `last_index`.
+    pub sealed_at: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// Will be merged with neighbours that have the same `window_end`.
+    Mergeable { level: u8, window_end: Timestamp },
+    Final,
+    Archived(ArchivedObject),
+    /// The first segment after a trim: what replays need from before the horizon. Always local.
+    Base,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ArchivedObject {
+    pub hash: u128,
+    pub size_bytes: u64,
+    /// A [`StubMap`] in the stub.
+    pub stub_map: BlockHandle,
+}
+
+/// For each block that a stub holds, its offset in the segment and in the stub. Sorted.
+pub(crate) type StubMap = Vec<(u64, u64)>;
+
+impl Segment {
+    /// Returns the hash of the complete segment, wherever it is stored.
+    pub fn get_hash(&self) -> u128 {
+        match self.stage {
+            Stage::Archived(object) => object.hash,
+            _ => self.file.hash,
+        }
+    }
+
+    pub fn is_archived(&self) -> bool {
+        matches!(self.stage, Stage::Archived(_))
+    }
+
+    /// Returns the segment's name in the archive, which is equal on all replicas.
+    pub fn get_object_name(&self) -> String {
+        let group = self.file.get_directory().group;
+        let (first, last) = (self.extent.first_index.0, self.extent.last_index.0);
+        format!("shard-{group}/{first:016}-{last:016}-{:032x}.segment", self.get_hash())
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Root {
+    /// The output tables are in sequence order.
+    pub tables: Vec<Table>,
+    /// Each is a `Vec<Tails>` of [`WORKLOADS_PER_TAIL_PAGE`] workloads, or fewer in the last.
+    pub tail_pages: Vec<BlockHandle>,
+}
+
+impl Root {
+    pub fn list_tables(&self, stream: Stream) -> impl Iterator<Item = &Table> {
+        self.tables.iter().filter(move |table| table.stream == stream)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Table {
+    pub stream: Stream,
+    pub record_count: u64,
+    pub raw_bytes: u64,
+    /// A `Vec<BlockEntry>`, which directly follows the table's last data block.
+    pub block_index: BlockHandle,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct BlockEntry {
+    pub first: RecordId,
+    pub last: RecordId,
+    pub record_count: u32,
+    pub handle: BlockHandle,
+}
+
+impl BlockEntry {
+    pub fn has_single_workload(&self) -> bool {
+        self.first.workload == self.last.workload
+    }
+}

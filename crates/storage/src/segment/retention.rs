@@ -1,0 +1,165 @@
+//! Selects the records that thinning, trimming and archiving keep.
+//!
+//! # Invariant
+//!
+//! A snapshot references only chunks of its workload's previous snapshot and chunks appended after
+//! that snapshot. So the chunks of one snapshot and all later chunks serve every later snapshot.
+
+use tailfold_protocol::{
+    codec::{DecodeError, decode_value},
+    step::SnapshotRecord,
+};
+
+use super::{Access, BlockEntry, Segment, SegmentReader};
+use crate::{
+    StorageError,
+    record::{Record, Stream, Tails, get_tail},
+};
+
+/// Thinning keeps at least one of this many consecutive snapshots. Agents space snapshots by
+/// replay cost, so this bounds the replay of a guest whose inputs are expensive.
+const MAX_THINNING_RATIO: usize = 8;
+
+/// What a snapshot needs from the other streams.
+#[derive(Clone)]
+pub(crate) struct SnapshotReferences {
+    next_input_offset: u64,
+    /// The chunk tail when the snapshot was committed.
+    chunk_tail: u64,
+    chunk_offsets: Vec<u64>,
+}
+
+impl SnapshotReferences {
+    pub fn decode(record: &Record<'_>) -> Result<Self, DecodeError> {
+        let snapshot: SnapshotRecord = decode_value(record.payload)?;
+        let chunk_offsets = snapshot.chunk_offsets.iter().map(|offset| offset.0).collect();
+        Ok(Self { next_input_offset: record.id.key, chunk_tail: record.id.order, chunk_offsets })
+    }
+
+    /// Returns the snapshots in `segments` by workload index, oldest first.
+    fn read_all(segments: &[Segment], should_keep_older: bool) -> Result<Vec<Vec<Self>>, StorageError> {
+        let mut workloads = Vec::<Vec<Self>>::new();
+        for segment in segments {
+            let mut reader = SegmentReader::new(segment, Access::Bulk);
+            for table in reader.read_root()?.list_tables(Stream::Snapshots) {
+                reader.scan_table(table, |record| {
+                    let workload = record.id.workload as usize;
+                    workloads.resize(workloads.len().max(workload + 1), Vec::new());
+                    if !should_keep_older {
+                        workloads[workload].clear();
+                    }
+                    workloads[workload].push(Self::decode(record)?);
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(workloads)
+    }
+}
+
+/// The keys in `listed`, which is sorted, and every key from `start`. The default is every key.
+#[derive(Clone, Default)]
+pub(super) struct KeySet {
+    listed: Vec<u64>,
+    start: u64,
+}
+
+impl KeySet {
+    fn new(listed: impl IntoIterator<Item = u64>, start: u64) -> Self {
+        let mut listed: Vec<_> = listed.into_iter().collect();
+        listed.sort_unstable();
+        Self { listed, start }
+    }
+
+    /// Returns whether the set contains a key in `first..=last`.
+    #[inline]
+    pub fn intersects(&self, first: u64, last: u64) -> bool {
+        let find_listed = || self.listed.get(self.listed.partition_point(|&key| key < first));
+        last >= self.start || find_listed().is_some_and(|&key| key <= last)
+    }
+
+    /// Returns true only if the set contains every key in `first..=last`.
+    pub fn covers(&self, first: u64, last: u64) -> bool {
+        first >= self.start || (first == last && self.intersects(first, last))
+    }
+}
+
+/// The kept keys by workload index and stream. The default keeps everything.
+#[derive(Default)]
+pub(crate) struct Selection(Vec<[KeySet; 4]>);
+
+impl Selection {
+    /// Keeps each workload's last snapshot in `segments` and what a replay from it needs.
+    pub(super) fn select_for_trimming(segments: &[Segment]) -> Result<Self, StorageError> {
+        let workloads = SnapshotReferences::read_all(segments, false)?;
+        Ok(Self::select_from_snapshots(workloads.into_iter().map(|mut snapshots| snapshots.pop())))
+    }
+
+    /// Keeps one snapshot of each workload, its chunks, and all later inputs, chunks and snapshots.
+    pub fn select_from_snapshots(snapshots: impl IntoIterator<Item = Option<SnapshotReferences>>) -> Self {
+        let select_keys = |snapshot: SnapshotReferences| {
+            let offsets = KeySet::new([], snapshot.next_input_offset);
+            let chunks = KeySet::new(snapshot.chunk_offsets, snapshot.chunk_tail);
+            [offsets.clone(), KeySet::default(), chunks, offsets]
+        };
+        Self(snapshots.into_iter().map(|snapshot| snapshot.map(select_keys).unwrap_or_default()).collect())
+    }
+
+    /// Keeps all inputs, each workload's last snapshot in `segments`, and enough of the others
+    /// that no new gap exceeds `max_gap_inputs`. `previous_tails` precede `segments`.
+    pub(super) fn select_for_thinning(
+        segments: &[Segment],
+        previous_tails: &[Tails],
+        max_gap_inputs: u64,
+    ) -> Result<Self, StorageError> {
+        let select_keys = |(snapshots, workload): (&Vec<SnapshotReferences>, u32)| {
+            let Some(last) = snapshots.last() else { return Default::default() };
+            let previous_tail = get_tail(previous_tails, workload, Stream::Snapshots);
+            let (mut kept_offset, mut dropped_count) = (previous_tail.key_end.saturating_sub(1), 0);
+            let mut kept = vec![last];
+            for [snapshot, next] in snapshots.array_windows() {
+                dropped_count += 1;
+                if dropped_count == MAX_THINNING_RATIO || next.next_input_offset - kept_offset > max_gap_inputs {
+                    kept.push(snapshot);
+                    (kept_offset, dropped_count) = (snapshot.next_input_offset, 0);
+                }
+            }
+            let chunk_offsets = kept.iter().flat_map(|snapshot| snapshot.chunk_offsets.iter().copied());
+            let offsets = kept.iter().map(|snapshot| snapshot.next_input_offset);
+            [
+                KeySet::default(),
+                KeySet::default(),
+                KeySet::new(chunk_offsets, last.chunk_tail),
+                KeySet::new(offsets, last.next_input_offset),
+            ]
+        };
+        let workloads = SnapshotReferences::read_all(segments, true)?;
+        Ok(Self(workloads.iter().zip(0..).map(select_keys).collect()))
+    }
+
+    pub(super) fn get_keys(&self, workload: u32, stream: Stream) -> &KeySet {
+        static ALL_KEYS: KeySet = KeySet { listed: Vec::new(), start: 0 };
+        self.0.get(workload as usize).map_or(&ALL_KEYS, |sets| &sets[stream as usize])
+    }
+
+    /// Returns false only if the block has no kept record. The tails precede and end its segment.
+    pub fn is_block_needed(
+        &self,
+        stream: Stream,
+        entry: &BlockEntry,
+        previous_tails: &[Tails],
+        tails: &[Tails],
+    ) -> bool {
+        (entry.first.workload..=entry.last.workload).any(|workload| {
+            let first = match workload == entry.first.workload {
+                true => entry.first.key,
+                false => get_tail(previous_tails, workload, stream).key_end,
+            };
+            let end = match workload == entry.last.workload {
+                true => entry.last.key + 1,
+                false => get_tail(tails, workload, stream).key_end,
+            };
+            first < end && self.get_keys(workload, stream).intersects(first, end - 1)
+        })
+    }
+}

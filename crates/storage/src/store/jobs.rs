@@ -1,0 +1,360 @@
+//! Starts the store's jobs and applies their results on the lane.
+//!
+//! At most one job of each [`Task`] runs at a time. A job only writes new files, so a failed or
+//! outdated one is discarded and its files are deleted. A failed job is retried after a delay,
+//! unless an fsync failed.
+
+use std::{
+    io,
+    sync::{Arc, mpsc},
+};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tailfold_protocol::{
+    MonotonicTime,
+    machine::{Executor, JobClass},
+    time::select_earliest,
+};
+
+use super::{GroupStore, policy};
+use crate::{
+    StorageError,
+    archive::{archive_segment, delete_objects},
+    file::{Directory, StoredFile},
+    keys::KeyRun,
+    manifest::{ExpiredObject, Manifest},
+    segment::{Segment, Stage, merge_segments, trim_segments},
+};
+
+/// The retry delay doubles with each consecutive failure, up to this many times.
+const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+const MAX_DELETED_OBJECT_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Task {
+    Flush,
+    WriteManifest,
+    RemoveFiles,
+    MergeSegments,
+    MaintainKeys,
+    Trim,
+    Archive,
+    DeleteObjects,
+    Scrub,
+}
+
+const TASK_COUNT: usize = Task::Scrub as usize + 1;
+
+/// Applies a job's result to the store.
+pub(super) type Completion = Box<dyn FnOnce(&mut GroupStore) + Send>;
+type JobResult = (Task, Result<Completion, StorageError>);
+
+#[derive(Clone, Copy, Default)]
+struct TaskState {
+    is_running: bool,
+    not_before: Option<MonotonicTime>,
+    failure_count: u32,
+}
+
+pub(super) struct Scheduler {
+    executor: Arc<dyn Executor>,
+    pub random: SmallRng,
+    sender: mpsc::Sender<JobResult>,
+    receiver: mpsc::Receiver<JobResult>,
+    tasks: [TaskState; TASK_COUNT],
+    is_scheduling_requested: bool,
+    deadline: Option<MonotonicTime>,
+    /// The time of the current `poll`.
+    now: MonotonicTime,
+}
+
+impl Scheduler {
+    pub fn new(executor: Arc<dyn Executor>, seed: u64) -> Self {
+        let (sender, receiver) = mpsc::channel();
+        Self {
+            executor,
+            random: SmallRng::seed_from_u64(seed),
+            sender,
+            receiver,
+            tasks: Default::default(),
+            is_scheduling_requested: true,
+            deadline: None,
+            now: MonotonicTime::default(),
+        }
+    }
+
+    pub fn request_scheduling(&mut self) {
+        self.is_scheduling_requested = true;
+    }
+
+    pub fn wake_lane(&self) {
+        self.executor.get_waker().wake();
+    }
+
+    pub fn is_ready(&self, task: Task) -> bool {
+        let state = self.tasks[task as usize];
+        !state.is_running && state.not_before.is_none()
+    }
+
+    /// Delays the next job of `task` by 50% to 150% of `delay`.
+    pub fn delay_task(&mut self, task: Task, delay: std::time::Duration) {
+        let delay = delay.mul_f64(self.random.random_range(0.5..1.5));
+        self.tasks[task as usize].not_before = Some(self.now + delay);
+    }
+
+    pub fn spawn_job(
+        &mut self,
+        task: Task,
+        class: JobClass,
+        job: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
+    ) {
+        self.tasks[task as usize].is_running = true;
+        let sender = self.sender.clone();
+        // The receiver is gone only if the store was dropped.
+        self.executor.spawn(class, Box::new(move || drop(sender.send((task, job())))));
+    }
+}
+
+impl GroupStore {
+    /// Applies the results of jobs and starts new ones. Returns the next deadline. An error is
+    /// fatal for the node.
+    pub fn poll(&mut self, now: MonotonicTime) -> Result<Option<MonotonicTime>, StorageError> {
+        self.scheduler.now = now;
+        while let Ok((task, result)) = self.scheduler.receiver.try_recv() {
+            self.complete_job(task, result)?;
+        }
+        if self.directory.take_change_flag() {
+            self.update_corruption();
+            self.scheduler.request_scheduling();
+        }
+        let is_due = self.scheduler.deadline.is_some_and(|deadline| deadline <= now);
+        if std::mem::take(&mut self.scheduler.is_scheduling_requested) || is_due {
+            for state in &mut self.scheduler.tasks {
+                state.not_before.take_if(|time| *time <= now);
+            }
+            self.start_jobs();
+            let times = self.scheduler.tasks.iter().map(|state| state.not_before);
+            self.scheduler.deadline = times.fold(None, select_earliest);
+        }
+        Ok(self.scheduler.deadline)
+    }
+
+    fn complete_job(&mut self, task: Task, result: Result<Completion, StorageError>) -> Result<(), StorageError> {
+        let failure_count = std::mem::take(&mut self.scheduler.tasks[task as usize]).failure_count;
+        self.scheduler.request_scheduling();
+        match result {
+            Ok(completion) => completion(self),
+            Err(error) if error.is_fatal() => return Err(error),
+            Err(error) => {
+                tracing::warn!(group = %self.directory.group, ?task, %error, "a storage job failed and will be retried");
+                let factor = 1 << failure_count.min(MAX_BACKOFF_DOUBLINGS);
+                self.scheduler.delay_task(task, self.directory.storage.config.retry_delay * factor);
+                self.scheduler.tasks[task as usize].failure_count = failure_count.saturating_add(1);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_jobs(&mut self) {
+        type StartJob = fn(&mut GroupStore) -> Option<()>;
+        let essential_tasks: [(Task, StartJob); 4] = [
+            (Task::Flush, Self::start_flush),
+            (Task::WriteManifest, Self::start_manifest_write),
+            (Task::RemoveFiles, Self::start_file_removal),
+            (Task::Scrub, Self::start_scrub),
+        ];
+        let rewriting_tasks: [(Task, StartJob); 5] = [
+            (Task::MergeSegments, Self::start_segment_merge),
+            (Task::MaintainKeys, Self::start_key_maintenance),
+            (Task::Trim, Self::start_trim),
+            (Task::Archive, Self::start_archival),
+            (Task::DeleteObjects, Self::start_object_deletion),
+        ];
+        // A repair needs file boundaries at a peer's checkpoint, which a merge would remove.
+        let rewriting_tasks = if self.corruption.is_none() { &rewriting_tasks[..] } else { &[] };
+        for (task, start_job) in essential_tasks.iter().chain(rewriting_tasks) {
+            if self.scheduler.is_ready(*task) {
+                start_job(self);
+            }
+        }
+    }
+
+    fn start_flush(&mut self) -> Option<()> {
+        let (sealed, directory) = (self.sealed.front()?.clone(), self.directory.clone());
+        self.scheduler.spawn_job(Task::Flush, JobClass::Background, move || {
+            let files = sealed.write_files(&directory)?;
+            Ok(Box::new(move |store| {
+                if store.sealed.pop_front_if(|front| Arc::ptr_eq(front, &sealed)).is_some() {
+                    store.edit_manifest(|manifest| sealed.extend_manifest(manifest, files));
+                }
+            }))
+        });
+        Some(())
+    }
+
+    fn start_manifest_write(&mut self) -> Option<()> {
+        (!Arc::ptr_eq(&self.manifest, &self.durable_manifest)).then_some(())?;
+        let (manifest, directory) = (self.manifest.clone(), self.directory.clone());
+        self.scheduler.spawn_job(Task::WriteManifest, JobClass::Background, move || {
+            manifest.write(&directory)?;
+            Ok(Box::new(move |store| store.durable_manifest = manifest))
+        });
+        Some(())
+    }
+
+    fn start_file_removal(&mut self) -> Option<()> {
+        let paths = Some(self.directory.take_unreferenced_paths()).filter(|paths| !paths.is_empty())?;
+        let directory = self.directory.clone();
+        self.scheduler.spawn_job(Task::RemoveFiles, JobClass::Background, move || {
+            for path in &paths {
+                let remove = || match directory.storage.file_system.remove_file(path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                    result => result,
+                };
+                if let Err(error) = directory.change_entry("remove", path, remove) {
+                    tracing::warn!(%error, "an unreferenced file stays until the next start");
+                }
+            }
+            Ok(Box::new(|_| ()))
+        });
+        Some(())
+    }
+
+    fn start_segment_merge(&mut self) -> Option<()> {
+        let flushed_time = self.sealed.front().map_or(self.times, |sealed| sealed.times).shard_time;
+        let config = &self.directory.storage.config;
+        let (range, stage) = policy::select_merge(&self.manifest.segments, config, flushed_time)?;
+        let previous = self.manifest.segments[..range.start].last().cloned();
+        let (inputs, directory) = (self.manifest.segments[range].to_vec(), self.directory.clone());
+        self.scheduler.spawn_job(Task::MergeSegments, JobClass::Maintenance, move || {
+            check_free_space(&directory, inputs.iter().map(|segment| &segment.file))?;
+            let merged = merge_segments(previous.as_ref(), &inputs, stage)?;
+            Ok(Box::new(move |store| store.replace_segments(&inputs, merged, |_| ())))
+        });
+        Some(())
+    }
+
+    fn start_key_maintenance(&mut self) -> Option<()> {
+        let unloaded: Vec<_> = self.manifest.key_runs.iter().filter(|run| !run.is_loaded()).cloned().collect();
+        if !unloaded.is_empty() {
+            self.scheduler.spawn_job(Task::MaintainKeys, JobClass::Maintenance, move || {
+                unloaded.iter().try_for_each(KeyRun::load_filters)?;
+                Ok(Box::new(|_| ()))
+            });
+            return Some(());
+        }
+        let inputs = policy::select_key_merge(&self.manifest.key_runs, &self.times)?.to_vec();
+        let directory = self.directory.clone();
+        self.scheduler.spawn_job(Task::MaintainKeys, JobClass::Maintenance, move || {
+            check_free_space(&directory, inputs.iter().map(|run| &run.file))?;
+            let merged = KeyRun::merge_runs(&inputs)?;
+            Ok(Box::new(move |store| {
+                if let Some(range) = find_files(&store.manifest.key_runs, &inputs, |run| run.file.id) {
+                    store.edit_manifest(|manifest| drop(manifest.key_runs.splice(range, [merged])));
+                }
+            }))
+        });
+        Some(())
+    }
+
+    fn start_trim(&mut self) -> Option<()> {
+        let inputs = policy::select_trim(&self.manifest.segments, &self.times)?.to_vec();
+        let storage = &self.directory.storage;
+        let delete_at = self.times.shard_time.saturating_add(storage.config.archive_deletion_delay);
+        // Another replica can have archived a segment that this one holds locally.
+        let expired_objects: Vec<_> = (inputs.iter())
+            .filter(|segment| storage.archive.is_some() && segment.stage != Stage::Base)
+            .map(|segment| ExpiredObject { name: segment.get_object_name(), delete_at })
+            .collect();
+        let is_remote = inputs.iter().any(Segment::is_archived);
+        let job = move || -> Result<Completion, StorageError> {
+            let base = trim_segments(&inputs)?;
+            Ok(Box::new(move |store| {
+                store.replace_segments(&inputs, base, |manifest| manifest.expired_objects.extend(expired_objects));
+            }))
+        };
+        if is_remote {
+            return self.spawn_archive_job(Task::Trim, job);
+        }
+        self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, job);
+        Some(())
+    }
+
+    fn start_archival(&mut self) -> Option<()> {
+        let archive = self.directory.storage.archive.clone()?;
+        let index = policy::select_archival(&self.manifest.segments, &self.directory.storage.config, &self.times)?;
+        let manifest = self.manifest.clone();
+        self.spawn_archive_job(Task::Archive, move || {
+            let archived = archive_segment(&*archive, &manifest, index)?;
+            Ok(Box::new(move |store| {
+                // A stub holds the latest snapshots as of `manifest`, so it fits no earlier one.
+                if store.manifest.get_index() >= manifest.get_index() {
+                    store.replace_segments(&manifest.segments[index..=index], archived, |_| ());
+                }
+            }))
+        })
+    }
+
+    fn start_object_deletion(&mut self) -> Option<()> {
+        let archive = self.directory.storage.archive.clone()?;
+        // The durable manifest must not reference an object when it is deleted.
+        Arc::ptr_eq(&self.manifest, &self.durable_manifest).then_some(())?;
+        let objects = self.manifest.expired_objects.iter().filter(|object| object.delete_at <= self.times.shard_time);
+        let names: Vec<_> = objects.take(MAX_DELETED_OBJECT_COUNT).map(|object| object.name.clone()).collect();
+        names.first()?;
+        self.spawn_archive_job(Task::DeleteObjects, move || {
+            delete_objects(&*archive, &names)?;
+            Ok(Box::new(move |store| {
+                store.edit_manifest(|manifest| manifest.expired_objects.retain(|object| !names.contains(&object.name)));
+            }))
+        })
+    }
+
+    /// Delays `task` instead if the node runs too many jobs that use the archive.
+    fn spawn_archive_job(
+        &mut self,
+        task: Task,
+        job: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
+    ) -> Option<()> {
+        let storage = &self.directory.storage;
+        let Some(permit) = storage.archive_job_quota.try_acquire(1) else {
+            self.scheduler.delay_task(task, storage.config.retry_delay / 4);
+            return None;
+        };
+        self.scheduler.spawn_job(task, JobClass::Archive, move || {
+            let _permit = permit;
+            job()
+        });
+        Some(())
+    }
+
+    /// Does nothing if another job or a transfer has replaced one of `inputs`.
+    fn replace_segments(&mut self, inputs: &[Segment], output: Segment, edit: impl FnOnce(&mut Manifest)) {
+        if let Some(range) = find_files(&self.manifest.segments, inputs, |segment| segment.file.id) {
+            self.edit_manifest(|manifest| {
+                manifest.segments.splice(range, [output]);
+                edit(manifest);
+            });
+        }
+    }
+}
+
+/// Returns the range of `items` that has the file ids of `expected`.
+fn find_files<T>(items: &[T], expected: &[T], get_id: fn(&T) -> u64) -> Option<std::ops::Range<usize>> {
+    let is_expected = |window: &[T]| window.iter().map(get_id).eq(expected.iter().map(get_id));
+    items.windows(expected.len()).position(is_expected).map(|start| start..start + expected.len())
+}
+
+/// Keeps a merge, which can wait, from taking the last space from the WAL and from flushes.
+fn check_free_space<'a>(directory: &Directory, inputs: impl Iterator<Item = &'a Arc<StoredFile>>) -> Result<(), StorageError> {
+    const SPACE_FACTOR: u64 = 4;
+    let required_bytes = SPACE_FACTOR * inputs.map(|file| file.size_bytes).sum::<u64>();
+    let result = match directory.storage.file_system.get_available_bytes(&directory.path) {
+        Ok(available_bytes) if available_bytes < required_bytes => Err(io::Error::new(
+            io::ErrorKind::StorageFull,
+            format!("available_bytes={available_bytes}, required_bytes={required_bytes}"),
+        )),
+        result => result.map(drop),
+    };
+    result.map_err(StorageError::wrap_io("merge files in", &directory.path))
+}

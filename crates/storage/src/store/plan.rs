@@ -1,0 +1,157 @@
+//! Splits a read into its part on the lane and its part in a job.
+
+use std::sync::Arc;
+
+use tailfold_protocol::{
+    InputOffset,
+    machine::{Executor, JobClass},
+};
+
+use super::{GroupStore, flush::SealedMemtable};
+use crate::{
+    MAX_READ_BYTES, Query, ReadResult, StorageError,
+    file::FileReader,
+    fs::WriteMode,
+    history::{History, compute_order_after},
+    manifest::Manifest,
+    record::{Bound, Stream, get_tail},
+    segment::Access,
+};
+
+/// Limits on the inputs that the lane copies from the active memtable for a read from disk.
+const MAX_SUFFIX_COUNT: u64 = 1024;
+const MAX_SUFFIX_BYTES: usize = 64 << 10;
+
+/// A read of the store as it was when the read was planned.
+pub struct ReadPlan(Plan);
+
+enum Plan {
+    Complete(Result<ReadResult, StorageError>),
+    Deferred(DeferredRead),
+}
+
+struct DeferredRead {
+    query: Query,
+    manifest: Arc<Manifest>,
+    sealed: Vec<Arc<SealedMemtable>>,
+    /// The start of the active memtable's part of the result. For inputs it saves a takeover one
+    /// round trip. For outputs it is the result if all earlier ones were trimmed.
+    suffix: Option<ReadResult>,
+}
+
+impl GroupStore {
+    /// Executes `query` if it needs only memory, and otherwise captures what a job needs.
+    pub fn plan_read(&self, query: Query) -> ReadPlan {
+        if let Query::Blob { digest } = query {
+            let content = self.list_memtables().find_map(|memtable| memtable.blobs.get(&digest));
+            if content.is_some() || self.manifest.find_blob(&digest).is_none() {
+                return ReadPlan(Plan::Complete(Ok(ReadResult::Bytes(content.cloned()))));
+            }
+        }
+        let memtables: Vec<_> = self.list_memtables().collect();
+        let memory = History { segments: &[], memtables: &memtables, access: Access::LocalQuery };
+        if !self.needs_files(query, &memory) {
+            return ReadPlan(Plan::Complete(memory.execute_query(query, MAX_READ_BYTES)));
+        }
+        ReadPlan(Plan::Deferred(DeferredRead {
+            query,
+            manifest: self.manifest.clone(),
+            sealed: self.sealed.iter().cloned().collect(),
+            suffix: self.copy_suffix(query),
+        }))
+    }
+
+    fn needs_files(&self, query: Query, memory: &History<'_>) -> bool {
+        let (workload, stream, bound) = match query {
+            Query::Inputs { workload, from, .. } => (workload, Stream::Inputs, Bound::Key(from.0)),
+            Query::Outputs { workload, from, .. } => (workload, Stream::Outputs, Bound::Key(from.0)),
+            Query::OutputsOfInputs { workload, from, .. } => (workload, Stream::Outputs, Bound::Order(from.0)),
+            Query::OffsetAtTime { workload, time } => (workload, Stream::Inputs, Bound::Order(compute_order_after(time))),
+            Query::SnapshotAtOrBefore { workload, offset } => {
+                let found = memory.find_snapshot_offset(workload.0, offset.0).ok().flatten();
+                (workload, Stream::Snapshots, Bound::Key(found.unwrap_or(0)))
+            }
+            Query::SnapshotAtOrAfter { workload, offset } => (workload, Stream::Snapshots, Bound::Key(offset.0)),
+            Query::Chunk { workload, offset } => (workload, Stream::Chunks, Bound::Key(offset.0)),
+            Query::OutputsBySequence { from, .. } => return from.0 < self.manifest.get_output_tail(),
+            Query::Blob { .. } => return true,
+        };
+        bound.precedes(get_tail(&self.manifest.tails, workload.0, stream))
+    }
+
+    fn copy_suffix(&self, query: Query) -> Option<ReadResult> {
+        let suffix_query = match query {
+            Query::Inputs { workload, from, limit } => {
+                let tails = self.sealed.back().map_or(&self.manifest.tails, |sealed| &sealed.tails);
+                let start = get_tail(tails, workload.0, Stream::Inputs).key_end;
+                let end = self.active.get_stream(Stream::Inputs).get_tail(workload.0).key_end;
+                (end - start <= MAX_SUFFIX_COUNT).then_some(())?;
+                let limit = u64::from(limit).checked_sub(start - from.0)? as u32;
+                Query::Inputs { workload, from: InputOffset(start), limit }
+            }
+            Query::OutputsOfInputs { workload, from, limit } if self.get_first_output_sequence().0 > 0 => {
+                Query::OutputsOfInputs { workload, from, limit: limit.min(1) }
+            }
+            _ => return None,
+        };
+        let active = History { segments: &[], memtables: &[&self.active], access: Access::LocalQuery };
+        active.execute_query(suffix_query, MAX_SUFFIX_BYTES).ok()
+    }
+}
+
+impl ReadPlan {
+    pub fn is_in_memory(&self) -> bool {
+        matches!(self.0, Plan::Complete(_))
+    }
+
+    /// Blocks on the disk and the archive unless [`Self::is_in_memory`].
+    pub fn execute(self) -> Result<ReadResult, StorageError> {
+        match self.0 {
+            Plan::Complete(result) => result,
+            Plan::Deferred(read) => read.execute(Access::Query),
+        }
+    }
+
+    /// Executes in a job. A read that needs the archive moves to `JobClass::Archive`, so that an
+    /// unreachable archive cannot delay the reads of a takeover.
+    pub fn spawn(
+        self,
+        executor: &Arc<dyn Executor>,
+        complete: impl FnOnce(Result<ReadResult, StorageError>) + Send + 'static,
+    ) {
+        let archive_executor = executor.clone();
+        let job = move || match self.0 {
+            Plan::Complete(result) => complete(result),
+            Plan::Deferred(read) => match read.execute(Access::LocalQuery) {
+                Err(StorageError::ArchiveUnavailable { .. }) => {
+                    let job = move || complete(read.execute(Access::Query));
+                    archive_executor.spawn(JobClass::Archive, Box::new(job));
+                }
+                result => complete(result),
+            },
+        };
+        executor.spawn(JobClass::Foreground, Box::new(job));
+    }
+}
+
+impl DeferredRead {
+    fn execute(&self, access: Access) -> Result<ReadResult, StorageError> {
+        if let Query::Blob { digest } = self.query {
+            let blob = self.manifest.find_blob(&digest).expect("plan_read found the blob");
+            let content = FileReader::new(&blob.file, WriteMode::Buffered).read_block(&blob.content, 0)?;
+            return Ok(ReadResult::Bytes(Some(content.into())));
+        }
+        let memtables: Vec<_> = self.sealed.iter().map(|sealed| &sealed.memtable).collect();
+        let history = History { segments: &self.manifest.segments, memtables: &memtables, access };
+        let mut result = history.execute_query(self.query, MAX_READ_BYTES)?;
+        match (&mut result, &self.suffix) {
+            // A batch below the size limit ends at the last sealed input whenever a suffix exists.
+            (ReadResult::Inputs(batch), Some(ReadResult::Inputs(suffix))) if batch.get_size_bytes() < MAX_READ_BYTES => {
+                batch.0.extend_from_slice(&suffix.0);
+            }
+            (ReadResult::Outputs(batch), Some(ReadResult::Outputs(suffix))) if batch.is_empty() => batch.clone_from(suffix),
+            _ => {}
+        }
+        Ok(result)
+    }
+}

@@ -1,0 +1,204 @@
+//! Copies a checkpoint between replicas, for catch-up and for repair.
+//!
+//! The receiver requests the pieces of each file that it does not hold intact, and verifies each
+//! file against the hash in the sender's manifest. Its own manifest changes only at the end.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::LogIndex;
+
+use super::GroupStore;
+use crate::{
+    Checkpoint, StorageError,
+    file::{FileReader, FileVerifier, FileWriter, PIECE_SIZE_BYTES, StoredFile},
+    fs::WriteMode,
+    manifest::Manifest,
+    memtable::Memtable,
+};
+
+/// Names the sender in errors about what it sent.
+const PEER_PATH: &str = "the peer's checkpoint";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceId {
+    pub file_index: u32,
+    pub piece_index: u32,
+}
+
+/// The sender's side of a transfer. Its files are not deleted while it exists. Cheap to clone.
+#[derive(Clone)]
+pub struct CheckpointExport {
+    manifest: Arc<Manifest>,
+    /// The piece that continues a sequential read, and the hash of the file's earlier pieces.
+    verification: Arc<Mutex<Option<(PieceId, FileVerifier)>>>,
+}
+
+impl CheckpointExport {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        get_checkpoint(&self.manifest)
+    }
+
+    pub fn encode_manifest(&self) -> Vec<u8> {
+        self.manifest.encode()
+    }
+
+    /// Returns a piece of at most 1 MiB. Blocks. A file that is read in order is also verified, so
+    /// that the sender learns of its own damage.
+    pub fn read_piece(&self, piece: PieceId) -> Result<Bytes, StorageError> {
+        let offset = u64::from(piece.piece_index) * PIECE_SIZE_BYTES;
+        let file = self.manifest.list_files().nth(piece.file_index as usize);
+        let file = file.filter(|file| offset < file.size_bytes).ok_or_else(|| create_piece_error(piece))?;
+        let continued = self.verification.lock().take_if(|(expected, _)| *expected == piece);
+        let verifier = continued.map(|(_, verifier)| verifier);
+        let Some(mut verifier) = verifier.or_else(|| (offset == 0).then(FileVerifier::default)) else {
+            return FileReader::new(file, WriteMode::Direct).read_piece(offset).map(Bytes::copy_from_slice);
+        };
+        let data = verifier.verify_piece(file, Bytes::copy_from_slice)?;
+        *self.verification.lock() = Some((PieceId { piece_index: piece.piece_index + 1, ..piece }, verifier));
+        Ok(data)
+    }
+}
+
+/// The receiver's side of a transfer. Dropping it deletes the received files.
+pub struct CheckpointImport {
+    /// The sender's manifest with local file ids.
+    manifest: Manifest,
+    /// With their indexes in the manifest.
+    missing_files: VecDeque<(u32, Arc<StoredFile>)>,
+    /// Writes the first missing file.
+    writer: Option<FileWriter>,
+    next_piece_index: u32,
+}
+
+impl CheckpointImport {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        get_checkpoint(&self.manifest)
+    }
+
+    /// Returns the next `limit` pieces to write, in order; none when the import is complete.
+    pub fn list_missing_pieces(&self, limit: usize) -> Vec<PieceId> {
+        let pieces = self.missing_files.iter().flat_map(|&(file_index, ref file)| {
+            (0..count_pieces(file)).map(move |piece_index| PieceId { file_index, piece_index })
+        });
+        pieces.skip(self.next_piece_index as usize).take(limit).collect()
+    }
+
+    /// Writes the first missing piece. Blocks. After an error, drop the import.
+    pub fn write_piece(&mut self, piece: PieceId, data: &[u8]) -> Result<(), StorageError> {
+        if self.list_missing_pieces(1) != [piece] {
+            return Err(create_piece_error(piece));
+        }
+        let file = &self.missing_files[0].1;
+        let mut writer = match self.writer.take() {
+            Some(writer) => writer,
+            None => FileWriter::create(file.get_directory(), file.get_path())?,
+        };
+        writer.write_bytes(data)?;
+        self.next_piece_index += 1;
+        if self.next_piece_index < count_pieces(file) {
+            self.writer = Some(writer);
+        } else if writer.finish()? == (file.size_bytes, file.hash) {
+            self.missing_files.pop_front();
+            self.next_piece_index = 0;
+        } else {
+            let reason = format!("file hash mismatch: file_index={}", piece.file_index);
+            return Err(StorageError::new_corrupt(Path::new(PEER_PATH), reason));
+        }
+        Ok(())
+    }
+
+    fn into_manifest(self) -> Manifest {
+        assert!(self.missing_files.is_empty(), "the import is complete");
+        self.manifest
+    }
+}
+
+impl GroupStore {
+    /// Returns the latest durable checkpoint, if one exists.
+    pub fn export_checkpoint(&self) -> Option<CheckpointExport> {
+        self.durable_manifest.checkpoint.as_ref()?;
+        Some(CheckpointExport { manifest: self.durable_manifest.clone(), verification: Arc::default() })
+    }
+
+    /// Prepares to receive a peer's [`CheckpointExport::encode_manifest`]. Performs no I/O.
+    pub fn begin_import(&self, manifest: &[u8]) -> Result<CheckpointImport, StorageError> {
+        let path = Path::new(PEER_PATH);
+        let mut manifest = Manifest::decode(manifest, path)?;
+        if manifest.checkpoint.is_none() {
+            return Err(StorageError::new_corrupt(path, "the manifest has no checkpoint"));
+        }
+        let intact_files = self.manifest.list_files().filter(|file| file.get_damage().is_none());
+        let mut local_files: BTreeMap<_, _> = intact_files.map(|file| (file.hash, file)).collect();
+        let mut missing_files = VecDeque::new();
+        for (file, file_index) in manifest.list_files_mut().zip(0..) {
+            // A file is reused only once, because a manifest must not reference an id twice.
+            *file = local_files.remove(&file.hash).cloned().unwrap_or_else(|| {
+                let mut local_file = self.directory.allocate_file(file.kind);
+                (local_file.size_bytes, local_file.hash) = (file.size_bytes, file.hash);
+                let local_file = Arc::new(local_file);
+                missing_files.push_back((file_index, local_file.clone()));
+                local_file
+            });
+        }
+        Ok(CheckpointImport { manifest, missing_files, writer: None, next_piece_index: 0 })
+    }
+
+    /// Replaces all content with a complete import, which is durable once
+    /// [`Self::get_durable_index`] reaches the returned checkpoint's index.
+    pub fn install_checkpoint(&mut self, import: CheckpointImport) -> Checkpoint {
+        let installed = import.into_manifest();
+        self.sealed.clear();
+        self.active = Memtable::new(&installed.tails, installed.get_output_tail());
+        self.times = installed.times;
+        self.edit_manifest(|manifest| *manifest = installed);
+        self.update_seal_threshold();
+        self.scheduler.wake_lane();
+        get_checkpoint(&self.manifest).clone()
+    }
+
+    /// Replaces the files up to a complete import's checkpoint and keeps everything later, so the
+    /// applied index is unchanged. Returns false if that checkpoint is not flushed here or lies
+    /// within a file; retry with a new export.
+    pub fn repair_files(&mut self, import: CheckpointImport) -> bool {
+        let mut peer = import.into_manifest();
+        let index = peer.get_index();
+        let is_split = |first: LogIndex, last: LogIndex| first <= index && index < last;
+        if index > self.manifest.get_index()
+            || self.manifest.segments.iter().any(|segment| is_split(segment.extent.first_index, segment.extent.last_index))
+            || self.manifest.key_runs.iter().any(|run| is_split(run.extent.first_index, run.extent.last_index))
+        {
+            return false;
+        }
+        self.edit_manifest(|manifest| {
+            manifest.segments.retain(|segment| segment.extent.last_index > index);
+            manifest.key_runs.retain(|run| run.extent.last_index > index);
+            manifest.blobs.retain(|blob| peer.find_blob(&blob.digest).is_none());
+            manifest.segments.splice(..0, peer.segments);
+            manifest.key_runs.splice(..0, peer.key_runs);
+            manifest.blobs.append(&mut peer.blobs);
+            // The peer's segments can reference objects that this replica had trimmed.
+            manifest.expired_objects = peer.expired_objects;
+        });
+        self.scheduler.wake_lane();
+        true
+    }
+}
+
+fn get_checkpoint(manifest: &Manifest) -> &Checkpoint {
+    manifest.checkpoint.as_ref().expect("a transferred manifest has a checkpoint")
+}
+
+fn count_pieces(file: &StoredFile) -> u32 {
+    file.size_bytes.div_ceil(PIECE_SIZE_BYTES).max(1) as u32
+}
+
+fn create_piece_error(piece: PieceId) -> StorageError {
+    StorageError::new_corrupt(Path::new(PEER_PATH), format!("unexpected piece {piece:?}"))
+}
