@@ -28,31 +28,48 @@ pub(crate) fn compute_order_after(time: Timestamp) -> u64 {
 
 impl History<'_> {
     /// Executes any query except `Blob`. A batch ends at `max_bytes`.
-    pub fn execute_query(&self, query: Query, max_bytes: usize) -> Result<ReadResult, StorageError> {
+    pub fn execute_query(
+        &self,
+        query: Query,
+        max_bytes: usize,
+    ) -> Result<ReadResult, StorageError> {
         match query {
             Query::Inputs { workload, from, limit } => {
                 let mut batch = InputBatch::default();
                 self.scan_batch(workload.0, Stream::Inputs, Bound::Key(from.0), limit, |record| {
-                    let (offset, timestamp) = (InputOffset(record.id.key), Timestamp(record.id.order.cast_signed()));
+                    let (offset, timestamp) =
+                        (InputOffset(record.id.key), Timestamp(record.id.order.cast_signed()));
                     batch.push(&InputRecord { offset, timestamp, data: record.payload });
                     Ok(batch.get_size_bytes() < max_bytes)
                 })?;
                 Ok(ReadResult::Inputs(batch))
             }
-            Query::Outputs { workload, from, limit } => self.read_outputs(workload, Bound::Key(from.0), limit),
-            Query::OutputsOfInputs { workload, from, limit } => self.read_outputs(workload, Bound::Order(from.0), limit),
+            Query::Outputs { workload, from, limit } => {
+                self.read_outputs(workload, Bound::Key(from.0), limit)
+            }
+            Query::OutputsOfInputs { workload, from, limit } => {
+                self.read_outputs(workload, Bound::Order(from.0), limit)
+            }
             Query::OffsetAtTime { workload, time } => {
                 let bound = Bound::Order(compute_order_after(time));
-                let offset = match self.find_record(workload.0, Stream::Inputs, bound, |record| Ok(record.id.key))? {
-                    Some(offset) => offset,
-                    None => self.read_tail_before(self.count_sources(), workload.0, Stream::Inputs)?.key_end,
-                };
+                let offset =
+                    match self.find_record(workload.0, Stream::Inputs, bound, |record| {
+                        Ok(record.id.key)
+                    })? {
+                        Some(offset) => offset,
+                        None => {
+                            self.read_tail_before(self.count_sources(), workload.0, Stream::Inputs)?
+                                .key_end
+                        }
+                    };
                 Ok(ReadResult::Offset(InputOffset(offset)))
             }
-            Query::SnapshotAtOrBefore { workload, offset } => match self.find_snapshot_offset(workload.0, offset.0)? {
-                Some(offset) => self.read_snapshot(workload, offset),
-                None => Ok(ReadResult::Snapshot(None)),
-            },
+            Query::SnapshotAtOrBefore { workload, offset } => {
+                match self.find_snapshot_offset(workload.0, offset.0)? {
+                    Some(offset) => self.read_snapshot(workload, offset),
+                    None => Ok(ReadResult::Snapshot(None)),
+                }
+            }
             Query::SnapshotAtOrAfter { workload, offset } => self.read_snapshot(workload, offset.0),
             Query::Chunk { workload, offset } => {
                 let mut content = None;
@@ -85,7 +102,11 @@ impl History<'_> {
 
     /// Returns the offset of the latest snapshot at or before `offset`. It is retained unless it
     /// precedes the first source.
-    pub fn find_snapshot_offset(&self, workload: u32, offset: u64) -> Result<Option<u64>, StorageError> {
+    pub fn find_snapshot_offset(
+        &self,
+        workload: u32,
+        offset: u64,
+    ) -> Result<Option<u64>, StorageError> {
         let stream = Stream::Snapshots;
         let index = self.find_source(0, workload, stream, Bound::Key(offset.saturating_add(1)))?;
         let mut found = self.read_tail_before(index, workload, stream)?.key_end.checked_sub(1);
@@ -101,12 +122,22 @@ impl History<'_> {
         Ok(found)
     }
 
-    fn read_snapshot(&self, workload: WorkloadIndex, offset: u64) -> Result<ReadResult, StorageError> {
+    fn read_snapshot(
+        &self,
+        workload: WorkloadIndex,
+        offset: u64,
+    ) -> Result<ReadResult, StorageError> {
         let decode = |record: &Record<'_>| decode_value(record.payload);
-        self.find_record(workload.0, Stream::Snapshots, Bound::Key(offset), decode).map(ReadResult::Snapshot)
+        self.find_record(workload.0, Stream::Snapshots, Bound::Key(offset), decode)
+            .map(ReadResult::Snapshot)
     }
 
-    fn read_outputs(&self, workload: WorkloadIndex, bound: Bound, limit: u32) -> Result<ReadResult, StorageError> {
+    fn read_outputs(
+        &self,
+        workload: WorkloadIndex,
+        bound: Bound,
+        limit: u32,
+    ) -> Result<ReadResult, StorageError> {
         let mut batch = OutputBatch::default();
         self.scan_batch(workload.0, Stream::Outputs, bound, limit, |record| {
             batch.push(&decode_output(record)?);
@@ -122,20 +153,27 @@ impl History<'_> {
             if record.sequence >= end || batch.get_size_bytes() >= MAX_READ_BYTES {
                 return false;
             }
-            let (sequence, workload) = (OutputSequence(record.sequence), WorkloadIndex(record.id.workload));
-            result = decode_output(record).map(|record| batch.push(&SequencedOutput { sequence, workload, record }));
+            let (sequence, workload) =
+                (OutputSequence(record.sequence), WorkloadIndex(record.id.workload));
+            result = decode_output(record)
+                .map(|record| batch.push(&SequencedOutput { sequence, workload, record }));
             result.is_ok()
         };
         let index = self.segments.partition_point(|segment| segment.extent.sequence_end <= from);
         if let Some(segment) = self.segments.get(index) {
             if from < segment.extent.first_sequence {
-                return Err(StorageError::Trimmed { requested: from, first: segment.extent.first_sequence });
+                return Err(StorageError::Trimmed {
+                    requested: from,
+                    first: segment.extent.first_sequence,
+                });
             }
             SegmentReader::new(segment, self.access).scan_sequences(from, &mut visit)?;
         } else {
             self.memtables.iter().all(|memtable| {
-                let (range, outputs) = (memtable.get_output_range(), memtable.get_stream(Stream::Outputs));
-                (from.max(range.start)..range.end).all(|sequence| visit(&outputs.get_record((sequence - range.start) as usize)))
+                let (range, outputs) =
+                    (memtable.get_output_range(), memtable.get_stream(Stream::Outputs));
+                (from.max(range.start)..range.end)
+                    .all(|sequence| visit(&outputs.get_record((sequence - range.start) as usize)))
             });
         }
         result.map_err(StorageError::Malformed)?;
@@ -184,10 +222,14 @@ impl History<'_> {
         visit: &mut Visitor<'_>,
     ) -> Result<(), StorageError> {
         let mut index = self.find_source(0, workload, stream, bound)?;
-        while index < self.count_sources() && self.scan_source(index, workload, stream, bound, expected_count, visit)? {
+        while index < self.count_sources()
+            && self.scan_source(index, workload, stream, bound, expected_count, visit)?
+        {
             index += 1;
             bound = Bound::Key(self.read_tail_before(index, workload, stream)?.key_end);
-            if index < self.count_sources() && !bound.precedes(self.read_tail_before(index + 1, workload, stream)?) {
+            if index < self.count_sources()
+                && !bound.precedes(self.read_tail_before(index + 1, workload, stream)?)
+            {
                 index = self.find_source(index + 1, workload, stream, bound)?;
             }
         }
@@ -204,7 +246,13 @@ impl History<'_> {
         visit: &mut Visitor<'_>,
     ) -> Result<bool, StorageError> {
         match self.segments.get(index) {
-            Some(segment) => SegmentReader::new(segment, self.access).scan_workload(workload, stream, bound, expected_count, visit),
+            Some(segment) => SegmentReader::new(segment, self.access).scan_workload(
+                workload,
+                stream,
+                bound,
+                expected_count,
+                visit,
+            ),
             None => {
                 let buffer = self.memtables[index - self.segments.len()].get_stream(stream);
                 Ok(buffer.scan_workload(workload, bound, visit))
@@ -216,7 +264,13 @@ impl History<'_> {
     ///
     /// The search gallops back from the end, so its cost depends on the age of the record and not
     /// on the length of the history.
-    fn find_source(&self, start: usize, workload: u32, stream: Stream, bound: Bound) -> Result<usize, StorageError> {
+    fn find_source(
+        &self,
+        start: usize,
+        workload: u32,
+        stream: Stream,
+        bound: Bound,
+    ) -> Result<usize, StorageError> {
         let (mut low, mut high, mut step) = (start, self.count_sources(), 1usize);
         while low < high {
             let index = high.saturating_sub(step).max(low.midpoint(high));
@@ -230,11 +284,18 @@ impl History<'_> {
     }
 
     /// Returns the tail of the source before `index`.
-    fn read_tail_before(&self, index: usize, workload: u32, stream: Stream) -> Result<Tail, StorageError> {
+    fn read_tail_before(
+        &self,
+        index: usize,
+        workload: u32,
+        stream: Stream,
+    ) -> Result<Tail, StorageError> {
         let Some(index) = index.checked_sub(1) else { return Ok(Tail::default()) };
         match self.segments.get(index) {
             Some(segment) => SegmentReader::new(segment, self.access).read_tail(workload, stream),
-            None => Ok(self.memtables[index - self.segments.len()].get_stream(stream).get_tail(workload)),
+            None => Ok(self.memtables[index - self.segments.len()]
+                .get_stream(stream)
+                .get_tail(workload)),
         }
     }
 

@@ -58,8 +58,11 @@ impl Filter {
     fn find_page(&self, bucket: usize, hash: u128) -> Option<BlockHandle> {
         let ends = self.bucket_ends.as_flattened();
         let start = bucket.checked_sub(1).map_or(0, |previous| ends[previous]);
-        let fingerprints = self.fingerprints.as_chunks().0.get(start as usize..ends[bucket] as usize)?;
-        fingerprints.contains(&compute_fingerprint(hash)).then(|| self.pages[bucket / BUCKETS_PER_PAGE])
+        let fingerprints =
+            self.fingerprints.as_chunks().0.get(start as usize..ends[bucket] as usize)?;
+        fingerprints
+            .contains(&compute_fingerprint(hash))
+            .then(|| self.pages[bucket / BUCKETS_PER_PAGE])
     }
 }
 
@@ -108,7 +111,8 @@ impl KeyRun {
         first_index: LogIndex,
         last_index: LogIndex,
     ) -> Result<Self, StorageError> {
-        let mut entries: Vec<_> = keys.iter().map(|(&hash, &record)| KeyEntry { hash, record }).collect();
+        let mut entries: Vec<_> =
+            keys.iter().map(|(&hash, &record)| KeyEntry { hash, record }).collect();
         entries.sort_unstable_by_key(|entry| entry.hash);
         let timestamps = entries.iter().map(|entry| entry.record.timestamp);
         let first_time = timestamps.clone().min().unwrap_or_default();
@@ -144,15 +148,22 @@ impl KeyRun {
         extent: KeyRunExtent,
         mut next_entry: impl FnMut() -> Result<Option<KeyEntry>, StorageError>,
     ) -> Result<Self, StorageError> {
-        let partition_count = (key_count as usize).div_ceil(KEYS_PER_BUCKET * BUCKETS_PER_PARTITION);
+        let partition_count =
+            (key_count as usize).div_ceil(KEYS_PER_BUCKET * BUCKETS_PER_PARTITION);
         let mut partitions = Vec::with_capacity(partition_count);
         let (file, root) = FileWriter::write_file(directory, FileKind::Keys, |writer| {
             let (mut pending, mut page, mut bucket) = (next_entry()?, Vec::new(), 0);
             for _ in 0..partition_count {
-                let mut filter = Filter { pages: Default::default(), bucket_ends: Default::default(), fingerprints: Vec::new() };
+                let mut filter = Filter {
+                    pages: Default::default(),
+                    bucket_ends: Default::default(),
+                    fingerprints: Vec::new(),
+                };
                 for (handle, bucket_ends) in filter.pages.iter_mut().zip(&mut filter.bucket_ends) {
                     for bucket_end in bucket_ends {
-                        while let Some(entry) = pending.filter(|entry| compute_bucket(entry.hash, partition_count) == bucket) {
+                        while let Some(entry) = pending
+                            .filter(|entry| compute_bucket(entry.hash, partition_count) == bucket)
+                        {
                             encode_into(&entry, &mut page);
                             filter.fingerprints.extend(compute_fingerprint(entry.hash));
                             pending = next_entry()?;
@@ -169,7 +180,9 @@ impl KeyRun {
                 partitions.push(partition);
             }
             assert!(pending.is_none(), "the keys of a run are sorted by hash");
-            writer.write_value(&partitions.iter().map(|partition| partition.handle).collect::<Vec<_>>())
+            writer.write_value(
+                &partitions.iter().map(|partition| partition.handle).collect::<Vec<_>>(),
+            )
         })?;
         Ok(Self { file, root, key_count, extent, partitions: Arc::new(partitions.into()) })
     }
@@ -177,7 +190,9 @@ impl KeyRun {
     pub fn find_key(&self, hash: u128) -> Result<Option<KeyRecord>, StorageError> {
         let partitions = self.get_partitions()?;
         let bucket = compute_bucket(hash, partitions.len());
-        let Some(partition) = partitions.get(bucket / BUCKETS_PER_PARTITION) else { return Ok(None) };
+        let Some(partition) = partitions.get(bucket / BUCKETS_PER_PARTITION) else {
+            return Ok(None);
+        };
         let find_page = |filter: &Filter| filter.find_page(bucket % BUCKETS_PER_PARTITION, hash);
         let page = match partition.filter.get() {
             Some((filter, _)) => find_page(filter),
@@ -195,11 +210,16 @@ impl KeyRun {
 
     /// Loads the filters, so that lookups on the lane need not.
     pub fn load_filters(&self) -> Result<(), StorageError> {
-        let mut partitions = self.get_partitions()?.iter().filter(|partition| partition.filter.get().is_none());
+        let mut partitions =
+            self.get_partitions()?.iter().filter(|partition| partition.filter.get().is_none());
         partitions.try_for_each(|partition| self.load_filter(partition, |_| ()))
     }
 
-    fn load_filter<T>(&self, partition: &Partition, inspect: impl FnOnce(&Filter) -> T) -> Result<T, StorageError> {
+    fn load_filter<T>(
+        &self,
+        partition: &Partition,
+        inspect: impl FnOnce(&Filter) -> T,
+    ) -> Result<T, StorageError> {
         let filter = self.open_reader().read_value(&partition.handle)?;
         let result = inspect(&filter);
         partition.retain_filter(self.file.get_directory(), filter);
@@ -211,7 +231,8 @@ impl KeyRun {
             return Ok(partitions);
         }
         let handles: Vec<BlockHandle> = self.open_reader().read_value(&self.root)?;
-        let partitions = handles.into_iter().map(|handle| Partition { handle, filter: OnceLock::new() });
+        let partitions =
+            handles.into_iter().map(|handle| Partition { handle, filter: OnceLock::new() });
         Ok(self.partitions.get_or_init(|| partitions.collect()))
     }
 
@@ -219,9 +240,16 @@ impl KeyRun {
         FileReader::new(&self.file, WriteMode::Buffered)
     }
 
-    fn read_page(&self, reader: &mut FileReader<'_>, page: &BlockHandle, readahead_end: u64) -> Result<Vec<KeyEntry>, StorageError> {
+    fn read_page(
+        &self,
+        reader: &mut FileReader<'_>,
+        page: &BlockHandle,
+        readahead_end: u64,
+    ) -> Result<Vec<KeyEntry>, StorageError> {
         let block = reader.read_block(page, readahead_end)?;
-        decode_sequence(&block).collect::<Result<_, _>>().map_err(|error| self.file.report_damage(error))
+        decode_sequence(&block)
+            .collect::<Result<_, _>>()
+            .map_err(|error| self.file.report_damage(error))
     }
 }
 
@@ -248,14 +276,17 @@ struct RunCursor<'a> {
 impl<'a> RunCursor<'a> {
     fn open(run: &'a KeyRun) -> Result<Self, StorageError> {
         let reader = FileReader::new(&run.file, WriteMode::Direct);
-        let mut cursor = Self { run, reader, partitions: run.get_partitions()?.iter(), entries: Vec::new() };
+        let mut cursor =
+            Self { run, reader, partitions: run.get_partitions()?.iter(), entries: Vec::new() };
         cursor.refill_entries()?;
         Ok(cursor)
     }
 
     #[inline]
     fn refill_entries(&mut self) -> Result<(), StorageError> {
-        while self.entries.is_empty() && let Some(partition) = self.partitions.next() {
+        while self.entries.is_empty()
+            && let Some(partition) = self.partitions.next()
+        {
             let pages = match partition.filter.get() {
                 Some((filter, _)) => filter.pages,
                 None => self.reader.read_value::<Filter>(&partition.handle)?.pages,

@@ -107,7 +107,10 @@ impl Manifest {
         let mut bytes = [&MANIFEST_MAGIC[..], &STORE_FORMAT_VERSION.to_le_bytes()].concat();
         encode_into(self, &mut bytes);
         let checksum_size = size_of::<u64>();
-        bytes.resize((bytes.len() + checksum_size).next_multiple_of(BLOCK_SIZE_BYTES) - checksum_size, 0);
+        bytes.resize(
+            (bytes.len() + checksum_size).next_multiple_of(BLOCK_SIZE_BYTES) - checksum_size,
+            0,
+        );
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
     }
@@ -117,7 +120,8 @@ impl Manifest {
         let split_parts = || {
             let (content, checksum) = bytes.split_last_chunk()?;
             let (version, body) = content.strip_prefix(MANIFEST_MAGIC)?.split_first_chunk()?;
-            (xxh3_64(content) == u64::from_le_bytes(*checksum)).then(|| (u32::from_le_bytes(*version), body))
+            (xxh3_64(content) == u64::from_le_bytes(*checksum))
+                .then(|| (u32::from_le_bytes(*version), body))
         };
         match split_parts() {
             None => Err(StorageError::new_corrupt(path, "manifest checksum mismatch")),

@@ -117,7 +117,8 @@ impl Memtable {
     /// Returns an empty memtable whose streams continue after `tails` and `output_tail`.
     pub fn new(tails: &[Tails], output_tail: u64) -> Self {
         let streams = Stream::ALL.map(|stream| {
-            let create_slot = |tails: &Tails| Slot { tail: tails[stream as usize], last_entry: NO_ENTRY };
+            let create_slot =
+                |tails: &Tails| Slot { tail: tails[stream as usize], last_entry: NO_ENTRY };
             StreamBuffer {
                 slots: tails.iter().map(create_slot).collect(),
                 first_sequence: (stream == Stream::Outputs).then_some(output_tail),

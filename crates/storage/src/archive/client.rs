@@ -32,12 +32,16 @@ pub(crate) struct ObjectStoreArchive {
 
 impl ObjectStoreArchive {
     pub fn new(config: &ArchiveConfig, cluster_id: &str) -> Result<Self, StorageError> {
-        Self::build(config, cluster_id).map_err(|error| StorageError::InvalidArchiveConfig(error.to_string()))
+        Self::build(config, cluster_id)
+            .map_err(|error| StorageError::InvalidArchiveConfig(error.to_string()))
     }
 
     fn build(config: &ArchiveConfig, cluster_id: &str) -> Result<Self, Box<dyn std::error::Error>> {
-        const URL_ERROR: &str = "url must be s3://BUCKET/PREFIX or file:///DIRECTORY, without credentials";
-        let url = Url::parse(&config.url).ok().filter(|url| url.username().is_empty() && url.password().is_none());
+        const URL_ERROR: &str =
+            "url must be s3://BUCKET/PREFIX or file:///DIRECTORY, without credentials";
+        let url = Url::parse(&config.url)
+            .ok()
+            .filter(|url| url.username().is_empty() && url.password().is_none());
         let url = url.ok_or(URL_ERROR)?;
         let (store, local_root): (Box<dyn ObjectStore>, _) = match (url.scheme(), url.host_str()) {
             ("s3", Some(bucket)) => (Box::new(configure_s3(config, bucket)?.build()?), None),
@@ -48,13 +52,20 @@ impl ObjectStoreArchive {
             _ => return Err(URL_ERROR.into()),
         };
         let prefix = Path::from_url_path(url.path())?.join(cluster_id);
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("archive").enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .thread_name("archive")
+            .enable_all()
+            .build()?;
         Ok(Self { store, prefix, local_root, runtime: Some(runtime) })
     }
 
     fn get_path(&self, name: &str) -> io::Result<Path> {
         if let Some(root) = self.local_root.as_ref().filter(|root| !root.is_dir()) {
-            return Err(io::Error::other(format!("{} is not a directory; create or mount it", root.display())));
+            return Err(io::Error::other(format!(
+                "{} is not a directory; create or mount it",
+                root.display()
+            )));
         }
         Ok(self.prefix.parts().chain(Path::from(name).parts()).collect())
     }
@@ -66,17 +77,24 @@ impl ObjectStoreArchive {
 
 fn configure_s3(config: &ArchiveConfig, bucket: &str) -> Result<AmazonS3Builder, String> {
     let get_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-    let require_variable = |name| get_variable(name).ok_or(format!("set {name} in the log node's environment"));
+    let require_variable =
+        |name| get_variable(name).ok_or(format!("set {name} in the log node's environment"));
     let options = ClientOptions::new()
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_timeout(REQUEST_TIMEOUT)
-        .with_allow_http(config.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://")));
+        .with_allow_http(
+            config.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://")),
+        );
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(bucket)
         .with_access_key_id(require_variable("AWS_ACCESS_KEY_ID")?)
         .with_secret_access_key(require_variable("AWS_SECRET_ACCESS_KEY")?)
         .with_client_options(options)
-        .with_retry(RetryConfig { max_retries: 2, retry_timeout: CONNECT_TIMEOUT, ..RetryConfig::default() });
+        .with_retry(RetryConfig {
+            max_retries: 2,
+            retry_timeout: CONNECT_TIMEOUT,
+            ..RetryConfig::default()
+        });
     if let Some(token) = get_variable("AWS_SESSION_TOKEN") {
         builder = builder.with_token(token);
     }
@@ -93,11 +111,17 @@ fn configure_s3(config: &ArchiveConfig, bucket: &str) -> Result<AmazonS3Builder,
 }
 
 impl Archive for ObjectStoreArchive {
-    fn put_object(&self, name: &str, pieces: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
+    fn put_object(
+        &self,
+        name: &str,
+        pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
         let path = self.get_path(name)?;
         let mut read_part = || -> io::Result<PutPayload> {
             let (mut part, mut size_bytes) = (Vec::new(), 0);
-            while size_bytes < PART_SIZE_BYTES && let Some(piece) = pieces.next().transpose()? {
+            while size_bytes < PART_SIZE_BYTES
+                && let Some(piece) = pieces.next().transpose()?
+            {
                 size_bytes += piece.len();
                 part.push(piece);
             }
@@ -115,7 +139,7 @@ impl Archive for ObjectStoreArchive {
             }
             self.wait_for(upload.complete()).map(drop)
         };
-        { send_parts }().inspect_err(|_| drop(self.wait_for(upload.abort())))
+        send_parts().inspect_err(|_| drop(self.wait_for(upload.abort())))
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {

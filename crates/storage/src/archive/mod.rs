@@ -17,11 +17,16 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     StorageError,
-    file::{BlockHandle, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow, StoredFile},
+    file::{
+        BlockHandle, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow, StoredFile,
+    },
     history::History,
     manifest::Manifest,
     record::{Bound, Stream, Tails, get_tail},
-    segment::{Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage, StubMap},
+    segment::{
+        Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage,
+        StubMap,
+    },
 };
 
 const VERIFICATION_READ_BYTES: u64 = 8 << 20;
@@ -29,7 +34,11 @@ const VERIFICATION_READ_BYTES: u64 = 8 << 20;
 /// A store of immutable objects. Every method blocks for a bounded time.
 pub trait Archive: Send + Sync {
     /// Atomically creates or replaces an object, unless `pieces` yields an error.
-    fn put_object(&self, name: &str, pieces: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()>;
+    fn put_object(
+        &self,
+        name: &str,
+        pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()>;
 
     /// Returns `range` of an object, or its existing part. Fails with `NotFound` if the object does
     /// not exist.
@@ -54,13 +63,17 @@ pub(crate) fn read_archived_block<'a>(
 ) -> Result<&'a [u8], StorageError> {
     let object = segment.get_object_name();
     if access == Access::LocalQuery {
-        return Err(StorageError::ArchiveUnavailable { object, reason: "not requested".to_owned() });
+        return Err(StorageError::ArchiveUnavailable {
+            object,
+            reason: "not requested".to_owned(),
+        });
     }
     let Some(archive) = &segment.file.get_directory().storage.archive else {
         return Err(create_archive_error(&object, "this node's configuration has no archive"));
     };
     let range = handle.offset..handle.get_end();
-    let fetched_range = range.start..readahead_end.min(range.start + PIECE_SIZE_BYTES).max(range.end);
+    let fetched_range =
+        range.start..readahead_end.min(range.start + PIECE_SIZE_BYTES).max(range.end);
     let stored = window.get_or_read(range, fetched_range.clone(), |buffer, _| {
         match archive.read_range(&object, fetched_range) {
             Ok(bytes) if bytes.len() == buffer.len() => buffer.copy_from_slice(&bytes),
@@ -78,11 +91,17 @@ pub(crate) fn read_archived_block<'a>(
 }
 
 pub(crate) fn delete_objects(archive: &dyn Archive, names: &[String]) -> Result<(), StorageError> {
-    names.iter().try_for_each(|name| archive.delete_object(name).map_err(|error| create_archive_error(name, error)))
+    names.iter().try_for_each(|name| {
+        archive.delete_object(name).map_err(|error| create_archive_error(name, error))
+    })
 }
 
 /// Uploads `manifest.segments[index]` unless the archive holds it, and returns its replacement.
-pub(crate) fn archive_segment(archive: &dyn Archive, manifest: &Manifest, index: usize) -> Result<Segment, StorageError> {
+pub(crate) fn archive_segment(
+    archive: &dyn Archive,
+    manifest: &Manifest,
+    index: usize,
+) -> Result<Segment, StorageError> {
     let segment = &manifest.segments[index];
     let (file, name) = (&segment.file, segment.get_object_name());
     let store_object = || {
@@ -92,24 +111,29 @@ pub(crate) fn archive_segment(archive: &dyn Archive, manifest: &Manifest, index:
         let mut verifier = FileVerifier::default();
         let mut pieces = std::iter::from_fn(|| {
             let is_complete = verifier.is_complete(file);
-            (!is_complete).then(|| verifier.verify_piece(file, Bytes::copy_from_slice).map_err(io::Error::other))
+            (!is_complete).then(|| {
+                verifier.verify_piece(file, Bytes::copy_from_slice).map_err(io::Error::other)
+            })
         });
         archive.put_object(&name, &mut pieces)?;
         let is_intact = is_object_intact(archive, &name, file)?;
-        is_intact.then_some(()).ok_or_else(|| io::Error::other("the uploaded object differs from the file"))
+        is_intact
+            .then_some(())
+            .ok_or_else(|| io::Error::other("the uploaded object differs from the file"))
     };
     store_object().map_err(|error| create_archive_error(&name, error))?;
 
     let mut reader = SegmentReader::new(segment, Access::Bulk);
     let handles = list_local_blocks(&mut reader, manifest, index)?;
-    let (stub, stub_map) = FileWriter::write_file(file.get_directory(), FileKind::Stub, |writer| {
-        let mut map = StubMap::new();
-        for handle in &handles {
-            let copy = writer.copy_block(handle, reader.read_stored_block(handle, 0)?)?;
-            map.push((handle.offset, copy.offset));
-        }
-        writer.write_value(&map)
-    })?;
+    let (stub, stub_map) =
+        FileWriter::write_file(file.get_directory(), FileKind::Stub, |writer| {
+            let mut map = StubMap::new();
+            for handle in &handles {
+                let copy = writer.copy_block(handle, reader.read_stored_block(handle, 0)?)?;
+                map.push((handle.offset, copy.offset));
+            }
+            writer.write_value(&map)
+        })?;
     let object = ArchivedObject { hash: file.hash, size_bytes: file.size_bytes, stub_map };
     Ok(Segment { file: stub, stage: Stage::Archived(object), ..segment.clone() })
 }
@@ -128,7 +152,11 @@ fn is_object_intact(archive: &dyn Archive, name: &str, file: &StoredFile) -> io:
 }
 
 /// Returns the blocks that the stub of `manifest.segments[index]` keeps, in file order.
-fn list_local_blocks(reader: &mut SegmentReader<'_>, manifest: &Manifest, index: usize) -> Result<Vec<BlockHandle>, StorageError> {
+fn list_local_blocks(
+    reader: &mut SegmentReader<'_>,
+    manifest: &Manifest,
+    index: usize,
+) -> Result<Vec<BlockHandle>, StorageError> {
     let previous = manifest.segments[..index].last();
     let read_tails = |segment| SegmentReader::new(segment, Access::Bulk).read_all_tails();
     let previous_tails = previous.map(read_tails).transpose()?.unwrap_or_default();
@@ -139,7 +167,9 @@ fn list_local_blocks(reader: &mut SegmentReader<'_>, manifest: &Manifest, index:
     for table in &root.tables {
         if table.stream != Stream::Outputs {
             let entries = reader.read_block_index(table)?;
-            let needed = entries.iter().filter(|entry| selection.is_block_needed(table.stream, entry, &previous_tails, &tails));
+            let needed = entries.iter().filter(|entry| {
+                selection.is_block_needed(table.stream, entry, &previous_tails, &tails)
+            });
             handles.extend(needed.map(|entry| entry.handle));
         }
         handles.push(table.block_index);
@@ -149,12 +179,21 @@ fn list_local_blocks(reader: &mut SegmentReader<'_>, manifest: &Manifest, index:
 }
 
 /// Selects what a takeover needs, for each workload that has records between the two tails.
-fn select_latest_snapshots(manifest: &Manifest, previous_tails: &[Tails], tails: &[Tails]) -> Result<Selection, StorageError> {
+fn select_latest_snapshots(
+    manifest: &Manifest,
+    previous_tails: &[Tails],
+    tails: &[Tails],
+) -> Result<Selection, StorageError> {
     let history = History { segments: &manifest.segments, memtables: &[], access: Access::Query };
     let read_latest_snapshot = |workload: u32| {
         let has_records = previous_tails.get(workload as usize) != tails.get(workload as usize);
         match get_tail(&manifest.tails, workload, Stream::Snapshots).key_end.checked_sub(1) {
-            Some(offset) if has_records => history.find_record(workload, Stream::Snapshots, Bound::Key(offset), SnapshotReferences::decode),
+            Some(offset) if has_records => history.find_record(
+                workload,
+                Stream::Snapshots,
+                Bound::Key(offset),
+                SnapshotReferences::decode,
+            ),
             _ => Ok(None),
         }
     };

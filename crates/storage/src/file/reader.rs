@@ -66,7 +66,8 @@ impl<'a> FileReader<'a> {
             return Err(file.report_damage(format!("the range {range:?} is outside the file")));
         }
         let alignment = if *mode == WriteMode::Buffered { 1 } else { BLOCK_SIZE_BYTES as u64 };
-        let end = readahead_end.min(range.start + PIECE_SIZE_BYTES).clamp(range.end, file.size_bytes);
+        let end =
+            readahead_end.min(range.start + PIECE_SIZE_BYTES).clamp(range.end, file.size_bytes);
         let fetched_range = range.start - range.start % alignment..end.next_multiple_of(alignment);
         window.get_or_read(range, fetched_range, |buffer, offset| {
             let mut read = || {
@@ -127,7 +128,8 @@ impl FileVerifier {
         self.offset += piece.len() as u64;
         let (expected, actual) = (file.hash, self.hasher.digest128());
         if self.is_complete(file) && actual != expected {
-            let reason = format!("file hash mismatch: expected={expected:032x}, actual={actual:032x}");
+            let reason =
+                format!("file hash mismatch: expected={expected:032x}, actual={actual:032x}");
             return Err(file.report_damage(reason));
         }
         Ok(consume(piece))

@@ -62,7 +62,8 @@ impl FileWriter {
 
     pub fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<(), StorageError> {
         while !bytes.is_empty() {
-            let (head, tail) = bytes.split_at(bytes.len().min(WRITE_SIZE_BYTES - self.buffer.len()));
+            let (head, tail) =
+                bytes.split_at(bytes.len().min(WRITE_SIZE_BYTES - self.buffer.len()));
             self.buffer.extend_from_slice(head);
             bytes = tail;
             if self.buffer.len() == WRITE_SIZE_BYTES {

@@ -2,7 +2,9 @@
 //!
 //! A block of a single workload and a full output table are copied without recompression.
 
-use super::{Access, BlockEntry, Extent, Segment, SegmentReader, SegmentWriter, Selection, Stage, Table};
+use super::{
+    Access, BlockEntry, Extent, Segment, SegmentReader, SegmentWriter, Selection, Stage, Table,
+};
 use crate::{
     StorageError,
     record::{RecordCodec, Stream, Tails},
@@ -63,8 +65,12 @@ pub(crate) fn trim_segments(segments: &[Segment]) -> Result<Segment, StorageErro
             let (mut cursors, mut previous_tails) = (Vec::new(), Vec::new());
             for segment in segments {
                 let tails = read_tails(segment)?;
-                for mut cursor in open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)? {
-                    let is_needed = |entry: &_| selection.is_block_needed(stream, entry, &previous_tails, &tails);
+                for mut cursor in
+                    open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)?
+                {
+                    let is_needed = |entry: &_| {
+                        selection.is_block_needed(stream, entry, &previous_tails, &tails)
+                    };
                     cursor.entries.retain(is_needed);
                     cursors.push(cursor);
                 }
@@ -80,7 +86,10 @@ fn read_tails(segment: &Segment) -> Result<Vec<Tails>, StorageError> {
     SegmentReader::new(segment, Access::Bulk).read_all_tails()
 }
 
-fn list_tables(segments: &[Segment], stream: Stream) -> Result<Vec<(&Segment, Table)>, StorageError> {
+fn list_tables(
+    segments: &[Segment],
+    stream: Stream,
+) -> Result<Vec<(&Segment, Table)>, StorageError> {
     let mut tables = Vec::new();
     for segment in segments {
         let root = SegmentReader::new(segment, Access::Bulk).read_root()?;
@@ -89,10 +98,17 @@ fn list_tables(segments: &[Segment], stream: Stream) -> Result<Vec<(&Segment, Ta
     Ok(tables)
 }
 
-fn copy_table(writer: &mut SegmentWriter<'_>, segment: &Segment, table: &Table) -> Result<(), StorageError> {
+fn copy_table(
+    writer: &mut SegmentWriter<'_>,
+    segment: &Segment,
+    table: &Table,
+) -> Result<(), StorageError> {
     let mut reader = SegmentReader::new(segment, Access::Bulk);
     for entry in reader.read_block_index(table)?.iter() {
-        writer.copy_block(entry, reader.read_stored_block(&entry.handle, table.block_index.offset)?)?;
+        writer.copy_block(
+            entry,
+            reader.read_stored_block(&entry.handle, table.block_index.offset)?,
+        )?;
     }
     writer.finish_table(table.stream)
 }
@@ -153,7 +169,8 @@ impl TableCursor<'_> {
         selection: &Selection,
     ) -> Result<(), StorageError> {
         let keys = selection.get_keys(workload, stream);
-        let min_copied_bytes = self.reader.segment.file.get_directory().storage.config.block_size_bytes;
+        let min_copied_bytes =
+            self.reader.segment.file.get_directory().storage.config.block_size_bytes;
         while self.peek_workload() == Some(workload) {
             if self.block_workload.take().is_none() {
                 let entry = self.entries.pop().expect("peek_workload found a block");
@@ -161,7 +178,10 @@ impl TableCursor<'_> {
                     && entry.handle.raw_bytes as usize >= min_copied_bytes
                     && keys.covers(entry.first.key, entry.last.key)
                 {
-                    writer.copy_block(&entry, self.reader.read_stored_block(&entry.handle, self.readahead_end)?)?;
+                    writer.copy_block(
+                        &entry,
+                        self.reader.read_stored_block(&entry.handle, self.readahead_end)?,
+                    )?;
                     continue;
                 }
                 self.block = self.reader.read_block(&entry.handle, self.readahead_end)?;
@@ -170,7 +190,8 @@ impl TableCursor<'_> {
             let mut remainder = &self.block[self.block_position..];
             while !remainder.is_empty() {
                 let mut codec = self.codec;
-                let record = codec.decode_record(&mut remainder).map_err(self.reader.wrap_decode())?;
+                let record =
+                    codec.decode_record(&mut remainder).map_err(self.reader.wrap_decode())?;
                 if record.id.workload != workload {
                     self.block_workload = Some(record.id.workload);
                     break;

@@ -56,7 +56,10 @@ pub(crate) struct Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stage {
     /// Will be merged with neighbours that have the same `window_end`.
-    Mergeable { level: u8, window_end: Timestamp },
+    Mergeable {
+        level: u8,
+        window_end: Timestamp,
+    },
     Final,
     Archived(ArchivedObject),
     /// The first segment after a trim: what replays need from before the horizon. Always local.

@@ -57,7 +57,10 @@ impl<'a> SegmentReader<'a> {
         self.read_value(&self.segment.root, measure)
     }
 
-    pub fn read_block_index(&mut self, table: &Table) -> Result<Arc<Vec<BlockEntry>>, StorageError> {
+    pub fn read_block_index(
+        &mut self,
+        table: &Table,
+    ) -> Result<Arc<Vec<BlockEntry>>, StorageError> {
         self.read_value(&table.block_index, |entries: &Vec<_>| size_of_val(&**entries))
     }
 
@@ -89,19 +92,24 @@ impl<'a> SegmentReader<'a> {
         expected_count: u32,
         visit: &mut Visitor<'_>,
     ) -> Result<bool, StorageError> {
-        let is_before_start =
-            |id: &RecordId| id.workload < workload || (id.workload == workload && !bound.includes(id));
+        let is_before_start = |id: &RecordId| {
+            id.workload < workload || (id.workload == workload && !bound.includes(id))
+        };
         for table in self.read_root()?.list_tables(stream) {
             let entries = self.read_block_index(table)?;
             let entries = &entries[entries.partition_point(|entry| is_before_start(&entry.last))..];
-            let entries = &entries[..entries.partition_point(|entry| entry.first.workload <= workload)];
+            let entries =
+                &entries[..entries.partition_point(|entry| entry.first.workload <= workload)];
             let readahead_end = compute_readahead_end(entries, expected_count);
             for entry in entries {
                 let block = self.read_data_block(entry, readahead_end)?;
                 let (mut remainder, mut codec) = (block.as_slice(), RecordCodec::default());
                 while !remainder.is_empty() && codec.previous.workload <= workload {
                     let record = codec.decode_record(&mut remainder).map_err(self.wrap_decode())?;
-                    if record.id.workload == workload && bound.includes(&record.id) && !visit(&record) {
+                    if record.id.workload == workload
+                        && bound.includes(&record.id)
+                        && !visit(&record)
+                    {
                         return Ok(false);
                     }
                 }
@@ -128,12 +136,20 @@ impl<'a> SegmentReader<'a> {
     }
 
     /// Visits the outputs from `sequence` to the end of its table, in sequence order.
-    pub fn scan_sequences(&mut self, sequence: u64, visit: &mut Visitor<'_>) -> Result<(), StorageError> {
+    pub fn scan_sequences(
+        &mut self,
+        sequence: u64,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), StorageError> {
         let mut first_sequence = self.segment.extent.first_sequence;
         for table in self.read_root()?.list_tables(Stream::Outputs) {
             if sequence < first_sequence + table.record_count {
-                let key = (self.segment.get_hash(), table.block_index.offset | SORTED_TABLE_KEY_FLAG);
-                let sorted = self.storage.cache.get_or_load(key, || self.sort_table(table, first_sequence))?;
+                let key =
+                    (self.segment.get_hash(), table.block_index.offset | SORTED_TABLE_KEY_FLAG);
+                let sorted = self
+                    .storage
+                    .cache
+                    .get_or_load(key, || self.sort_table(table, first_sequence))?;
                 let records = &sorted.records[(sequence - first_sequence) as usize..];
                 records.iter().zip(sequence..).all(|((id, range), sequence)| {
                     let payload = &sorted.payloads[range.start as usize..range.end as usize];
@@ -158,7 +174,11 @@ impl<'a> SegmentReader<'a> {
         Ok(stored)
     }
 
-    pub fn read_block(&mut self, handle: &BlockHandle, readahead_end: u64) -> Result<Vec<u8>, StorageError> {
+    pub fn read_block(
+        &mut self,
+        handle: &BlockHandle,
+        readahead_end: u64,
+    ) -> Result<Vec<u8>, StorageError> {
         let file = &self.segment.file;
         let stored = self.fetch_block(handle, readahead_end)?;
         decode_block(handle, stored).map_err(|reason| file.report_damage(reason))
@@ -170,7 +190,11 @@ impl<'a> SegmentReader<'a> {
         move |error| segment.file.report_damage(error)
     }
 
-    fn sort_table(&mut self, table: &Table, first_sequence: u64) -> Result<(SortedTable, usize), StorageError> {
+    fn sort_table(
+        &mut self,
+        table: &Table,
+        first_sequence: u64,
+    ) -> Result<(SortedTable, usize), StorageError> {
         let mut payloads = Vec::with_capacity(table.raw_bytes as usize);
         let mut records = vec![Default::default(); table.record_count as usize];
         self.scan_table(table, |record| {
@@ -189,7 +213,11 @@ impl<'a> SegmentReader<'a> {
     }
 
     /// Caches a block of several workloads, because a takeover reads it once for each of them.
-    fn read_data_block(&mut self, entry: &BlockEntry, readahead_end: u64) -> Result<Arc<Vec<u8>>, StorageError> {
+    fn read_data_block(
+        &mut self,
+        entry: &BlockEntry,
+        readahead_end: u64,
+    ) -> Result<Arc<Vec<u8>>, StorageError> {
         if entry.has_single_workload() {
             return self.read_block(&entry.handle, readahead_end).map(Arc::new);
         }
@@ -204,34 +232,50 @@ impl<'a> SegmentReader<'a> {
         handle: &BlockHandle,
         measure: impl FnOnce(&T) -> usize,
     ) -> Result<Arc<T>, StorageError> {
-        let (storage, access, key) = (self.storage, self.access, (self.segment.get_hash(), handle.offset));
+        let (storage, access, key) =
+            (self.storage, self.access, (self.segment.get_hash(), handle.offset));
         let load = || {
             let value = decode_value(&self.read_block(handle, 0)?).map_err(self.wrap_decode())?;
             let size_bytes = measure(&value);
             Ok((value, size_bytes))
         };
         match access {
-            Access::Bulk => { load }().map(|(value, _)| Arc::new(value)),
+            Access::Bulk => load().map(|(value, _)| Arc::new(value)),
             _ => storage.cache.get_or_load(key, load),
         }
     }
 
     /// Returns a block's stored bytes, unverified.
-    fn fetch_block(&mut self, handle: &BlockHandle, readahead_end: u64) -> Result<&[u8], StorageError> {
+    fn fetch_block(
+        &mut self,
+        handle: &BlockHandle,
+        readahead_end: u64,
+    ) -> Result<&[u8], StorageError> {
         let range = handle.offset..handle.get_end();
         let Stage::Archived(object) = self.segment.stage else {
             return self.file.read_range(range, readahead_end);
         };
-        let map = self.storage.cache.get_or_load((self.segment.file.hash, object.stub_map.offset), || {
-            let map: StubMap = self.file.read_value(&object.stub_map)?;
-            let size_bytes = size_of_val(&*map);
-            Ok((map, size_bytes))
-        })?;
+        let map = self.storage.cache.get_or_load(
+            (self.segment.file.hash, object.stub_map.offset),
+            || {
+                let map: StubMap = self.file.read_value(&object.stub_map)?;
+                let size_bytes = size_of_val(&*map);
+                Ok((map, size_bytes))
+            },
+        )?;
         if let Ok(index) = map.binary_search_by_key(&handle.offset, |(offset, _)| *offset) {
             let stub_offset = map[index].1;
-            return self.file.read_range(stub_offset..stub_offset + u64::from(handle.stored_bytes), 0);
+            return self
+                .file
+                .read_range(stub_offset..stub_offset + u64::from(handle.stored_bytes), 0);
         }
-        read_archived_block(self.segment, self.access, &mut self.archive_window, handle, readahead_end)
+        read_archived_block(
+            self.segment,
+            self.access,
+            &mut self.archive_window,
+            handle,
+            readahead_end,
+        )
     }
 }
 

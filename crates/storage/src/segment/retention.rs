@@ -37,7 +37,10 @@ impl SnapshotReferences {
     }
 
     /// Returns the snapshots in `segments` by workload index, oldest first.
-    fn read_all(segments: &[Segment], should_keep_older: bool) -> Result<Vec<Vec<Self>>, StorageError> {
+    fn read_all(
+        segments: &[Segment],
+        should_keep_older: bool,
+    ) -> Result<Vec<Vec<Self>>, StorageError> {
         let mut workloads = Vec::<Vec<Self>>::new();
         for segment in segments {
             let mut reader = SegmentReader::new(segment, Access::Bulk);
@@ -96,13 +99,20 @@ impl Selection {
     }
 
     /// Keeps one snapshot of each workload, its chunks, and all later inputs, chunks and snapshots.
-    pub fn select_from_snapshots(snapshots: impl IntoIterator<Item = Option<SnapshotReferences>>) -> Self {
+    pub fn select_from_snapshots(
+        snapshots: impl IntoIterator<Item = Option<SnapshotReferences>>,
+    ) -> Self {
         let select_keys = |snapshot: SnapshotReferences| {
             let offsets = KeySet::new([], snapshot.next_input_offset);
             let chunks = KeySet::new(snapshot.chunk_offsets, snapshot.chunk_tail);
             [offsets.clone(), KeySet::default(), chunks, offsets]
         };
-        Self(snapshots.into_iter().map(|snapshot| snapshot.map(select_keys).unwrap_or_default()).collect())
+        Self(
+            snapshots
+                .into_iter()
+                .map(|snapshot| snapshot.map(select_keys).unwrap_or_default())
+                .collect(),
+        )
     }
 
     /// Keeps all inputs, each workload's last snapshot in `segments`, and enough of the others
@@ -119,12 +129,15 @@ impl Selection {
             let mut kept = vec![last];
             for [snapshot, next] in snapshots.array_windows() {
                 dropped_count += 1;
-                if dropped_count == MAX_THINNING_RATIO || next.next_input_offset - kept_offset > max_gap_inputs {
+                if dropped_count == MAX_THINNING_RATIO
+                    || next.next_input_offset - kept_offset > max_gap_inputs
+                {
                     kept.push(snapshot);
                     (kept_offset, dropped_count) = (snapshot.next_input_offset, 0);
                 }
             }
-            let chunk_offsets = kept.iter().flat_map(|snapshot| snapshot.chunk_offsets.iter().copied());
+            let chunk_offsets =
+                kept.iter().flat_map(|snapshot| snapshot.chunk_offsets.iter().copied());
             let offsets = kept.iter().map(|snapshot| snapshot.next_input_offset);
             [
                 KeySet::default(),

@@ -32,25 +32,26 @@ impl SegmentWriter<'_> {
         tails: &[Tails],
         write_tables: impl FnOnce(&mut SegmentWriter<'_>) -> Result<(), StorageError>,
     ) -> Result<Segment, StorageError> {
-        let (file, (root, raw_bytes)) = FileWriter::write_file(directory, FileKind::Segment, |file| {
-            let mut writer = SegmentWriter {
-                file,
-                block_size_bytes: directory.storage.config.block_size_bytes,
-                root: Root::default(),
-                entries: Vec::new(),
-                block: Vec::new(),
-                block_first: RecordId::default(),
-                block_record_count: 0,
-                codec: RecordCodec::default(),
-            };
-            write_tables(&mut writer)?;
-            let mut root = writer.root;
-            for page in tails.chunks(WORKLOADS_PER_TAIL_PAGE) {
-                root.tail_pages.push(file.write_value(page)?);
-            }
-            let raw_bytes = root.tables.iter().map(|table| table.raw_bytes).sum();
-            Ok((file.write_value(&root)?, raw_bytes))
-        })?;
+        let (file, (root, raw_bytes)) =
+            FileWriter::write_file(directory, FileKind::Segment, |file| {
+                let mut writer = SegmentWriter {
+                    file,
+                    block_size_bytes: directory.storage.config.block_size_bytes,
+                    root: Root::default(),
+                    entries: Vec::new(),
+                    block: Vec::new(),
+                    block_first: RecordId::default(),
+                    block_record_count: 0,
+                    codec: RecordCodec::default(),
+                };
+                write_tables(&mut writer)?;
+                let mut root = writer.root;
+                for page in tails.chunks(WORKLOADS_PER_TAIL_PAGE) {
+                    root.tail_pages.push(file.write_value(page)?);
+                }
+                let raw_bytes = root.tables.iter().map(|table| table.raw_bytes).sum();
+                Ok((file.write_value(&root)?, raw_bytes))
+            })?;
         Ok(Segment { file, root, raw_bytes, extent, stage })
     }
 
@@ -117,7 +118,8 @@ pub(crate) fn write_memtable(
                 size_bytes += buffer.get_record(index).payload.len() as u64;
                 size_bytes >= output_table_size_bytes
             };
-            let last = (stream == Stream::Outputs).then(|| (start..record_count).find(is_table_full));
+            let last =
+                (stream == Stream::Outputs).then(|| (start..record_count).find(is_table_full));
             let end = last.flatten().map_or(record_count, |index| index + 1);
             buffer.sort_records(start..end).try_for_each(|record| writer.append_record(&record))?;
             writer.finish_table(stream)?;

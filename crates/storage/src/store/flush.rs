@@ -32,11 +32,13 @@ pub(super) struct FlushedFiles {
 
 impl SealedMemtable {
     pub fn write_files(&self, directory: &Arc<Directory>) -> Result<FlushedFiles, StorageError> {
-        let (memtable, first_index, last_index) = (&self.memtable, self.first_index, self.checkpoint.index);
+        let (memtable, first_index, last_index) =
+            (&self.memtable, self.first_index, self.checkpoint.index);
         let write_segment = || {
             let (outputs, sealed_at) = (memtable.get_output_range(), self.times.shard_time);
             let (first_sequence, sequence_end) = (outputs.start, outputs.end);
-            let extent = Extent { first_index, last_index, first_sequence, sequence_end, sealed_at };
+            let extent =
+                Extent { first_index, last_index, first_sequence, sequence_end, sealed_at };
             let window_end = compute_window_end(&directory.storage, &self.times);
             let stage = Stage::Mergeable { level: 0, window_end };
             SegmentWriter::write_segment(directory, extent, stage, &self.tails, |writer| {
@@ -45,7 +47,9 @@ impl SealedMemtable {
         };
         let write_keys = || KeyRun::write_keys(directory, &memtable.keys, first_index, last_index);
         let blobs = memtable.blobs.iter().map(|(&digest, content)| {
-            let (file, content) = FileWriter::write_file(directory, FileKind::Blob, |writer| writer.write_block(content))?;
+            let (file, content) = FileWriter::write_file(directory, FileKind::Blob, |writer| {
+                writer.write_block(content)
+            })?;
             Ok(Blob { digest, file, content })
         });
         Ok(FlushedFiles {

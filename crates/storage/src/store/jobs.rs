@@ -139,7 +139,11 @@ impl GroupStore {
         Ok(self.scheduler.deadline)
     }
 
-    fn complete_job(&mut self, task: Task, result: Result<Completion, StorageError>) -> Result<(), StorageError> {
+    fn complete_job(
+        &mut self,
+        task: Task,
+        result: Result<Completion, StorageError>,
+    ) -> Result<(), StorageError> {
         let failure_count = std::mem::take(&mut self.scheduler.tasks[task as usize]).failure_count;
         self.scheduler.request_scheduling();
         match result {
@@ -203,7 +207,8 @@ impl GroupStore {
     }
 
     fn start_file_removal(&mut self) -> Option<()> {
-        let paths = Some(self.directory.take_unreferenced_paths()).filter(|paths| !paths.is_empty())?;
+        let paths =
+            Some(self.directory.take_unreferenced_paths()).filter(|paths| !paths.is_empty())?;
         let directory = self.directory.clone();
         self.scheduler.spawn_job(Task::RemoveFiles, JobClass::Background, move || {
             for path in &paths {
@@ -235,7 +240,8 @@ impl GroupStore {
     }
 
     fn start_key_maintenance(&mut self) -> Option<()> {
-        let unloaded: Vec<_> = self.manifest.key_runs.iter().filter(|run| !run.is_loaded()).cloned().collect();
+        let unloaded: Vec<_> =
+            self.manifest.key_runs.iter().filter(|run| !run.is_loaded()).cloned().collect();
         if !unloaded.is_empty() {
             self.scheduler.spawn_job(Task::MaintainKeys, JobClass::Maintenance, move || {
                 unloaded.iter().try_for_each(KeyRun::load_filters)?;
@@ -249,7 +255,9 @@ impl GroupStore {
             check_free_space(&directory, inputs.iter().map(|run| &run.file))?;
             let merged = KeyRun::merge_runs(&inputs)?;
             Ok(Box::new(move |store| {
-                if let Some(range) = find_files(&store.manifest.key_runs, &inputs, |run| run.file.id) {
+                if let Some(range) =
+                    find_files(&store.manifest.key_runs, &inputs, |run| run.file.id)
+                {
                     store.edit_manifest(|manifest| drop(manifest.key_runs.splice(range, [merged])));
                 }
             }))
@@ -270,7 +278,9 @@ impl GroupStore {
         let job = move || -> Result<Completion, StorageError> {
             let base = trim_segments(&inputs)?;
             Ok(Box::new(move |store| {
-                store.replace_segments(&inputs, base, |manifest| manifest.expired_objects.extend(expired_objects));
+                store.replace_segments(&inputs, base, |manifest| {
+                    manifest.expired_objects.extend(expired_objects)
+                });
             }))
         };
         if is_remote {
@@ -282,7 +292,11 @@ impl GroupStore {
 
     fn start_archival(&mut self) -> Option<()> {
         let archive = self.directory.storage.archive.clone()?;
-        let index = policy::select_archival(&self.manifest.segments, &self.directory.storage.config, &self.times)?;
+        let index = policy::select_archival(
+            &self.manifest.segments,
+            &self.directory.storage.config,
+            &self.times,
+        )?;
         let manifest = self.manifest.clone();
         self.spawn_archive_job(Task::Archive, move || {
             let archived = archive_segment(&*archive, &manifest, index)?;
@@ -299,13 +313,20 @@ impl GroupStore {
         let archive = self.directory.storage.archive.clone()?;
         // The durable manifest must not reference an object when it is deleted.
         Arc::ptr_eq(&self.manifest, &self.durable_manifest).then_some(())?;
-        let objects = self.manifest.expired_objects.iter().filter(|object| object.delete_at <= self.times.shard_time);
-        let names: Vec<_> = objects.take(MAX_DELETED_OBJECT_COUNT).map(|object| object.name.clone()).collect();
+        let objects = self
+            .manifest
+            .expired_objects
+            .iter()
+            .filter(|object| object.delete_at <= self.times.shard_time);
+        let names: Vec<_> =
+            objects.take(MAX_DELETED_OBJECT_COUNT).map(|object| object.name.clone()).collect();
         names.first()?;
         self.spawn_archive_job(Task::DeleteObjects, move || {
             delete_objects(&*archive, &names)?;
             Ok(Box::new(move |store| {
-                store.edit_manifest(|manifest| manifest.expired_objects.retain(|object| !names.contains(&object.name)));
+                store.edit_manifest(|manifest| {
+                    manifest.expired_objects.retain(|object| !names.contains(&object.name))
+                });
             }))
         })
     }
@@ -329,8 +350,14 @@ impl GroupStore {
     }
 
     /// Does nothing if another job or a transfer has replaced one of `inputs`.
-    fn replace_segments(&mut self, inputs: &[Segment], output: Segment, edit: impl FnOnce(&mut Manifest)) {
-        if let Some(range) = find_files(&self.manifest.segments, inputs, |segment| segment.file.id) {
+    fn replace_segments(
+        &mut self,
+        inputs: &[Segment],
+        output: Segment,
+        edit: impl FnOnce(&mut Manifest),
+    ) {
+        if let Some(range) = find_files(&self.manifest.segments, inputs, |segment| segment.file.id)
+        {
             self.edit_manifest(|manifest| {
                 manifest.segments.splice(range, [output]);
                 edit(manifest);
@@ -340,13 +367,20 @@ impl GroupStore {
 }
 
 /// Returns the range of `items` that has the file ids of `expected`.
-fn find_files<T>(items: &[T], expected: &[T], get_id: fn(&T) -> u64) -> Option<std::ops::Range<usize>> {
+fn find_files<T>(
+    items: &[T],
+    expected: &[T],
+    get_id: fn(&T) -> u64,
+) -> Option<std::ops::Range<usize>> {
     let is_expected = |window: &[T]| window.iter().map(get_id).eq(expected.iter().map(get_id));
     items.windows(expected.len()).position(is_expected).map(|start| start..start + expected.len())
 }
 
 /// Keeps a merge, which can wait, from taking the last space from the WAL and from flushes.
-fn check_free_space<'a>(directory: &Directory, inputs: impl Iterator<Item = &'a Arc<StoredFile>>) -> Result<(), StorageError> {
+fn check_free_space<'a>(
+    directory: &Directory,
+    inputs: impl Iterator<Item = &'a Arc<StoredFile>>,
+) -> Result<(), StorageError> {
     const SPACE_FACTOR: u64 = 4;
     let required_bytes = SPACE_FACTOR * inputs.map(|file| file.size_bytes).sum::<u64>();
     let result = match directory.storage.file_system.get_available_bytes(&directory.path) {

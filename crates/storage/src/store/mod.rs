@@ -75,10 +75,16 @@ impl GroupStore {
 
     /// `sequence` is dense from 0.
     #[inline]
-    pub fn append_output(&mut self, workload: WorkloadIndex, sequence: OutputSequence, record: &OutputRecord<'_>) {
+    pub fn append_output(
+        &mut self,
+        workload: WorkloadIndex,
+        sequence: OutputSequence,
+        record: &OutputRecord<'_>,
+    ) {
         const MAX_HEADER_BYTES: usize = 16;
         assert_eq!(sequence.0, self.active.get_output_range().end, "output sequences are dense");
-        let id = RecordId { workload: workload.0, key: record.offset.0, order: record.input_offset.0 };
+        let id =
+            RecordId { workload: workload.0, key: record.offset.0, order: record.input_offset.0 };
         let body_bytes = match record.body {
             OutputBody::Data(data) => data.len(),
             OutputBody::Rejected { reason } => reason.len(),
@@ -89,7 +95,11 @@ impl GroupStore {
     }
 
     pub fn append_chunk(&mut self, workload: WorkloadIndex, offset: ChunkOffset, data: &[u8]) {
-        self.append_bytes(Stream::Chunks, RecordId { workload: workload.0, key: offset.0, order: 0 }, data);
+        self.append_bytes(
+            Stream::Chunks,
+            RecordId { workload: workload.0, key: offset.0, order: 0 },
+            data,
+        );
     }
 
     /// `record` must follow the workload's previous snapshot, and may reference only that
@@ -115,18 +125,31 @@ impl GroupStore {
 
     /// Returns the newest record of `hash` unless it is stamped before `not_before` or the key
     /// expiry. Can read from disk. After an error, stop applying entries.
-    pub fn find_key(&self, hash: u128, not_before: Timestamp) -> Result<Option<KeyRecord>, StorageError> {
+    pub fn find_key(
+        &self,
+        hash: u128,
+        not_before: Timestamp,
+    ) -> Result<Option<KeyRecord>, StorageError> {
         let not_before = not_before.max(self.times.key_expiry);
-        let mut found = self.list_memtables().rev().find_map(|memtable| memtable.keys.get(&hash).copied());
-        let mut runs = self.manifest.key_runs.iter().rev().filter(|run| run.extent.last_time >= not_before);
-        while found.is_none() && let Some(run) = runs.next() {
+        let mut found =
+            self.list_memtables().rev().find_map(|memtable| memtable.keys.get(&hash).copied());
+        let mut runs =
+            self.manifest.key_runs.iter().rev().filter(|run| run.extent.last_time >= not_before);
+        while found.is_none()
+            && let Some(run) = runs.next()
+        {
             found = run.find_key(hash)?;
         }
         Ok(found.filter(|record| record.timestamp >= not_before))
     }
 
     /// Call at apply, whenever the shard time changes. Each value is kept at its maximum so far.
-    pub fn set_times(&mut self, shard_time: Timestamp, horizon_start: Timestamp, key_expiry: Timestamp) {
+    pub fn set_times(
+        &mut self,
+        shard_time: Timestamp,
+        horizon_start: Timestamp,
+        key_expiry: Timestamp,
+    ) {
         self.times = Times {
             shard_time: self.times.shard_time.max(shard_time),
             horizon_start: self.times.horizon_start.max(horizon_start),
@@ -140,7 +163,9 @@ impl GroupStore {
 
     /// Returns the oldest retained output sequence.
     pub fn get_first_output_sequence(&self) -> OutputSequence {
-        OutputSequence(self.manifest.segments.first().map_or(0, |segment| segment.extent.first_sequence))
+        OutputSequence(
+            self.manifest.segments.first().map_or(0, |segment| segment.extent.first_sequence),
+        )
     }
 
     /// Check after each applied entry, so that all replicas seal at the same index.
@@ -162,7 +187,13 @@ impl GroupStore {
         memtable.reserve_like(&self.active);
         std::mem::swap(&mut memtable, &mut self.active);
         let (first_index, times) = (sealed_index + 1, self.times);
-        self.sealed.push_back(Arc::new(SealedMemtable { memtable, first_index, checkpoint, times, tails }));
+        self.sealed.push_back(Arc::new(SealedMemtable {
+            memtable,
+            first_index,
+            checkpoint,
+            times,
+            tails,
+        }));
         self.update_seal_threshold();
         self.scheduler.request_scheduling();
         self.scheduler.wake_lane();
@@ -186,7 +217,8 @@ impl GroupStore {
 
     #[inline]
     fn append_bytes(&mut self, stream: Stream, id: RecordId, payload: &[u8]) {
-        self.active.append_record(stream, id, payload.len(), |page| page.extend_from_slice(payload));
+        self.active
+            .append_record(stream, id, payload.len(), |page| page.extend_from_slice(payload));
     }
 
     /// Oldest first.
@@ -202,8 +234,12 @@ impl GroupStore {
     /// load do not flush at the same time.
     fn update_seal_threshold(&mut self) {
         let mean_bytes = self.directory.storage.config.seal_size_bytes;
-        let hash = xxh3_64_with_seed(&self.get_sealed_index().0.to_le_bytes(), self.directory.group.0.into());
-        self.seal_threshold_bytes = mean_bytes - mean_bytes / 4 + hash as usize % (mean_bytes / 2 + 1);
+        let hash = xxh3_64_with_seed(
+            &self.get_sealed_index().0.to_le_bytes(),
+            self.directory.group.0.into(),
+        );
+        self.seal_threshold_bytes =
+            mean_bytes - mean_bytes / 4 + hash as usize % (mean_bytes / 2 + 1);
     }
 
     fn edit_manifest(&mut self, edit: impl FnOnce(&mut Manifest)) {
@@ -215,7 +251,8 @@ impl GroupStore {
     }
 
     fn update_corruption(&mut self) {
-        self.corruption = self.manifest.list_files().find_map(|file| file.get_damage()).map(str::to_owned);
+        self.corruption =
+            self.manifest.list_files().find_map(|file| file.get_damage()).map(str::to_owned);
     }
 }
 

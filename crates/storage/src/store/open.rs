@@ -68,17 +68,25 @@ impl GroupStore {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             result => result.map_err(StorageError::wrap_io("list", path))?,
         };
-        let (manifests, others): (Vec<_>, Vec<_>) = names.iter().partition(|name| *name == MANIFEST_NAME);
+        let (manifests, others): (Vec<_>, Vec<_>) =
+            names.iter().partition(|name| *name == MANIFEST_NAME);
         for names in [manifests, others] {
             for file_path in names.iter().map(|name| path.join(name)) {
-                file_system.remove_file(&file_path).map_err(StorageError::wrap_io("remove", &file_path))?;
+                file_system
+                    .remove_file(&file_path)
+                    .map_err(StorageError::wrap_io("remove", &file_path))?;
             }
             file_system.sync_directory(path).map_err(StorageError::wrap_sync(path))?;
         }
         Ok(())
     }
 
-    fn new(directory: Arc<Directory>, manifest: Manifest, executor: Arc<dyn Executor>, seed: u64) -> Self {
+    fn new(
+        directory: Arc<Directory>,
+        manifest: Manifest,
+        executor: Arc<dyn Executor>,
+        seed: u64,
+    ) -> Self {
         let manifest = Arc::new(manifest);
         let mut store = Self {
             directory,
@@ -100,7 +108,11 @@ impl GroupStore {
 }
 
 /// Returns the directory and the names of its entries.
-fn open_directory(storage: &Storage, path: &Path, group: GroupId) -> Result<(Arc<Directory>, BTreeSet<String>), StorageError> {
+fn open_directory(
+    storage: &Storage,
+    path: &Path,
+    group: GroupId,
+) -> Result<(Arc<Directory>, BTreeSet<String>), StorageError> {
     let file_system = &storage.file_system;
     file_system.create_directory(path).map_err(StorageError::wrap_io("create", path))?;
     let names = file_system.list_directory(path).map_err(StorageError::wrap_io("list", path))?;

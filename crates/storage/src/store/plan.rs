@@ -64,16 +64,26 @@ impl GroupStore {
     fn needs_files(&self, query: Query, memory: &History<'_>) -> bool {
         let (workload, stream, bound) = match query {
             Query::Inputs { workload, from, .. } => (workload, Stream::Inputs, Bound::Key(from.0)),
-            Query::Outputs { workload, from, .. } => (workload, Stream::Outputs, Bound::Key(from.0)),
-            Query::OutputsOfInputs { workload, from, .. } => (workload, Stream::Outputs, Bound::Order(from.0)),
-            Query::OffsetAtTime { workload, time } => (workload, Stream::Inputs, Bound::Order(compute_order_after(time))),
+            Query::Outputs { workload, from, .. } => {
+                (workload, Stream::Outputs, Bound::Key(from.0))
+            }
+            Query::OutputsOfInputs { workload, from, .. } => {
+                (workload, Stream::Outputs, Bound::Order(from.0))
+            }
+            Query::OffsetAtTime { workload, time } => {
+                (workload, Stream::Inputs, Bound::Order(compute_order_after(time)))
+            }
             Query::SnapshotAtOrBefore { workload, offset } => {
                 let found = memory.find_snapshot_offset(workload.0, offset.0).ok().flatten();
                 (workload, Stream::Snapshots, Bound::Key(found.unwrap_or(0)))
             }
-            Query::SnapshotAtOrAfter { workload, offset } => (workload, Stream::Snapshots, Bound::Key(offset.0)),
+            Query::SnapshotAtOrAfter { workload, offset } => {
+                (workload, Stream::Snapshots, Bound::Key(offset.0))
+            }
             Query::Chunk { workload, offset } => (workload, Stream::Chunks, Bound::Key(offset.0)),
-            Query::OutputsBySequence { from, .. } => return from.0 < self.manifest.get_output_tail(),
+            Query::OutputsBySequence { from, .. } => {
+                return from.0 < self.manifest.get_output_tail();
+            }
             Query::Blob { .. } => return true,
         };
         bound.precedes(get_tail(&self.manifest.tails, workload.0, stream))
@@ -89,12 +99,15 @@ impl GroupStore {
                 let limit = u64::from(limit).checked_sub(start - from.0)? as u32;
                 Query::Inputs { workload, from: InputOffset(start), limit }
             }
-            Query::OutputsOfInputs { workload, from, limit } if self.get_first_output_sequence().0 > 0 => {
+            Query::OutputsOfInputs { workload, from, limit }
+                if self.get_first_output_sequence().0 > 0 =>
+            {
                 Query::OutputsOfInputs { workload, from, limit: limit.min(1) }
             }
             _ => return None,
         };
-        let active = History { segments: &[], memtables: &[&self.active], access: Access::LocalQuery };
+        let active =
+            History { segments: &[], memtables: &[&self.active], access: Access::LocalQuery };
         active.execute_query(suffix_query, MAX_SUFFIX_BYTES).ok()
     }
 }
@@ -138,7 +151,8 @@ impl DeferredRead {
     fn execute(&self, access: Access) -> Result<ReadResult, StorageError> {
         if let Query::Blob { digest } = self.query {
             let blob = self.manifest.find_blob(&digest).expect("plan_read found the blob");
-            let content = FileReader::new(&blob.file, WriteMode::Buffered).read_block(&blob.content, 0)?;
+            let content =
+                FileReader::new(&blob.file, WriteMode::Buffered).read_block(&blob.content, 0)?;
             return Ok(ReadResult::Bytes(Some(content.into())));
         }
         let memtables: Vec<_> = self.sealed.iter().map(|sealed| &sealed.memtable).collect();
@@ -146,10 +160,14 @@ impl DeferredRead {
         let mut result = history.execute_query(self.query, MAX_READ_BYTES)?;
         match (&mut result, &self.suffix) {
             // A batch below the size limit ends at the last sealed input whenever a suffix exists.
-            (ReadResult::Inputs(batch), Some(ReadResult::Inputs(suffix))) if batch.get_size_bytes() < MAX_READ_BYTES => {
+            (ReadResult::Inputs(batch), Some(ReadResult::Inputs(suffix)))
+                if batch.get_size_bytes() < MAX_READ_BYTES =>
+            {
                 batch.0.extend_from_slice(&suffix.0);
             }
-            (ReadResult::Outputs(batch), Some(ReadResult::Outputs(suffix))) if batch.is_empty() => batch.clone_from(suffix),
+            (ReadResult::Outputs(batch), Some(ReadResult::Outputs(suffix))) if batch.is_empty() => {
+                batch.clone_from(suffix)
+            }
             _ => {}
         }
         Ok(result)

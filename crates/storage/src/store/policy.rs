@@ -29,7 +29,8 @@ fn compute_window_micros(shard_time: Timestamp, retention_start: Timestamp) -> i
 pub(super) fn compute_window_end(storage: &Storage, times: &Times) -> Timestamp {
     let mut micros = compute_window_micros(times.shard_time, times.horizon_start);
     if storage.archive.is_some() {
-        micros = micros.min(storage.config.archive_after.as_micros().try_into().unwrap_or(i64::MAX));
+        micros =
+            micros.min(storage.config.archive_after.as_micros().try_into().unwrap_or(i64::MAX));
     }
     // A power of two keeps the windows aligned while the retention period varies slightly.
     let mask = (1 << micros.max(MIN_WINDOW_MICROS).ilog2()) - 1;
@@ -38,7 +39,11 @@ pub(super) fn compute_window_end(storage: &Storage, times: &Times) -> Timestamp 
 
 /// Returns the oldest group of segments to merge, and the stage of the result. No segment that is
 /// flushed later is sealed before `flushed_time`.
-pub(super) fn select_merge(segments: &[Segment], config: &StoreConfig, flushed_time: Timestamp) -> Option<(Range<usize>, Stage)> {
+pub(super) fn select_merge(
+    segments: &[Segment],
+    config: &StoreConfig,
+    flushed_time: Timestamp,
+) -> Option<(Range<usize>, Stage)> {
     let get_window = |segment: &Segment| match segment.stage {
         Stage::Mergeable { window_end, .. } => Some(window_end),
         _ => None,
@@ -58,7 +63,9 @@ pub(super) fn select_merge(segments: &[Segment], config: &StoreConfig, flushed_t
         for run in split_runs(&segments[window.clone()], window.start, get_level) {
             if let Some((group, size_bytes)) = find_full_prefix(run.clone(), config.merge_fan_in) {
                 return Some(match segments[run.start].stage {
-                    Stage::Mergeable { level, .. } if size_bytes < config.final_segment_size_bytes => {
+                    Stage::Mergeable { level, .. }
+                        if size_bytes < config.final_segment_size_bytes =>
+                    {
                         (group, Stage::Mergeable { level: level + 1, window_end })
                     }
                     _ => (group, Stage::Final),
@@ -66,7 +73,8 @@ pub(super) fn select_merge(segments: &[Segment], config: &StoreConfig, flushed_t
             }
         }
         if window_end <= flushed_time {
-            let group = find_full_prefix(window.clone(), usize::MAX).map_or(window, |(group, _)| group);
+            let group =
+                find_full_prefix(window.clone(), usize::MAX).map_or(window, |(group, _)| group);
             return Some((group, Stage::Final));
         }
     }
@@ -74,7 +82,11 @@ pub(super) fn select_merge(segments: &[Segment], config: &StoreConfig, flushed_t
 }
 
 /// Returns the maximal ranges with an equal key, numbered from `start`.
-fn split_runs<K: PartialEq>(segments: &[Segment], mut start: usize, get_key: impl Fn(&Segment) -> K) -> impl Iterator<Item = Range<usize>> {
+fn split_runs<K: PartialEq>(
+    segments: &[Segment],
+    mut start: usize,
+    get_key: impl Fn(&Segment) -> K,
+) -> impl Iterator<Item = Range<usize>> {
     segments.chunk_by(move |left, right| get_key(left) == get_key(right)).map(move |run| {
         start += run.len();
         start - run.len()..start
@@ -84,12 +96,15 @@ fn split_runs<K: PartialEq>(segments: &[Segment], mut start: usize, get_key: imp
 /// Returns the segments to replace with a new base segment.
 pub(super) fn select_trim<'a>(segments: &'a [Segment], times: &Times) -> Option<&'a [Segment]> {
     let is_expired = |segment: &&Segment| {
-        segment.extent.sealed_at < times.horizon_start && !matches!(segment.stage, Stage::Mergeable { .. })
+        segment.extent.sealed_at < times.horizon_start
+            && !matches!(segment.stage, Stage::Mergeable { .. })
     };
-    let prefix = &segments[..segments.iter().take(MAX_TRIMMED_SEGMENT_COUNT).take_while(is_expired).count()];
+    let prefix =
+        &segments[..segments.iter().take(MAX_TRIMMED_SEGMENT_COUNT).take_while(is_expired).count()];
     let (base, expired) = prefix.split_at(usize::from(prefix.first()?.stage == Stage::Base));
     // Each trim rewrites the base, so it waits for as many expired bytes, or for one window.
-    let sum_bytes = |segments: &[Segment]| segments.iter().map(|segment| segment.raw_bytes).sum::<u64>();
+    let sum_bytes =
+        |segments: &[Segment]| segments.iter().map(|segment| segment.raw_bytes).sum::<u64>();
     let overdue_micros = times.horizon_start.0 - expired.first()?.extent.sealed_at.0;
     let is_due = sum_bytes(expired) >= sum_bytes(base)
         || prefix.len() == MAX_TRIMMED_SEGMENT_COUNT
@@ -98,9 +113,15 @@ pub(super) fn select_trim<'a>(segments: &'a [Segment], times: &Times) -> Option<
 }
 
 /// Returns the index of the oldest segment to move to the archive.
-pub(super) fn select_archival(segments: &[Segment], config: &StoreConfig, times: &Times) -> Option<usize> {
+pub(super) fn select_archival(
+    segments: &[Segment],
+    config: &StoreConfig,
+    times: &Times,
+) -> Option<usize> {
     let ages = times.horizon_start..=times.shard_time.saturating_sub(config.archive_after);
-    segments.iter().position(|segment| segment.stage == Stage::Final && ages.contains(&segment.extent.sealed_at))
+    segments.iter().position(|segment| {
+        segment.stage == Stage::Final && ages.contains(&segment.extent.sealed_at)
+    })
 }
 
 /// Returns the oldest group of key runs to merge.
@@ -108,6 +129,7 @@ pub(super) fn select_key_merge<'a>(runs: &'a [KeyRun], times: &Times) -> Option<
     let window_micros = compute_window_micros(times.shard_time, times.key_expiry);
     runs.windows(KEY_MERGE_FAN_IN).find(|group| {
         let (first, last) = (group[0].extent, group[KEY_MERGE_FAN_IN - 1].extent);
-        group.iter().all(|run| run.extent.level == first.level) && last.last_time.0 - first.first_time.0 <= window_micros
+        group.iter().all(|run| run.extent.level == first.level)
+            && last.last_time.0 - first.first_time.0 <= window_micros
     })
 }

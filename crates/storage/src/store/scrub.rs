@@ -50,7 +50,8 @@ impl GroupStore {
     fn start_scrub_pass(&mut self) -> Option<()> {
         let directory = self.directory.clone();
         self.scheduler.spawn_job(Task::Scrub, JobClass::Maintenance, move || {
-            let is_damaged = match Manifest::read(&*directory.storage.file_system, &directory.path) {
+            let is_damaged = match Manifest::read(&*directory.storage.file_system, &directory.path)
+            {
                 Err(error @ StorageError::Corrupt { .. }) => {
                     tracing::error!(%error, "rewriting the manifest from memory");
                     metrics::counter!("tailfold_corrupt_files_total").increment(1);
@@ -72,7 +73,9 @@ impl GroupStore {
 
     fn delay_scrub(&mut self, read_bytes: usize) {
         let config = &self.directory.storage.config;
-        let mut delay = Duration::from_secs_f64(read_bytes as f64 / config.scrub_bytes_per_second.max(1) as f64);
+        let mut delay = Duration::from_secs_f64(
+            read_bytes as f64 / config.scrub_bytes_per_second.max(1) as f64,
+        );
         if self.scrubber.files.is_empty() {
             delay += config.scrub_interval;
         }

@@ -54,14 +54,20 @@ impl CheckpointExport {
     pub fn read_piece(&self, piece: PieceId) -> Result<Bytes, StorageError> {
         let offset = u64::from(piece.piece_index) * PIECE_SIZE_BYTES;
         let file = self.manifest.list_files().nth(piece.file_index as usize);
-        let file = file.filter(|file| offset < file.size_bytes).ok_or_else(|| create_piece_error(piece))?;
+        let file = file
+            .filter(|file| offset < file.size_bytes)
+            .ok_or_else(|| create_piece_error(piece))?;
         let continued = self.verification.lock().take_if(|(expected, _)| *expected == piece);
         let verifier = continued.map(|(_, verifier)| verifier);
-        let Some(mut verifier) = verifier.or_else(|| (offset == 0).then(FileVerifier::default)) else {
-            return FileReader::new(file, WriteMode::Direct).read_piece(offset).map(Bytes::copy_from_slice);
+        let Some(mut verifier) = verifier.or_else(|| (offset == 0).then(FileVerifier::default))
+        else {
+            return FileReader::new(file, WriteMode::Direct)
+                .read_piece(offset)
+                .map(Bytes::copy_from_slice);
         };
         let data = verifier.verify_piece(file, Bytes::copy_from_slice)?;
-        *self.verification.lock() = Some((PieceId { piece_index: piece.piece_index + 1, ..piece }, verifier));
+        *self.verification.lock() =
+            Some((PieceId { piece_index: piece.piece_index + 1, ..piece }, verifier));
         Ok(data)
     }
 }
@@ -124,7 +130,10 @@ impl GroupStore {
     /// Returns the latest durable checkpoint, if one exists.
     pub fn export_checkpoint(&self) -> Option<CheckpointExport> {
         self.durable_manifest.checkpoint.as_ref()?;
-        Some(CheckpointExport { manifest: self.durable_manifest.clone(), verification: Arc::default() })
+        Some(CheckpointExport {
+            manifest: self.durable_manifest.clone(),
+            verification: Arc::default(),
+        })
     }
 
     /// Prepares to receive a peer's [`CheckpointExport::encode_manifest`]. Performs no I/O.
@@ -171,8 +180,16 @@ impl GroupStore {
         let index = peer.get_index();
         let is_split = |first: LogIndex, last: LogIndex| first <= index && index < last;
         if index > self.manifest.get_index()
-            || self.manifest.segments.iter().any(|segment| is_split(segment.extent.first_index, segment.extent.last_index))
-            || self.manifest.key_runs.iter().any(|run| is_split(run.extent.first_index, run.extent.last_index))
+            || self
+                .manifest
+                .segments
+                .iter()
+                .any(|segment| is_split(segment.extent.first_index, segment.extent.last_index))
+            || self
+                .manifest
+                .key_runs
+                .iter()
+                .any(|run| is_split(run.extent.first_index, run.extent.last_index))
         {
             return false;
         }

@@ -1,0 +1,200 @@
+//! The archive, in memory, in a directory and on S3.
+
+use std::{
+    sync::{Arc, atomic::Ordering, mpsc},
+    time::Duration,
+};
+
+use rand::Rng;
+use tailfold_protocol::{
+    InputOffset, OutputOffset, WorkloadIndex,
+    archive::ArchiveConfig,
+    machine::{Executor, JobClass},
+    records::InputRecord,
+};
+use tailfold_storage::{Query, ReadResult, Storage, StorageError, fs::MemoryFileSystem};
+
+use crate::{
+    LONG_HORIZON, SHORT_HORIZON,
+    check::{check_replica, check_takeover},
+    create_history,
+    model::{Model, create_checkpoint},
+    replica::{MemoryArchive, Replica, create_config},
+};
+
+fn create_archived_history(horizon: Duration) -> (Model, Replica, Arc<MemoryArchive>) {
+    let archive = Arc::<MemoryArchive>::default();
+    let (model, replica) = create_history(horizon, 1500, Replica::new(Some(archive.clone())));
+    assert!(replica.list_files("stub").len() > 3);
+    (model, replica, archive)
+}
+
+#[test]
+fn stores_one_copy_for_all_replicas() {
+    let (model, first, archive) = create_archived_history(LONG_HORIZON);
+    let mut second = Replica::new(Some(archive.clone()));
+    second.follow_log(&model);
+    assert_eq!(archive.objects.lock().len(), first.list_files("stub").len());
+    assert_eq!(archive.objects.lock().len(), second.list_files("stub").len());
+    check_replica(&second, &model).unwrap();
+}
+
+#[test]
+fn serves_takeovers_and_appends_while_the_archive_is_down() {
+    let (mut model, mut replica, archive) = create_archived_history(LONG_HORIZON);
+    archive.is_down.store(true, Ordering::Relaxed);
+    model.append_random_entries(500);
+    model.append_seal(Duration::ZERO);
+    replica.follow_log(&model);
+    replica.reopen().unwrap();
+    check_takeover(&replica, &model).unwrap();
+    assert!(matches!(
+        check_replica(&replica, &model),
+        Err(StorageError::ArchiveUnavailable { .. })
+    ));
+
+    let stub_count = replica.list_files("stub").len();
+    archive.is_down.store(false, Ordering::Relaxed);
+    replica.run_until_idle();
+    assert!(replica.list_files("stub").len() > stub_count);
+    check_replica(&replica, &model).unwrap();
+}
+
+#[test]
+fn reads_the_archive_only_in_archive_jobs() {
+    let (_, replica, _) = create_archived_history(LONG_HORIZON);
+    while replica.executor.take_job().is_some() {}
+    let (sender, receiver) = mpsc::channel();
+    let plan = replica.store.plan_read(Query::Outputs {
+        workload: WorkloadIndex(0),
+        from: OutputOffset(0),
+        limit: 1,
+    });
+    plan.spawn(&(replica.executor.clone() as Arc<dyn Executor>), move |result| {
+        sender.send(result).unwrap()
+    });
+    for expected_class in [JobClass::Foreground, JobClass::Archive] {
+        let (class, job) = replica.executor.take_job().unwrap();
+        assert_eq!(class, expected_class);
+        job();
+    }
+    assert!(receiver.try_recv().unwrap().is_ok());
+}
+
+#[test]
+fn keeps_the_local_copy_until_the_object_is_verified() {
+    let archive = Arc::<MemoryArchive>::default();
+    archive.is_corrupting.store(true, Ordering::Relaxed);
+    let (model, mut replica) =
+        create_history(LONG_HORIZON, 500, Replica::new(Some(archive.clone())));
+    assert!(!archive.objects.lock().is_empty());
+    assert_eq!(replica.list_files("stub"), []);
+
+    archive.is_corrupting.store(false, Ordering::Relaxed);
+    replica.run_until_idle();
+    assert_ne!(replica.list_files("stub"), []);
+    check_replica(&replica, &model).unwrap();
+}
+
+#[test]
+fn deletes_trimmed_objects_after_a_delay_and_repairs_a_replica_that_missed_them() {
+    let (mut model, mut replica, archive) = create_archived_history(SHORT_HORIZON);
+    let mut lagging = Replica::new(Some(archive.clone()));
+    lagging.install_from(&replica);
+    model.append_seal(10 * SHORT_HORIZON);
+    replica.follow_log(&model);
+    assert_eq!(replica.list_files("stub"), []);
+    assert!(!archive.objects.lock().is_empty());
+
+    model.append_seal(SHORT_HORIZON);
+    replica.follow_log(&model);
+    assert!(archive.objects.lock().is_empty());
+    check_replica(&replica, &model).unwrap();
+
+    lagging.follow_log(&model);
+    assert!(lagging.store.get_corruption().unwrap().contains("is missing"));
+    let (import, _) = lagging.fetch_checkpoint(&replica).unwrap();
+    assert!(lagging.store.repair_files(import));
+    check_replica(&lagging, &model).unwrap();
+}
+
+fn create_archive_config(url: String, endpoint: Option<String>) -> ArchiveConfig {
+    ArchiveConfig { url, endpoint, region: None, after_seconds: None }
+}
+
+/// Archives, reads and trims a history, and then a segment that needs a multipart upload.
+fn exercise_object_store(config: ArchiveConfig) {
+    let create_replica = |cluster_id: &str| {
+        let (config, cluster_id) = (config.clone(), format!("{cluster_id}-{}", std::process::id()));
+        Replica::with_storage(move |disk| {
+            Storage::with_archive_config(create_config(), disk, &config, &cluster_id).unwrap()
+        })
+    };
+    let (mut model, mut replica) = create_history(SHORT_HORIZON, 1000, create_replica("small"));
+    assert_ne!(replica.list_files("stub"), []);
+    check_replica(&replica, &model).unwrap();
+    let mut lagging = create_replica("small");
+    lagging.install_from(&replica);
+    for _ in 0..2 {
+        model.append_seal(10 * SHORT_HORIZON);
+        replica.follow_log(&model);
+    }
+    check_replica(&replica, &model).unwrap();
+    lagging.follow_log(&model);
+    assert!(lagging.store.get_corruption().is_some(), "the objects were not deleted");
+
+    let (mut replica, workload, mut data) =
+        (create_replica("large"), WorkloadIndex(0), vec![0; 1 << 20]);
+    model.random.fill_bytes(&mut data);
+    let create_record =
+        |offset| InputRecord { offset: InputOffset(offset), timestamp: model.time, data: &data };
+    (0..20).for_each(|offset| replica.store.append_input(workload, &create_record(offset)));
+    let mut snapshot = model.workloads[0].snapshots[0].clone();
+    (snapshot.manifest.position.next_input_offset, snapshot.chunk_offsets) =
+        (InputOffset(20), Vec::new());
+    replica.store.append_snapshot(workload, &snapshot);
+    replica.store.set_times(model.time, Default::default(), Default::default());
+    replica.store.seal(create_checkpoint(1));
+    replica.store.set_times(
+        model.time.saturating_add(SHORT_HORIZON),
+        Default::default(),
+        Default::default(),
+    );
+    replica.run_until_idle();
+    assert!(replica.disk.get_used_bytes() < 1 << 20);
+    let result = replica.read(Query::Inputs { workload, from: InputOffset(19), limit: 1 });
+    assert!(
+        matches!(result, Ok(ReadResult::Inputs(batch)) if batch.iter().eq([Ok(create_record(19))]))
+    );
+}
+
+#[test]
+fn archives_to_a_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    exercise_object_store(create_archive_config(
+        format!("file://{}", directory.path().display()),
+        None,
+    ));
+}
+
+#[test]
+#[ignore = "needs an S3 server; run it through scripts/with-minio"]
+fn archives_to_s3() {
+    let get_variable = |name| std::env::var(name).expect(name);
+    let endpoint = get_variable("TAILFOLD_TEST_S3_ENDPOINT");
+    exercise_object_store(create_archive_config(
+        get_variable("TAILFOLD_TEST_S3_URL"),
+        Some(endpoint),
+    ));
+}
+
+#[test]
+fn refuses_an_invalid_url() {
+    for url in ["", "bucket", "ftp://host/path", "file://host/path", "s3://key:secret@bucket"] {
+        let (config, disk) =
+            (create_archive_config(url.to_owned(), None), Arc::new(MemoryFileSystem::new()));
+        let error =
+            Storage::with_archive_config(create_config(), disk, &config, "cluster").err().unwrap();
+        assert!(error.to_string().contains("url must be") && !error.to_string().contains("secret"));
+    }
+}

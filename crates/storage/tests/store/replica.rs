@@ -1,0 +1,208 @@
+//! A store on an in-memory disk that follows a [`Model`].
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tailfold_protocol::{GroupId, MonotonicTime};
+use tailfold_storage::{
+    Archive, CheckpointImport, GroupStore, ManualExecutor, Query, ReadResult, Storage,
+    StorageError, StoreConfig, fs::MemoryFileSystem,
+};
+
+use crate::model::{Model, create_checkpoint};
+
+pub const DIRECTORY: &str = "/shard";
+pub const MAX_THINNED_GAP_INPUTS: u64 = 30;
+
+pub fn create_config() -> StoreConfig {
+    StoreConfig {
+        max_thinned_gap_inputs: MAX_THINNED_GAP_INPUTS,
+        key_filter_size_bytes: 8 << 10,
+        archive_after: Duration::from_secs(10),
+        archive_deletion_delay: Duration::from_secs(20),
+        ..StoreConfig::new_for_tests()
+    }
+}
+
+#[derive(Default)]
+pub struct MemoryArchive {
+    pub objects: Mutex<BTreeMap<String, Bytes>>,
+    pub is_down: AtomicBool,
+    pub is_corrupting: AtomicBool,
+}
+
+impl MemoryArchive {
+    fn check_availability(&self) -> io::Result<()> {
+        if self.is_down.load(Ordering::Relaxed) {
+            Err(io::ErrorKind::ConnectionRefused.into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Archive for MemoryArchive {
+    fn put_object(
+        &self,
+        name: &str,
+        pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        self.check_availability()?;
+        let mut content = pieces.collect::<io::Result<Vec<_>>>()?.concat();
+        content[20] ^= u8::from(self.is_corrupting.load(Ordering::Relaxed));
+        self.objects.lock().insert(name.to_owned(), content.into());
+        Ok(())
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.check_availability()?;
+        let content = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        Ok(content.slice(range.start as usize..range.end as usize))
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.check_availability()?;
+        self.objects.lock().remove(name);
+        Ok(())
+    }
+}
+
+pub struct Replica {
+    pub disk: Arc<MemoryFileSystem>,
+    pub executor: Arc<ManualExecutor>,
+    pub store: GroupStore,
+    pub applied_index: u64,
+    create_storage: Box<dyn Fn(Arc<MemoryFileSystem>) -> Storage>,
+    now: MonotonicTime,
+}
+
+impl Replica {
+    pub fn new(archive: Option<Arc<MemoryArchive>>) -> Self {
+        Self::with_storage(move |disk| {
+            let storage = Storage::new(create_config(), disk);
+            archive.iter().fold(storage, |storage, archive| storage.with_archive(archive.clone()))
+        })
+    }
+
+    pub fn with_storage(
+        create_storage: impl Fn(Arc<MemoryFileSystem>) -> Storage + 'static,
+    ) -> Self {
+        let (disk, executor) = (Arc::new(MemoryFileSystem::new()), ManualExecutor::new());
+        let storage = create_storage(disk.clone());
+        let (store, _) =
+            GroupStore::open(&storage, Path::new(DIRECTORY), GroupId(7), executor.clone(), 0)
+                .unwrap();
+        Self {
+            disk,
+            executor,
+            store,
+            applied_index: 0,
+            create_storage: Box::new(create_storage),
+            now: MonotonicTime(0),
+        }
+    }
+
+    /// Discards the memory and the queued jobs, and opens the store again.
+    pub fn reopen(&mut self) -> Result<(), StorageError> {
+        let (storage, executor) = ((self.create_storage)(self.disk.clone()), ManualExecutor::new());
+        let (store, checkpoint) = GroupStore::open(
+            &storage,
+            Path::new(DIRECTORY),
+            GroupId(7),
+            executor.clone(),
+            self.now.0,
+        )?;
+        self.applied_index = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.index.0);
+        assert_eq!(
+            checkpoint,
+            (self.applied_index > 0).then(|| create_checkpoint(self.applied_index))
+        );
+        (self.store, self.executor) = (store, executor);
+        Ok(())
+    }
+
+    pub fn reopen_empty(&mut self) {
+        let storage = (self.create_storage)(self.disk.clone());
+        self.executor = ManualExecutor::new();
+        self.store = GroupStore::open_empty(
+            &storage,
+            Path::new(DIRECTORY),
+            GroupId(7),
+            self.executor.clone(),
+            0,
+        )
+        .unwrap();
+        self.applied_index = 0;
+    }
+
+    pub fn apply_log(&mut self, model: &Model) {
+        while self.applied_index < model.get_last_index() {
+            self.applied_index += 1;
+            model.apply_entry(&mut self.store, self.applied_index);
+        }
+    }
+
+    /// Advances the time by 100 ms, polls, and runs one job. Returns whether one was queued.
+    pub fn run_job(&mut self) -> Result<bool, StorageError> {
+        self.now = self.now + Duration::from_millis(100);
+        self.store.poll(self.now)?;
+        Ok(self.executor.take_job().map(|(_, job)| job()).is_some())
+    }
+
+    /// Runs jobs until none is started for longer than any retry delay.
+    pub fn run_until_idle(&mut self) {
+        let mut idle_count = 0;
+        for _ in 0..5_000 {
+            idle_count = if self.run_job().unwrap() { 0 } else { idle_count + 1 };
+            if idle_count == 24 {
+                break;
+            }
+        }
+    }
+
+    pub fn follow_log(&mut self, model: &Model) {
+        self.apply_log(model);
+        self.run_until_idle();
+    }
+
+    pub fn read(&self, query: Query) -> Result<ReadResult, StorageError> {
+        self.store.plan_read(query).execute()
+    }
+
+    pub fn list_files(&self, extension: &str) -> Vec<(PathBuf, u64)> {
+        let mut files = self.disk.list_files();
+        files.retain(|(path, _)| path.extension().is_some_and(|actual| actual == extension));
+        files
+    }
+
+    /// Returns a complete import of `peer`'s checkpoint and the number of transferred bytes.
+    pub fn fetch_checkpoint(&self, peer: &Self) -> Result<(CheckpointImport, usize), StorageError> {
+        let export = peer.store.export_checkpoint().unwrap();
+        let mut import = self.store.begin_import(&export.encode_manifest())?;
+        let mut size_bytes = 0;
+        for piece in import.list_missing_pieces(usize::MAX) {
+            let data = export.read_piece(piece)?;
+            import.write_piece(piece, &data)?;
+            size_bytes += data.len();
+        }
+        Ok((import, size_bytes))
+    }
+
+    /// Returns the number of transferred bytes.
+    pub fn install_from(&mut self, peer: &Self) -> usize {
+        let (import, size_bytes) = self.fetch_checkpoint(peer).unwrap();
+        self.applied_index = self.store.install_checkpoint(import).index.0;
+        size_bytes
+    }
+}
