@@ -10,12 +10,13 @@ mod subscriptions;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
-    Error, GroupId, MonotonicTime, Now,
+    Error, GroupId, MonotonicTime, Now, RequestId,
     access::Token,
     cluster::ClusterMap,
     machine::{Event, Network, StateMachine},
     message::{Message, Request, Response},
     metadata::MetadataResponse,
+    shard::ShardRequest,
     time::select_earliest,
 };
 
@@ -122,7 +123,8 @@ impl ClientCore {
 impl StateMachine for ClientCore {
     fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
         let now = now.monotonic;
-        let Event::Message { message: Message::Response { id, result }, .. } = event else {
+        let Event::Message { connection, message: Message::Response { id, result }, .. } = event
+        else {
             return self.router.handle_event(now, event, network);
         };
         if let Ok(Response::Metadata(
@@ -134,7 +136,15 @@ impl StateMachine for ClientCore {
         let context = &mut Context { now, network, router: &mut self.router };
         match Owner::from_request_id(id) {
             Owner::Request => self.requests.handle_response(context, id, result),
-            Owner::Subscription => self.subscriptions.handle_response(context, id, result),
+            Owner::Subscription(_) if self.subscriptions.is_current(id) => {
+                self.subscriptions.handle_response(context, id, result);
+            }
+            // The leader ignores an `Unsubscribe` that arrives before its first response.
+            Owner::Subscription(group) if result.is_ok() => {
+                let request = Request::Shard(ShardRequest::Unsubscribe { subscription: id });
+                network.send(connection, &Message::Request { id: RequestId(0), group, request });
+            }
+            Owner::Subscription(_) => {}
             Owner::Producer(shard) => {
                 if let Some(producer) = self.producers.get_mut(&shard) {
                     producer.handle_response(context, &mut self.cadence, id, result);

@@ -30,7 +30,7 @@ const OWNER_BITS: u32 = 20;
 #[derive(Clone, Copy)]
 pub(super) enum Owner {
     Request,
-    Subscription,
+    Subscription(GroupId),
     Producer(GroupId),
 }
 
@@ -38,16 +38,16 @@ impl Owner {
     pub(super) fn from_request_id(id: RequestId) -> Self {
         match id.0 % (1 << OWNER_BITS) {
             0 => Self::Request,
-            1 => Self::Subscription,
-            code => Self::Producer(GroupId(code as u32 - 2)),
+            code if code % 2 == 1 => Self::Subscription(GroupId(code as u32 / 2)),
+            code => Self::Producer(GroupId(code as u32 / 2 - 1)),
         }
     }
 
     fn get_code(self) -> u64 {
         match self {
             Self::Request => 0,
-            Self::Subscription => 1,
-            Self::Producer(shard) => u64::from(shard.0) + 2,
+            Self::Subscription(shard) => 2 * u64::from(shard.0) + 1,
+            Self::Producer(shard) => 2 * u64::from(shard.0) + 2,
         }
     }
 }

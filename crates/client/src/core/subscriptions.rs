@@ -64,7 +64,11 @@ impl Stream {
     fn send_to_leader(&self, context: &mut Context<'_>, request: ShardRequest) {
         if let Some((destination, _)) = self.request {
             let mut message = build_request(self.subscription.shard, Request::Shard(request));
-            context.send_request(destination, Owner::Subscription, &mut message);
+            context.send_request(
+                destination,
+                Owner::Subscription(self.subscription.shard),
+                &mut message,
+            );
         }
     }
 
@@ -82,7 +86,7 @@ impl Stream {
         let request =
             ShardRequest::Subscribe { app, key_prefix: key_prefix.clone(), start, credit_bytes };
         let mut message = build_request(shard, Request::Shard(request));
-        let id = context.send_request(destination, Owner::Subscription, &mut message);
+        let id = context.send_request(destination, Owner::Subscription(shard), &mut message);
         self.request = Some((destination, id));
         self.unsent_credit_bytes = 0;
         self.retry_time = context.now + ATTEMPT_TIMEOUT;
@@ -134,6 +138,10 @@ impl Subscriptions {
         self.cancelled.extend(self.streams.remove(&id));
     }
 
+    pub(super) fn is_current(&self, request_id: RequestId) -> bool {
+        self.by_request.contains_key(&request_id)
+    }
+
     pub(super) fn handle_response(
         &mut self,
         context: &mut Context<'_>,
@@ -147,7 +155,10 @@ impl Subscriptions {
             Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence })) => {
                 stream.credit_bytes -= outputs.get_size_bytes() as i64;
                 stream.subscription.start = SubscriptionStart::At(next_sequence);
-                (stream.deadline, stream.failure_count, stream.last_error) = (None, 0, None);
+                if stream.deadline.take().is_some() {
+                    (stream.failure_count, stream.last_error) = (0, None);
+                    self.credited.push(id);
+                }
                 return (stream.subscription.sink)(Ok(OutputChunk {
                     shard,
                     outputs,
@@ -186,6 +197,9 @@ impl Subscriptions {
         for id in self.credited.drain(..) {
             if let Some(stream) = self.streams.get_mut(&id)
                 && let Some((_, subscription)) = stream.request
+                // The leader ignores credit that arrives before its first response.
+                && stream.deadline.is_none()
+                && stream.unsent_credit_bytes > 0
             {
                 let credit_bytes = std::mem::take(&mut stream.unsent_credit_bytes);
                 stream.send_to_leader(

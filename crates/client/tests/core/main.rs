@@ -1,0 +1,266 @@
+//! The client core against a model shard, in virtual time.
+
+mod model;
+
+use std::{
+    sync::mpsc::{self, Receiver},
+    time::Duration,
+};
+
+use model::{Model, SHARD, TIMEOUT};
+use proptest::{collection::vec, prelude::*};
+use tailfold_client::{
+    AppendError, OutputChunk, Receipt,
+    core::{FailureFlag, Recipient, ShardAppend, ShardSubscription, SubscriptionId},
+};
+use tailfold_protocol::{
+    AppId, Error, NodeId, Role,
+    message::Request,
+    records::{AppendBatch, AppendRecord},
+    shard::{AppendResult, ShardRequest, SubscriptionStart},
+};
+
+const SHORT_TIME: Duration = Duration::from_millis(50);
+const SUBSCRIPTION: SubscriptionId = SubscriptionId(1);
+
+/// Receives the offset of the record.
+type AppendReceiver = Receiver<Result<u64, AppendError>>;
+
+fn submit_record(model: &mut Model, data: &[u8], flag: Option<&FailureFlag>) -> AppendReceiver {
+    let mut records = AppendBatch::default();
+    records.push(&AppendRecord { app: AppId(0), key: "key", idempotency_key: b"", data });
+    let (sender, receiver) = mpsc::channel();
+    let callback = Box::new(move |result: Result<AppendResult, AppendError>| {
+        let receipt =
+            result.and_then(|result| Receipt::from_outcome(result.outcomes[0], result.timestamp));
+        drop(sender.send(receipt.map(|receipt| receipt.offset.0)));
+    });
+    let append = ShardAppend { records, record_count: 1, failure_flag: flag.cloned(), callback };
+    model.core.submit_append(model.now, SHARD, append);
+    receiver
+}
+
+fn subscribe(model: &mut Model, credit_bytes: u32) -> Receiver<Result<OutputChunk, Error>> {
+    let (sender, receiver) = mpsc::channel();
+    let subscription = ShardSubscription {
+        shard: SHARD,
+        app: AppId(0),
+        key_prefix: String::new(),
+        start: SubscriptionStart::Earliest,
+        credit_bytes,
+        sink: Box::new(move |result| drop(sender.send(result))),
+    };
+    model.core.subscribe(SUBSCRIPTION, subscription);
+    receiver
+}
+
+/// Returns a model with an open session and one saved record.
+fn start_model() -> Model {
+    let mut model = Model::new();
+    let result = submit_record(&mut model, b"first", None);
+    model.run_for(SHORT_TIME);
+    assert_eq!(result.try_recv(), Ok(Ok(0)));
+    model
+}
+
+fn build_disk_full_error() -> Error {
+    Error::DiskFull { node: NodeId::new(Role::Log, 0) }
+}
+
+#[test]
+fn sends_a_lone_append_at_once_and_merges_concurrent_ones() {
+    let mut model = start_model();
+    let results: Vec<_> = (0..100).map(|_| submit_record(&mut model, b"", None)).collect();
+    model.run_for(Duration::from_millis(1));
+    assert_eq!((model.log.len(), model.append_request_count), (101, 2));
+    model.run_for(SHORT_TIME);
+    assert!(results.iter().zip(1..).all(|(result, offset)| result.try_recv() == Ok(Ok(offset))));
+}
+
+#[test]
+fn resends_at_the_announcement_while_the_old_leader_is_frozen() {
+    let mut model = start_model();
+    model.frozen_nodes[0] = true;
+    let result = submit_record(&mut model, b"second", None);
+    model.run_for(SHORT_TIME);
+    model.elect_leader(1, true);
+    model.run_for(Duration::from_millis(2));
+    assert_eq!(result.try_recv(), Ok(Ok(1)));
+}
+
+#[test]
+fn finds_the_leader_without_an_announcement() {
+    let mut model = start_model();
+    model.frozen_nodes[0] = true;
+    model.elect_leader(2, false);
+    let (sender, response) = mpsc::channel();
+    let callback = Box::new(move |result: Result<_, _>| sender.send(result.is_ok()).unwrap());
+    let request = Request::Shard(ShardRequest::GetStatus);
+    model.core.submit_request(model.now, Recipient::Leader(SHARD), request, TIMEOUT, callback);
+    model.run_for(TIMEOUT / 2);
+    assert_eq!(response.try_recv(), Ok(true));
+}
+
+#[test]
+fn saves_once_after_a_lost_response() {
+    let mut model = start_model();
+    model.lost_response_count = 2;
+    let result = submit_record(&mut model, b"second", None);
+    model.run_for(SHORT_TIME * 2);
+    assert_eq!((result.try_recv(), model.log.len(), model.append_request_count), (Ok(Ok(1)), 2, 4));
+}
+
+#[test]
+fn a_refusal_is_not_saved_and_stops_only_its_own_producer() {
+    let mut model = start_model();
+    let flag = FailureFlag::default();
+    model.refusals.push_back(build_disk_full_error());
+    let refused = submit_record(&mut model, b"refused", Some(&flag));
+    model.run_for(SHORT_TIME);
+    let dependent = submit_record(&mut model, b"dependent", Some(&flag));
+    let independent = submit_record(&mut model, b"independent", None);
+    model.run_for(SHORT_TIME);
+    assert_eq!(refused.try_recv(), Ok(Err(AppendError::NotSaved(build_disk_full_error()))));
+    assert!(matches!(dependent.try_recv(), Ok(Err(AppendError::NotSaved(_)))));
+    assert_eq!(independent.try_recv(), Ok(Ok(1)));
+}
+
+#[test]
+fn a_timeout_after_a_transmission_is_an_unknown_outcome() {
+    let mut model = start_model();
+    model.frozen_nodes = [true; 3];
+    let result = submit_record(&mut model, b"second", None);
+    model.run_for(TIMEOUT + SHORT_TIME);
+    assert!(matches!(result.try_recv(), Ok(Err(AppendError::OutcomeUnknown(_)))));
+    model.frozen_nodes = [false; 3];
+    model.run_for(SHORT_TIME);
+    assert_eq!(model.log.len(), 2);
+}
+
+#[test]
+fn an_expired_session_is_reopened_unless_a_response_was_lost() {
+    let mut model = start_model();
+    model.sessions.clear();
+    let result = submit_record(&mut model, b"second", None);
+    model.run_for(SHORT_TIME);
+    assert_eq!(result.try_recv(), Ok(Ok(1)));
+
+    model.lost_response_count = 1;
+    let result = submit_record(&mut model, b"third", None);
+    model.run_for(Duration::from_millis(1));
+    model.sessions.clear();
+    model.run_for(SHORT_TIME);
+    assert_eq!(result.try_recv(), Ok(Err(AppendError::OutcomeUnknown(Error::ProducerExpired))));
+    assert_eq!(model.log.len(), 3);
+}
+
+#[test]
+fn a_subscription_pauses_without_credit_and_fails_without_a_leader() {
+    let mut model = start_model();
+    model.log.extend(vec![vec![0; 100]; 10]);
+    let chunks = subscribe(&mut model, 150);
+    model.run_for(SHORT_TIME);
+    assert_eq!(chunks.try_iter().last().unwrap().unwrap().next_sequence.0, 3);
+
+    model.frozen_nodes = [true; 3];
+    model.break_connections(0);
+    model.run_for(TIMEOUT + SHORT_TIME);
+    assert!(matches!(chunks.try_recv(), Ok(Err(Error::Unavailable(_)))));
+}
+
+#[derive(Clone, Debug)]
+enum Action {
+    Append { producer_index: usize },
+    Elect { node: u32, is_announced: bool },
+    SetFrozen { node: usize, is_frozen: bool },
+    BreakConnections { node: u32 },
+    LoseResponse,
+    Refuse(Error),
+    ExpireSessions,
+    Wait { duration_ms: u64 },
+}
+
+fn generate_action() -> impl Strategy<Value = Action> {
+    let errors = vec![
+        build_disk_full_error(),
+        Error::Overloaded("model".into()),
+        Error::OutcomeUnknown("model".into()),
+        Error::PermissionDenied("model".into()),
+    ];
+    prop_oneof![
+        20 => (0..4usize).prop_map(|producer_index| Action::Append { producer_index }),
+        3 => (0..3u32, any::<bool>()).prop_map(|(node, is_announced)| Action::Elect { node, is_announced }),
+        3 => (0..3usize, any::<bool>()).prop_map(|(node, is_frozen)| Action::SetFrozen { node, is_frozen }),
+        2 => (0..3u32).prop_map(|node| Action::BreakConnections { node }),
+        2 => Just(Action::LoseResponse),
+        2 => prop::sample::select(errors).prop_map(Action::Refuse),
+        1 => Just(Action::ExpireSessions),
+        20 => prop_oneof![30 => 1..4u64, 5 => 50..300u64, 1 => 3000..11_000u64]
+            .prop_map(|duration_ms| Action::Wait { duration_ms }),
+    ]
+}
+
+/// Consumes the received chunks and returns their credit. Returns false after an error.
+fn consume_chunks(
+    model: &mut Model,
+    chunks: &Receiver<Result<OutputChunk, Error>>,
+    sequences: &mut Vec<u64>,
+) -> bool {
+    chunks.try_iter().all(|chunk| {
+        let Ok(OutputChunk { outputs, .. }) = chunk else { return false };
+        sequences.extend(outputs.iter().map(|output| output.unwrap().sequence.0));
+        model.core.add_credit(SUBSCRIPTION, outputs.get_size_bytes() as u32);
+        true
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(500))]
+
+    #[test]
+    fn results_are_true_under_any_faults(actions in vec(generate_action(), 1..120)) {
+        let mut model = Model::new();
+        let flags: [FailureFlag; 4] = Default::default();
+        let chunks = subscribe(&mut model, 30);
+        let (mut appends, mut sequences, mut is_subscribed) = (Vec::new(), Vec::new(), true);
+        for action in actions {
+            match action {
+                Action::Append { producer_index } => {
+                    let data = vec![appends.len() as u8];
+                    let result = submit_record(&mut model, &data, Some(&flags[producer_index]));
+                    appends.push((producer_index, data, result));
+                }
+                Action::Elect { node, is_announced } => model.elect_leader(node, is_announced),
+                Action::SetFrozen { node, is_frozen } => model.frozen_nodes[node] = is_frozen,
+                Action::BreakConnections { node } => model.break_connections(node),
+                Action::LoseResponse => model.lost_response_count += 1,
+                Action::Refuse(error) => model.refusals.push_back(error),
+                Action::ExpireSessions => model.sessions.clear(),
+                Action::Wait { duration_ms } => model.run_for(Duration::from_millis(duration_ms)),
+            }
+            is_subscribed &= consume_chunks(&mut model, &chunks, &mut sequences);
+        }
+        model.frozen_nodes = [false; 3];
+        for _ in 0..=TIMEOUT.div_duration_f64(SHORT_TIME) as u32 {
+            model.run_for(SHORT_TIME);
+            is_subscribed &= consume_chunks(&mut model, &chunks, &mut sequences);
+        }
+
+        // By producer: the offset of its last record, and whether one is missing from the log.
+        let mut progress = [(None, false); 4];
+        for (producer_index, data, result) in appends {
+            let offsets: Vec<_> = (0..).zip(&model.log).filter(|(_, saved)| **saved == data).map(|(offset, _)| offset).collect();
+            match result.try_recv().expect("every append has a result") {
+                Ok(offset) => prop_assert_eq!(&offsets, &[offset]),
+                Err(AppendError::OutcomeUnknown(_)) => prop_assert!(offsets.len() <= 1),
+                Err(_) => prop_assert!(offsets.is_empty(), "{:?} is reported as not saved", data),
+            }
+            let (last_offset, has_gap) = &mut progress[producer_index];
+            let offset = offsets.first().copied();
+            prop_assert!(offset.is_none() || (!*has_gap && offset > *last_offset), "{:?} overtook a record", data);
+            (*last_offset, *has_gap) = (offset, offset.is_none());
+        }
+        let expected_count = if is_subscribed { model.log.len() } else { sequences.len() };
+        prop_assert_eq!(sequences, (0..expected_count as u64).collect::<Vec<_>>());
+    }
+}

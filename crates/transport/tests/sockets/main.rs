@@ -1,0 +1,5 @@
+//! Event loops connected over loopback.
+
+mod certificates;
+mod connections;
+mod fixture;
