@@ -1,0 +1,290 @@
+//! One shard, its agents and a client, in virtual time. Every output is checked on arrival.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use tailfold_agent::{Agent, AgentConfig};
+use tailfold_log::{dispatch::DispatchConfig, shard::command::Command};
+use tailfold_protocol::{
+    AppId, ConnectionId, DeploymentId, Error, LaneId, MonotonicTime, NodeId, Now, OutputSequence,
+    ProducerId, RequestId, Role, Timestamp,
+    cluster::{Application, ClusterMap, GroupPlacement, NodeInfo, Retention},
+    deployment::{Deployment, GuestLimits},
+    machine::{Event, Network, StateMachine},
+    message::{Message, Request, Response},
+    records::{AppendBatch, AppendRecord},
+    shard::{Append, ShardRequest, ShardResponse, ShardStatus, SubscriptionStart, WorkloadInfo, WorkloadQuery, WorkloadRef},
+};
+use tailfold_runtime::{Runtime, RuntimeConfig};
+use tailfold_storage::ManualExecutor;
+
+use crate::{
+    log_node::{LOG, LogNode, SHARD},
+    model::{InputKind, Model},
+    network::{NodeNetwork, Wires},
+};
+
+const APP: AppId = AppId(0);
+const CLIENT: NodeId = NodeId::new(Role::Gateway, 0);
+/// Each message and each commit takes one round.
+const ROUND: Duration = Duration::from_millis(1);
+pub const WORKLOAD_COUNT: u64 = 40;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new(RuntimeConfig::default()).unwrap());
+
+pub struct AgentNode {
+    pub machine: Agent,
+    pub is_frozen: bool,
+    pub are_jobs_paused: bool,
+    executor: Arc<ManualExecutor>,
+    deadline: Option<MonotonicTime>,
+}
+
+pub struct Cluster {
+    pub now: Now,
+    pub agents: BTreeMap<NodeId, AgentNode>,
+    pub model: Model,
+    pub wires: Wires,
+    log: LogNode,
+    agent_config: AgentConfig,
+    connection: ConnectionId,
+    producer: ProducerId,
+    /// The sequence of the first of `unacknowledged`.
+    sequence: u64,
+    unacknowledged: Vec<AppendBatch>,
+    next_output: OutputSequence,
+    last_request_id: RequestId,
+    response: Option<ShardResponse>,
+    deployment: DeploymentId,
+}
+
+pub fn to_agent(index: u32) -> NodeId {
+    NodeId::new(Role::Agent, index)
+}
+
+pub fn to_key(index: u64) -> String {
+    format!("merchant-{index:02}")
+}
+
+impl Cluster {
+    /// Agent N is in zone N modulo 2.
+    pub fn start(agent_count: u32, dispatch_config: DispatchConfig, agent_config: AgentConfig) -> Self {
+        let placement = GroupPlacement { replicas: vec![LOG] };
+        let create_info = |node: NodeId| NodeInfo {
+            address: node.to_string(),
+            zone: format!("zone-{}", node.index % 2),
+            is_draining: false,
+        };
+        let map = ClusterMap {
+            version: 1,
+            lane_count: 1,
+            replica_count: 1,
+            retention: Retention::default(),
+            nodes: (0..agent_count).map(to_agent).chain([LOG]).map(|node| (node, create_info(node))).collect(),
+            // Only shard 0 runs. The second one's home agents are available as recruits.
+            shards: vec![placement.clone(); 2],
+            metadata_group: placement,
+            applications: vec![Application { name: "test".into(), latest_deployment: DeploymentId(0) }],
+            tokens: BTreeMap::new(),
+        };
+        let mut wires = Wires::default();
+        wires.inboxes.extend([LOG, CLIENT].map(|node| (node, Default::default())));
+        let target = map.get_target(LOG, LaneId(0)).unwrap();
+        let mut cluster = Self {
+            now: Now { monotonic: MonotonicTime(0), wall: Timestamp(1 << 50) },
+            agents: BTreeMap::new(),
+            model: Model::default(),
+            connection: NodeNetwork { node: CLIENT, wires: &mut wires }.connect(&target),
+            wires,
+            log: LogNode::new(map, dispatch_config),
+            agent_config,
+            producer: ProducerId(0),
+            sequence: 0,
+            unacknowledged: Vec::new(),
+            next_output: OutputSequence(0),
+            last_request_id: RequestId(0),
+            response: None,
+            deployment: DeploymentId(0),
+        };
+        (0..agent_count).for_each(|index| cluster.start_agent(to_agent(index)));
+        cluster.deploy_guest(31);
+        let ShardResponse::Producer(producer) = cluster.call(ShardRequest::OpenProducer) else { panic!() };
+        cluster.producer = producer;
+        cluster.subscribe();
+        cluster.run_idle(20);
+        cluster
+    }
+
+    pub fn start_agent(&mut self, node: NodeId) {
+        let executor = ManualExecutor::new();
+        let machine = Agent::new(self.agent_config, RUNTIME.clone(), executor.clone(), node.index.into());
+        let deadline = Some(MonotonicTime(0));
+        self.agents.insert(node, AgentNode { machine, is_frozen: false, are_jobs_paused: false, executor, deadline });
+        self.wires.inboxes.insert(node, Default::default());
+    }
+
+    pub fn kill_agent(&mut self, node: NodeId) {
+        self.agents.remove(&node);
+        self.wires.remove_node(node);
+    }
+
+    pub fn stop_agent(&mut self, node: NodeId) {
+        let (now, agent) = (self.now, self.get_agent(node));
+        agent.machine.begin_shutdown(now);
+        agent.deadline = Some(now.monotonic);
+    }
+
+    pub fn get_agent(&mut self, node: NodeId) -> &mut AgentNode {
+        self.agents.get_mut(&node).unwrap()
+    }
+
+    pub fn set_draining(&mut self, node: NodeId, is_draining: bool) {
+        let map = Arc::make_mut(&mut self.log.map);
+        map.version += 1;
+        map.nodes.get_mut(&node).unwrap().is_draining = is_draining;
+    }
+
+    /// The deployment governs the inputs that are appended after this call.
+    pub fn deploy_guest(&mut self, multiplier: u64) {
+        self.wait_until(|cluster| cluster.unacknowledged.is_empty());
+        let source = include_str!("guest.wat").replace("MULTIPLIER", &multiplier.to_string());
+        let limits = GuestLimits { gas_per_input: 2_000_000, ..GuestLimits::default() };
+        let module = RUNTIME.prepare_module(source.as_bytes(), &limits).unwrap();
+        self.deployment = self.deployment + 1;
+        let (module_hash, source_hash) = (module.module_hash, module.source_hash);
+        let deployment = Deployment { id: self.deployment, module_hash, source_hash, limits, created_at: self.now.wall };
+        self.log.propose_command(self.now, &Command::Deploy { app: APP, deployment, module: module.bytes });
+        self.model.multiplier = multiplier;
+        self.run_idle(1);
+    }
+
+    pub fn change_leader(&mut self) {
+        self.log.change_leader();
+        self.run_idle(1);
+        self.subscribe();
+        (0..self.unacknowledged.len()).for_each(|index| self.send_batch(index));
+    }
+
+    fn subscribe(&mut self) {
+        let start = SubscriptionStart::At(self.next_output);
+        self.send_request(ShardRequest::Subscribe { app: APP, key_prefix: String::new(), start, credit_bytes: u32::MAX });
+    }
+
+    pub fn append_inputs(&mut self, inputs: impl IntoIterator<Item = (String, InputKind)>) {
+        let mut records = AppendBatch::default();
+        for (key, kind) in inputs {
+            self.model.record_input(self.now.monotonic, &key, kind);
+            records.push(&AppendRecord { app: APP, key: &key, idempotency_key: &[], data: &[kind as u8; 32] });
+        }
+        self.unacknowledged.push(records);
+        self.send_batch(self.unacknowledged.len() - 1);
+    }
+
+    fn send_batch(&mut self, index: usize) {
+        self.send_request(ShardRequest::Append(Append {
+            producer: self.producer,
+            sequence: self.sequence + index as u64,
+            first_unacknowledged_sequence: self.sequence,
+            records: self.unacknowledged[index].clone(),
+        }));
+    }
+
+    fn send_request(&mut self, request: ShardRequest) {
+        self.last_request_id = self.last_request_id + 1;
+        let message = Message::Request { id: self.last_request_id, group: SHARD, request: Request::Shard(request) };
+        NodeNetwork { node: CLIENT, wires: &mut self.wires }.send(self.connection, &message);
+    }
+
+    fn call(&mut self, request: ShardRequest) -> ShardResponse {
+        self.send_request(request);
+        self.wait_until(|cluster| cluster.response.is_some());
+        self.response.take().unwrap()
+    }
+
+    pub fn describe_workload(&mut self, key: &str) -> WorkloadInfo {
+        let workload = WorkloadRef::Key { app: APP, key: key.into() };
+        let response = self.call(ShardRequest::Read { workload, query: WorkloadQuery::Describe });
+        let ShardResponse::Workload(Some(info)) = response else { panic!("{response:?}") };
+        *info
+    }
+
+    pub fn list_owners(&mut self) -> Vec<NodeId> {
+        (0..WORKLOAD_COUNT).map(|index| self.describe_workload(&to_key(index)).owner.unwrap()).collect()
+    }
+
+    pub fn get_status(&mut self) -> ShardStatus {
+        let ShardResponse::Status(status) = self.call(ShardRequest::GetStatus) else { panic!() };
+        *status
+    }
+
+    pub fn count_unacknowledged(&self) -> usize {
+        self.unacknowledged.len()
+    }
+
+    /// In each round, the first workload gets an input, and so do two others in turn.
+    pub fn run_load(&mut self, round_count: u64) {
+        for _ in 0..round_count {
+            let round = self.now.monotonic.0 / 1000;
+            let kind = if round.is_multiple_of(97) { InputKind::Trap } else { InputKind::Plain };
+            self.append_inputs([0, round * 2, round * 2 + 1].map(|index| (to_key(index % WORKLOAD_COUNT), kind)));
+            self.run_round();
+        }
+    }
+
+    pub fn run_idle(&mut self, round_count: u64) {
+        (0..round_count).for_each(|_| self.run_round());
+    }
+
+    /// Waits for every output, and returns the highest latency since the last call.
+    pub fn finish_outputs(&mut self) -> Duration {
+        self.wait_until(|cluster| cluster.model.count_pending() == 0);
+        self.model.take_max_latency("")
+    }
+
+    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline = self.now.monotonic + Duration::from_secs(15);
+        while !condition(self) {
+            assert!(self.now.monotonic < deadline, "{} outputs are missing", self.model.count_pending());
+            self.run_round();
+        }
+    }
+
+    fn run_round(&mut self) {
+        self.now = Now { monotonic: self.now.monotonic + ROUND, wall: self.now.wall.saturating_add(ROUND) };
+        for (node, agent) in self.agents.iter_mut().filter(|(_, agent)| !agent.is_frozen) {
+            let events = std::mem::take(self.wires.inboxes.get_mut(node).unwrap());
+            let has_job_result = !agent.are_jobs_paused && agent.executor.run_all_jobs() > 0;
+            if has_job_result || !events.is_empty() || agent.deadline.is_some_and(|at| at <= self.now.monotonic) {
+                let network = &mut NodeNetwork { node: *node, wires: &mut self.wires };
+                events.into_iter().for_each(|event| agent.machine.handle_event(self.now, event, network));
+                agent.deadline = agent.machine.poll(self.now, network);
+            }
+        }
+        self.log.run_round(self.now, &mut self.wires);
+        for event in std::mem::take(self.wires.inboxes.get_mut(&CLIENT).unwrap()) {
+            if let Event::Message { message: Message::Response { result, .. }, .. } = event {
+                self.handle_response(result);
+            }
+        }
+    }
+
+    fn handle_response(&mut self, result: Result<Response, Error>) {
+        match result {
+            Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence })) => {
+                outputs.iter().for_each(|output| self.model.check_output(self.now.monotonic, &output.unwrap()));
+                self.next_output = next_sequence;
+            }
+            Ok(Response::Shard(ShardResponse::Appended(_))) => {
+                self.sequence += 1;
+                self.unacknowledged.remove(0);
+            }
+            Ok(Response::Shard(response)) => self.response = Some(response),
+            // `change_leader` repeats the requests that these answer.
+            Err(Error::NotLeader { .. } | Error::OutcomeUnknown(_) | Error::SequenceGap { .. }) => {}
+            unexpected => panic!("{unexpected:?}"),
+        }
+    }
+}

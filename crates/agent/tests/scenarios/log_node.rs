@@ -1,0 +1,139 @@
+//! The production shard service on a single replica whose entries commit in the next round.
+
+use std::{path::Path, sync::Arc};
+
+use bytes::Bytes;
+use tailfold_log::{
+    dispatch::DispatchConfig,
+    service::{Consensus, Context, Service, Session},
+    shard::{Shard, command::Command},
+};
+use tailfold_protocol::{
+    GroupId, LogIndex, NodeId, Now, Role, Term, Timestamp,
+    cluster::ClusterMap,
+    codec::encode_value,
+    machine::{Event, Executor},
+};
+use tailfold_storage::{Checkpoint, GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
+
+use crate::network::{NodeNetwork, Wires};
+
+pub const LOG: NodeId = NodeId::new(Role::Log, 0);
+pub const SHARD: GroupId = GroupId(0);
+
+#[derive(Default)]
+struct SingleReplica {
+    term: Term,
+    uncommitted: Vec<Bytes>,
+    barrier_id: Option<u64>,
+}
+
+impl Consensus for SingleReplica {
+    fn get_leading_term(&self) -> Option<Term> {
+        Some(self.term)
+    }
+
+    fn get_leader(&self) -> Option<NodeId> {
+        Some(LOG)
+    }
+
+    fn list_voters(&self) -> Vec<NodeId> {
+        vec![LOG]
+    }
+
+    fn can_propose(&self) -> bool {
+        true
+    }
+
+    fn propose_entry(&mut self, data: Bytes) -> LogIndex {
+        self.uncommitted.push(data);
+        LogIndex(0)
+    }
+
+    fn request_read_barrier(&mut self, barrier_id: u64) {
+        self.barrier_id = Some(barrier_id);
+    }
+
+    fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
+        Some(now.wall)
+    }
+
+    fn find_full_disk(&self) -> Option<NodeId> {
+        None
+    }
+}
+
+pub struct LogNode {
+    pub map: Arc<ClusterMap>,
+    shard: Shard,
+    consensus: SingleReplica,
+    leading_term: Term,
+    applied_index: LogIndex,
+    executor: Arc<ManualExecutor>,
+}
+
+impl LogNode {
+    pub fn new(map: ClusterMap, config: DispatchConfig) -> Self {
+        let executor = ManualExecutor::new();
+        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
+        let (store, _) = GroupStore::open(&storage, Path::new("/shard"), SHARD, executor.clone(), 0).unwrap();
+        Self {
+            map: Arc::new(map),
+            shard: Shard::restore(store, None, config, 0).unwrap(),
+            consensus: SingleReplica { term: Term(1), ..SingleReplica::default() },
+            leading_term: Term(0),
+            applied_index: LogIndex(0),
+            executor,
+        }
+    }
+
+    pub fn propose_command(&mut self, now: Now, command: &Command) {
+        self.consensus.propose_entry(encode_value(&(now.wall, command)).into());
+    }
+
+    /// Starts a new term, and loses the uncommitted entries.
+    pub fn change_leader(&mut self) {
+        self.consensus = SingleReplica { term: self.consensus.term + 1, ..SingleReplica::default() };
+    }
+
+    pub fn run_round(&mut self, now: Now, wires: &mut Wires) {
+        let events = std::mem::take(wires.inboxes.get_mut(&LOG).unwrap());
+        let entries = std::mem::take(&mut self.consensus.uncommitted);
+        let barrier_id = self.consensus.barrier_id.take();
+        let is_new_term = std::mem::replace(&mut self.leading_term, self.consensus.term) != self.consensus.term;
+        let executor: Arc<dyn Executor> = self.executor.clone();
+        let context = &mut Context {
+            now,
+            node: LOG,
+            group: SHARD,
+            network: &mut NodeNetwork { node: LOG, wires },
+            consensus: &mut self.consensus,
+            executor: &executor,
+            cluster_map: &self.map,
+        };
+        if is_new_term {
+            self.shard.handle_leadership_change(context);
+        }
+        for event in events {
+            match event {
+                Event::Message { connection, peer, message } => {
+                    self.shard.handle_message(context, Session { connection, peer, token_hash: None }, message);
+                }
+                Event::Disconnected { connection, .. } => self.shard.handle_disconnection(context, connection),
+                Event::Connected { .. } => {}
+            }
+        }
+        for entry in entries {
+            self.applied_index = self.applied_index + 1;
+            self.shard.apply_entry(context, self.applied_index, &entry).unwrap();
+            // Sealing often makes the agents' reads go through segments and jobs.
+            if self.applied_index.0.is_multiple_of(500) {
+                self.shard.get_store().seal(Checkpoint { index: self.applied_index, ..Checkpoint::default() });
+            }
+        }
+        barrier_id.into_iter().for_each(|id| self.shard.handle_read_barrier(context, id));
+        self.shard.poll(context);
+        self.shard.get_store().poll(now.monotonic).unwrap();
+        self.executor.run_all_jobs();
+    }
+}

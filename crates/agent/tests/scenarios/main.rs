@@ -1,0 +1,8 @@
+//! Scenarios that run agents against the production shard service in virtual time.
+
+mod cluster;
+mod log_node;
+mod model;
+mod network;
+mod takeover;
+mod workloads;

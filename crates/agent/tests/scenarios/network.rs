@@ -1,0 +1,74 @@
+//! An in-memory network between one log node and its peers.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tailfold_protocol::{
+    ConnectionId, NodeId,
+    machine::{Event, Network, Target},
+    message::Message,
+};
+
+#[derive(Default)]
+pub struct Wires {
+    /// The nodes that accept connections, with their undelivered events.
+    pub inboxes: BTreeMap<NodeId, VecDeque<Event>>,
+    connections: BTreeMap<ConnectionId, [NodeId; 2]>,
+    last_connection: ConnectionId,
+}
+
+impl Wires {
+    pub fn remove_node(&mut self, node: NodeId) {
+        self.inboxes.remove(&node);
+        let connections = self.connections.iter().filter(|(_, ends)| ends.contains(&node));
+        for connection in connections.map(|(connection, _)| *connection).collect::<Vec<_>>() {
+            NodeNetwork { node, wires: self }.close(connection);
+        }
+    }
+
+    fn deliver_event(&mut self, node: NodeId, event: Event) {
+        self.inboxes.get_mut(&node).into_iter().zip([event]).for_each(|(inbox, event)| inbox.push_back(event));
+    }
+}
+
+pub struct NodeNetwork<'a> {
+    pub node: NodeId,
+    pub wires: &'a mut Wires,
+}
+
+impl NodeNetwork<'_> {
+    fn find_peer(&self, connection: ConnectionId) -> Option<NodeId> {
+        self.wires.connections.get(&connection)?.iter().copied().find(|node| *node != self.node)
+    }
+}
+
+impl Network for NodeNetwork<'_> {
+    fn connect(&mut self, target: &Target) -> ConnectionId {
+        let connection = self.wires.last_connection + 1;
+        self.wires.last_connection = connection;
+        if self.wires.inboxes.contains_key(&target.node) {
+            self.wires.connections.insert(connection, [self.node, target.node]);
+        } else {
+            self.wires.deliver_event(self.node, Event::Disconnected { connection, reason: "refused".into() });
+        }
+        connection
+    }
+
+    fn send(&mut self, connection: ConnectionId, message: &Message) {
+        if let Some(peer) = self.find_peer(connection) {
+            self.wires.deliver_event(peer, Event::Message { connection, peer: self.node, message: message.clone() });
+        }
+    }
+
+    fn flush(&mut self) {}
+
+    fn close(&mut self, connection: ConnectionId) {
+        if let Some(peer) = self.find_peer(connection) {
+            self.wires.connections.remove(&connection);
+            self.wires.deliver_event(peer, Event::Disconnected { connection, reason: "closed".into() });
+        }
+    }
+
+    fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
+        0
+    }
+}

@@ -1,0 +1,182 @@
+//! Failures and planned moves of agents and leaders.
+
+use std::time::Duration;
+
+use tailfold_agent::AgentConfig;
+use tailfold_log::dispatch::{DispatchConfig, TakeoverPolicy};
+use tailfold_protocol::NodeId;
+
+use crate::{
+    cluster::{Cluster, to_agent, to_key},
+    model::InputKind,
+};
+
+/// A few message and commit rounds.
+const NO_STALL: Duration = Duration::from_millis(15);
+
+/// Returns a cluster that has run under load, and the owner of its hottest workload.
+fn start_loaded(agent_count: u32, takeover_policy: TakeoverPolicy) -> (Cluster, NodeId) {
+    let config = DispatchConfig { takeover_policy, ..DispatchConfig::default() };
+    let mut cluster = Cluster::start(agent_count, config, AgentConfig::default());
+    cluster.run_load(1000);
+    assert!(cluster.finish_outputs() < NO_STALL);
+    let owner = cluster.describe_workload(&to_key(0)).owner.unwrap();
+    (cluster, owner)
+}
+
+#[test]
+fn runs_without_refusals_hedges_or_moves_when_nothing_fails() {
+    let (mut cluster, _) = start_loaded(6, TakeoverPolicy::default());
+    cluster.run_idle(5000);
+    let status = cluster.get_status();
+    assert_eq!((status.refused_step_count, status.hedge_count, status.move_count), (0, 0, 0));
+    assert_eq!(status.agents, [0, 1, 2].map(to_agent));
+    let owners = cluster.list_owners();
+    assert!(status.agents.iter().all(|agent| owners.contains(agent)));
+}
+
+#[test]
+fn hedges_a_frozen_owner_and_returns_its_workloads_without_a_second_stall() {
+    for freeze_round_count in [150, 5000] {
+        let (mut cluster, owner) = start_loaded(6, TakeoverPolicy::default());
+        let owners = cluster.list_owners();
+        cluster.get_agent(owner).is_frozen = true;
+        cluster.run_load(freeze_round_count);
+        let stall = cluster.finish_outputs();
+        assert!((100..125).contains(&stall.as_millis()), "{stall:?}");
+
+        cluster.get_agent(owner).is_frozen = false;
+        cluster.run_load(3000);
+        assert!(cluster.finish_outputs() < NO_STALL);
+        assert_eq!(cluster.list_owners(), owners);
+        let status = cluster.get_status();
+        assert_eq!((status.agents.len(), status.divergence_count), (3, 0));
+    }
+}
+
+#[test]
+fn waits_for_the_lease_when_hedging_is_off() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::LeaseOnly);
+    cluster.get_agent(owner).is_frozen = true;
+    cluster.run_load(2500);
+    assert!((1900..2100).contains(&cluster.finish_outputs().as_millis()));
+}
+
+#[test]
+fn takes_over_from_a_killed_owner_without_a_timeout() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    cluster.run_load(10);
+    cluster.kill_agent(owner);
+    cluster.run_load(200);
+    assert!(cluster.finish_outputs() < Duration::from_millis(25));
+    let successor = cluster.describe_workload(&to_key(0)).owner.unwrap();
+    assert_ne!(successor.index % 2, owner.index % 2, "the successor is in another zone");
+}
+
+#[test]
+fn two_owners_that_ignore_leases_produce_one_output_log() {
+    let (mut cluster, _) = start_loaded(2, TakeoverPolicy::TwoOwnersForTests);
+    // Alternating pauses make the owners cut their steps at different offsets.
+    for round in 0..300 {
+        let agent = to_agent(round % 2);
+        cluster.get_agent(agent).is_frozen = true;
+        cluster.run_load(u64::from(round % 7));
+        cluster.get_agent(agent).is_frozen = false;
+        cluster.run_load(u64::from(round % 3));
+    }
+    assert!(cluster.finish_outputs() < Duration::from_millis(25));
+    let status = cluster.get_status();
+    assert!(status.refused_step_count > 1000, "{}", status.refused_step_count);
+    assert_eq!(status.divergence_count, 0);
+}
+
+#[test]
+fn a_new_leader_moves_no_workload_and_receives_the_lost_steps() {
+    let (mut cluster, owner) = start_loaded(6, TakeoverPolicy::default());
+    cluster.get_agent(owner).is_frozen = true;
+    cluster.run_load(3000);
+    cluster.finish_outputs();
+    let owners = cluster.list_owners();
+    for _ in 0..5 {
+        cluster.run_load(300);
+        cluster.change_leader();
+    }
+    assert!(cluster.finish_outputs() < Duration::from_millis(25));
+    assert_eq!(cluster.list_owners(), owners);
+}
+
+#[test]
+fn a_stopping_agent_hands_over_without_a_stall_and_gets_work_after_its_restart() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    cluster.stop_agent(owner);
+    cluster.run_load(100);
+    assert!(tailfold_protocol::machine::StateMachine::is_stopped(&cluster.get_agent(owner).machine));
+    cluster.kill_agent(owner);
+    cluster.run_load(100);
+    cluster.start_agent(owner);
+    cluster.run_load(1200);
+    assert!(cluster.finish_outputs() < NO_STALL);
+    assert_eq!(cluster.describe_workload(&to_key(0)).owner, Some(owner));
+}
+
+#[test]
+fn a_draining_agent_loses_its_workloads_without_a_stall() {
+    let (mut cluster, owner) = start_loaded(6, TakeoverPolicy::default());
+    cluster.set_draining(owner, true);
+    cluster.run_load(1000);
+    assert!(cluster.finish_outputs() < NO_STALL);
+    assert!(!cluster.list_owners().contains(&owner));
+    assert!(!cluster.get_status().agents.contains(&owner));
+}
+
+#[test]
+fn the_last_agent_serves_a_shard_that_is_not_its_own() {
+    for is_frozen in [false, true] {
+        let (mut cluster, _) = start_loaded(100, TakeoverPolicy::default());
+        for agent in (0..99).map(to_agent) {
+            match is_frozen {
+                true => cluster.get_agent(agent).is_frozen = true,
+                false => cluster.kill_agent(agent),
+            }
+        }
+        cluster.run_load(100);
+        let stall = cluster.finish_outputs();
+        assert!(stall < Duration::from_secs(3), "{stall:?}");
+        assert_eq!(cluster.describe_workload(&to_key(0)).owner, Some(to_agent(99)));
+    }
+}
+
+#[test]
+fn a_flapping_agent_loses_its_workloads() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    for _ in 0..30 {
+        for is_frozen in [true, false] {
+            cluster.get_agent(owner).is_frozen = is_frozen;
+            cluster.run_load(200);
+        }
+    }
+    cluster.finish_outputs();
+    let hedge_count = cluster.get_status().hedge_count;
+    assert!((3..=8).contains(&hedge_count), "{hedge_count}");
+}
+
+#[test]
+fn accepts_appends_while_no_agent_is_alive() {
+    let (mut cluster, _) = start_loaded(1, TakeoverPolicy::default());
+    cluster.kill_agent(to_agent(0));
+    for _ in 0..20 {
+        cluster.append_inputs((0..4000).map(|index| (to_key(index % 40), InputKind::Plain)));
+    }
+    cluster.wait_until(|cluster| cluster.count_unacknowledged() == 0);
+    assert_eq!(cluster.model.count_pending(), 80_000);
+
+    // The agent's backlog now delays further appends.
+    cluster.start_agent(to_agent(0));
+    cluster.get_agent(to_agent(0)).are_jobs_paused = true;
+    cluster.run_idle(500);
+    cluster.append_inputs([(to_key(0), InputKind::Plain)]);
+    cluster.run_idle(100);
+    assert_eq!(cluster.count_unacknowledged(), 1);
+    cluster.get_agent(to_agent(0)).are_jobs_paused = false;
+    cluster.finish_outputs();
+}

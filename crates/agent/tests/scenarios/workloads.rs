@@ -1,0 +1,163 @@
+//! Snapshots, standbys, deployments, eviction and the isolation of workloads.
+
+use std::time::Duration;
+
+use tailfold_agent::AgentConfig;
+use tailfold_log::dispatch::{DispatchConfig, TakeoverPolicy};
+use tailfold_protocol::{
+    Digest, NodeId, WorkloadIndex,
+    agent::{AgentMessage, FeedBatch, FeedItem},
+    machine::Event,
+    message::Message,
+    step::Position,
+};
+
+use crate::{
+    cluster::{Cluster, to_agent, to_key},
+    log_node::SHARD,
+    model::InputKind,
+};
+
+fn start_with_agents(agent_count: u32, config: AgentConfig) -> Cluster {
+    Cluster::start(agent_count, DispatchConfig::default(), config)
+}
+
+fn inspect_instance(cluster: &Cluster, agent: NodeId, index: WorkloadIndex) -> Option<(Position, Digest)> {
+    cluster.agents[&agent].machine.inspect_instance(SHARD, index)
+}
+
+#[test]
+fn snapshots_a_hot_workload_by_cost_and_a_dormant_one_by_age() {
+    let config = DispatchConfig { max_snapshot_age_ms: 4000, ..DispatchConfig::default() };
+    let mut cluster = Cluster::start(3, config, AgentConfig::default());
+    cluster.append_inputs([("dormant".into(), InputKind::Plain)]);
+    cluster.run_load(3000);
+    assert!(cluster.describe_workload(&to_key(0)).snapshot_offset.0 > 1500);
+    assert_eq!(cluster.describe_workload("dormant").snapshot_offset.0, 0);
+    cluster.run_load(3000);
+    assert_eq!(cluster.describe_workload("dormant").snapshot_offset.0, 1);
+}
+
+#[test]
+fn a_large_state_gets_a_standby_that_takes_the_snapshots_and_takes_over() {
+    let config = AgentConfig { standby_threshold_us: 5000, max_snapshot_interval_inputs: 500, ..AgentConfig::default() };
+    let mut cluster = start_with_agents(3, config);
+    cluster.append_inputs((0..8).map(|_| (to_key(0), InputKind::FillMemory)));
+    cluster.run_load(500);
+    let info = cluster.describe_workload(&to_key(0));
+    let (owner, standby) = (info.owner.unwrap(), info.standby.unwrap());
+    assert_ne!(owner.index % 2, standby.index % 2, "the standby is in another zone");
+    assert_eq!(cluster.describe_workload(&to_key(1)).standby, None);
+
+    // The owner cannot encode a large snapshot without jobs, so the next one is the standby's.
+    cluster.run_load(10_000);
+    cluster.get_agent(owner).are_jobs_paused = true;
+    let offset = cluster.describe_workload(&to_key(0)).input_tail;
+    cluster.run_load(1000);
+    assert!(cluster.describe_workload(&to_key(0)).snapshot_offset > offset);
+
+    cluster.finish_outputs();
+    cluster.kill_agent(owner);
+    cluster.append_inputs([(to_key(0), InputKind::Plain)]);
+    assert!(cluster.finish_outputs() < Duration::from_millis(10));
+
+    // The third agent restores the chunks from the shard.
+    cluster.kill_agent(standby);
+    cluster.run_load(100);
+    cluster.finish_outputs();
+}
+
+#[test]
+fn a_standby_that_diverges_restores_its_instance() {
+    let config = DispatchConfig { takeover_policy: TakeoverPolicy::StandbysForAll, ..DispatchConfig::default() };
+    let mut cluster = Cluster::start(2, config, AgentConfig::default());
+    cluster.run_load(100);
+    cluster.finish_outputs();
+    let info = cluster.describe_workload(&to_key(0));
+    let (owner, standby) = (info.owner.unwrap(), info.standby.unwrap());
+
+    cluster.get_agent(standby).is_frozen = true;
+    cluster.run_load(10);
+    let mut altered_count = 0;
+    for event in cluster.wires.inboxes.get_mut(&standby).unwrap() {
+        let Event::Message { message: Message::Agent { message: AgentMessage::Feed(batch), .. }, .. } = event else {
+            continue;
+        };
+        let mut altered = FeedBatch::default();
+        for mut item in batch.iter().map(Result::unwrap) {
+            if let FeedItem::Input { workload, input } = &mut item
+                && *workload == info.index
+            {
+                (input.data, altered_count) = (&[9; 32], altered_count + 1);
+            }
+            altered.push(&item);
+        }
+        *batch = altered;
+    }
+    assert!(altered_count > 0);
+    cluster.get_agent(standby).is_frozen = false;
+    cluster.run_load(300);
+    cluster.run_idle(100);
+    let expected = inspect_instance(&cluster, owner, info.index).unwrap();
+    assert_eq!(inspect_instance(&cluster, standby, info.index), Some(expected));
+}
+
+#[test]
+fn migrates_across_deployments_while_an_owner_is_frozen() {
+    let mut cluster = start_with_agents(3, AgentConfig { max_snapshot_interval_inputs: 20, ..AgentConfig::default() });
+    cluster.run_load(100);
+    cluster.get_agent(to_agent(0)).is_frozen = true;
+    cluster.run_load(30);
+    cluster.deploy_guest(37);
+    cluster.deploy_guest(41);
+    cluster.run_load(30);
+    cluster.deploy_guest(43);
+    cluster.run_load(100);
+    cluster.get_agent(to_agent(0)).is_frozen = false;
+    cluster.run_load(100);
+    cluster.kill_agent(to_agent(1));
+    cluster.run_load(100);
+    cluster.finish_outputs();
+    let status = cluster.get_status();
+    assert_eq!((status.failed_migration_count, status.divergence_count), (0, 0));
+}
+
+#[test]
+fn evicts_instances_when_idle_or_over_the_memory_limit_and_restores_them() {
+    let default = AgentConfig::default();
+    for config in [AgentConfig { idle_timeout_ms: 1000, ..default }, AgentConfig { max_instance_bytes: 0, ..default }] {
+        let mut cluster = start_with_agents(1, config);
+        cluster.run_load(1000);
+        let index = cluster.describe_workload(&to_key(0)).index;
+        assert!(inspect_instance(&cluster, to_agent(0), index).is_some());
+        cluster.run_idle(5000);
+        assert_eq!(inspect_instance(&cluster, to_agent(0), index), None);
+        cluster.run_load(100);
+        assert!(cluster.finish_outputs() < Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn a_poisoned_workload_leaves_the_event_loop() {
+    let mut cluster = start_with_agents(1, AgentConfig::default());
+    cluster.get_agent(to_agent(0)).are_jobs_paused = true;
+    cluster.append_inputs((0..200).map(|_| ("poisoned".into(), InputKind::ExhaustGas)));
+    cluster.run_load(200);
+    cluster.run_idle(20);
+    assert_eq!(cluster.model.count_pending(), 199);
+    assert!(cluster.model.take_max_latency("merchant") < Duration::from_millis(10));
+    cluster.get_agent(to_agent(0)).are_jobs_paused = false;
+    cluster.finish_outputs();
+}
+
+#[test]
+fn reads_skipped_and_discarded_inputs_from_the_store() {
+    let dispatch_config = DispatchConfig { window_bytes: 8 << 10, ..DispatchConfig::default() };
+    let agent_config = AgentConfig { max_buffered_input_bytes: 1 << 10, ..AgentConfig::default() };
+    let mut cluster = Cluster::start(2, dispatch_config, agent_config);
+    for _ in 0..10 {
+        cluster.append_inputs((0..5000).map(|index| (to_key(index % 3), InputKind::Plain)));
+        cluster.run_load(20);
+    }
+    cluster.finish_outputs();
+}
