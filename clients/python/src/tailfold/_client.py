@@ -1,0 +1,179 @@
+"""The client."""
+
+import json
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, Literal, Self
+from urllib.parse import quote, urlencode
+
+from ._appends import AppendResult, append_lines, encode_lines
+from ._errors import BatchError, TailfoldError
+from ._producer import Producer
+from ._transport import Backoff, Transport, parse_lines
+from ._types import (
+    Input,
+    Output,
+    OutputBatch,
+    Receipt,
+    Record,
+    State,
+    WorkloadInfo,
+    parse_input,
+    parse_output,
+)
+
+
+def _build_path(app: str, key: str | None = None, resource: str = "", **query: object) -> str:
+    path = f"/v1/apps/{quote(app, safe='')}"
+    if key is not None:
+        path += f"/workloads/{quote(key, safe='')}"
+    parameters = urlencode({name: value for name, value in query.items() if value is not None})
+    return path + resource + (f"?{parameters}" if parameters else "")
+
+
+class Client:
+    """A thread-safe client of one or more gateways.
+
+    Each operation is retried after transient failures, on the next gateway, for `timeout_s`.
+    `ca_file` verifies an HTTPS gateway: pass the `trusted-cas.pem` of any node or client directory.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30.0,
+    ) -> None:
+        urls = [url] if isinstance(url, str) else url
+        ca_path = None if ca_file is None else os.fspath(ca_file)
+        self._transport = Transport(urls, token, ca_path, timeout_s)
+        self._timeout_s = timeout_s
+
+    @classmethod
+    def from_dev_cluster(cls, data_dir: str | os.PathLike[str] = "tailfold-data") -> Self:
+        """Connects to the cluster that `tailfold dev --data-dir` runs."""
+        cluster = json.loads(Path(data_dir, "cluster.json").read_bytes())
+        return cls(cluster["url"], cluster["token"])
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def deploy(self, app: str, module: bytes) -> int:
+        """Deploys a WebAssembly module, in binary or text format. Returns the deployment id."""
+        return int(json.loads(self._send_request("PUT", _build_path(app), module))["deployment"])
+
+    def append(
+        self, app: str, key: str, data: bytes, idempotency_key: str | None = None
+    ) -> Receipt:
+        """Saves one record exactly once, or raises an error whose `outcome` is set."""
+        [result] = self._append_lines(app, encode_lines([Record(key, data, idempotency_key)]))
+        if isinstance(result, TailfoldError):
+            raise result
+        return result
+
+    def append_many(self, app: str, records: Iterable[Record]) -> list[Receipt]:
+        """Saves each record exactly once, in order for each workload, or raises `BatchError`.
+
+        An invalid record raises `TailfoldError` before anything is sent.
+        """
+        results = self._append_lines(app, encode_lines(records))
+        receipts = [result for result in results if isinstance(result, Receipt)]
+        if len(receipts) < len(results):
+            raise BatchError(results)
+        return receipts
+
+    def create_producer(self, app: str) -> Producer:
+        return Producer(lambda lines: self._append_lines(app, lines))
+
+    def read_inputs(self, app: str, key: str, from_offset: int = 0) -> Iterator[Input]:
+        """Yields the workload's inputs up to its tail."""
+        return map(parse_input, self._read_log(app, key, "/inputs", from_offset))
+
+    def read_outputs(self, app: str, key: str, from_offset: int = 0) -> Iterator[Output]:
+        """Yields the workload's outputs up to its tail."""
+        lines = self._read_log(app, key, "/outputs", from_offset)
+        return (parse_output(key, line) for line in lines)
+
+    def subscribe(
+        self,
+        app: str,
+        cursor: str | None = None,
+        *,
+        start: Literal["earliest", "latest"] = "earliest",
+        key_prefix: str | None = None,
+        follow: bool = True,
+    ) -> Iterator[OutputBatch]:
+        """Yields each output of `app` once, from `cursor` or else from `start`.
+
+        It reconnects by itself. The first batch is empty, and so is one every 5 s while there are
+        no outputs. With `follow=False` it ends after the outputs that are already committed.
+        """
+        backoff: Backoff | None = None
+        while True:
+            query = {"cursor": cursor} if cursor else {"start": start}
+            path = _build_path(
+                app, None, "/outputs", follow=str(follow).lower(), key_prefix=key_prefix, **query
+            )
+            try:
+                # Outputs are held until their cursor arrives, since a reconnection repeats them.
+                outputs: list[Output] = []
+                for lines in self._transport.stream_lines(path):
+                    for line in lines:
+                        if "cursor" not in line:
+                            outputs.append(parse_output(line["key"], line))
+                            continue
+                        cursor, backoff = str(line["cursor"]), None
+                        yield OutputBatch(outputs, cursor)
+                        outputs = []
+                if not follow:
+                    return
+                raise TailfoldError("connection_failed", "the gateway ended the subscription")
+            except TailfoldError as error:
+                backoff = backoff or Backoff(self._timeout_s)
+                if not backoff.wait_for_retry(error):
+                    raise
+
+    def get_state(
+        self, app: str, key: str, *, offset: int | None = None, time: datetime | None = None
+    ) -> State:
+        """Returns the latest state, the state after `offset` inputs, or the state at `time`."""
+        if time is not None and time.utcoffset() is None:
+            raise ValueError(f"time={time} has no time zone")
+        time_text = time and time.astimezone(UTC).isoformat()
+        path = _build_path(app, key, "/state", offset=offset, time=time_text)
+        body = json.loads(self._send_request("GET", path))
+        return State(body["offset"], body["digest"], body.get("state"))
+
+    def describe_workload(self, app: str, key: str) -> WorkloadInfo:
+        body = json.loads(self._send_request("GET", _build_path(app, key)))
+        return WorkloadInfo(*(body[name] for name in WorkloadInfo._fields))
+
+    def _append_lines(self, app: str, lines: list[str]) -> list[AppendResult]:
+        path = _build_path(app, None, "/inputs")
+        return append_lines(self._transport, path, lines, self._timeout_s)
+
+    def _read_log(self, app: str, key: str, resource: str, offset: int) -> Iterator[dict[str, Any]]:
+        while lines := parse_lines(
+            self._send_request("GET", _build_path(app, key, resource, **{"from": offset}))
+        ):
+            yield from lines
+            offset = lines[-1]["offset"] + 1
+
+    def _send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        backoff = Backoff(self._timeout_s)
+        while True:
+            try:
+                return self._transport.send_request(method, path, body)
+            except TailfoldError as error:
+                if not backoff.wait_for_retry(error):
+                    raise

@@ -1,0 +1,51 @@
+"""Errors, classified by what the caller can do next."""
+
+from typing import Any, Literal
+
+from ._types import Receipt
+
+Outcome = Literal["not_saved", "unknown"]
+
+_TRANSIENT_CODES = frozenset({"connection_failed", "outcome_unknown", "overloaded", "unavailable"})
+
+
+class TailfoldError(Exception):
+    """A failed request.
+
+    `code` is the gateway's error code, or "connection_failed". For an append, `outcome` is
+    "not_saved" or "unknown". After "unknown", a retry is safe only with the same idempotency key.
+    """
+
+    def __init__(self, code: str, message: str, outcome: Outcome | None = None) -> None:
+        super().__init__(code, message, outcome)
+        self.code = code
+        self.message = message
+        self.outcome = outcome
+
+    def __str__(self) -> str:
+        suffix = f" (outcome={self.outcome})" if self.outcome else ""
+        return f"{self.code}: {self.message}{suffix}"
+
+    @property
+    def is_transient(self) -> bool:
+        return self.code in _TRANSIENT_CODES
+
+
+class BatchError(TailfoldError):
+    """At least one record of a batch failed. `results` has a receipt or an error for each record.
+
+    `outcome` is "unknown" if that holds for any failed record.
+    """
+
+    def __init__(self, results: list[Receipt | TailfoldError]) -> None:
+        errors = [result for result in results if isinstance(result, TailfoldError)]
+        is_unknown = any(error.outcome == "unknown" for error in errors)
+        message = f"{len(errors)} of {len(results)} records failed; the first: {errors[0].message}"
+        super().__init__(errors[0].code, message, "unknown" if is_unknown else "not_saved")
+        self.args = (results,)
+        self.results = results
+
+
+def parse_error(body: dict[str, Any]) -> TailfoldError:
+    error = body["error"]
+    return TailfoldError(error["code"], error["message"], error.get("outcome"))

@@ -1,0 +1,166 @@
+"""HTTP connections to the gateways, and the retry schedule."""
+
+import http.client
+import ipaddress
+import json
+import random
+import ssl
+import time
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+from urllib.parse import SplitResult, urlsplit
+
+from ._errors import TailfoldError, parse_error
+
+# Longer than the 5 s between the heartbeats of a subscription.
+ATTEMPT_TIMEOUT_S = 12.0
+_MAX_BACKOFF_S = 0.5
+_READ_SIZE_BYTES = 1 << 20
+_MAX_IDLE_CONNECTIONS = 16
+
+
+class Backoff:
+    """Delays between the attempts of one operation, until its timeout."""
+
+    def __init__(self, timeout_s: float) -> None:
+        self._deadline = time.monotonic() + timeout_s
+        self._delay_s = 0.005
+
+    def wait_for_retry(self, error: TailfoldError) -> bool:
+        """Sleeps and returns True if the operation that failed with `error` is to be retried."""
+        if not error.is_transient or time.monotonic() + self._delay_s >= self._deadline:
+            return False
+        time.sleep(self._delay_s * random.uniform(0.5, 1.0))
+        self._delay_s = min(2 * self._delay_s, _MAX_BACKOFF_S)
+        return True
+
+
+def parse_lines(body: bytes) -> list[dict[str, Any]]:
+    """Parses JSON Lines with one call of the decoder, which is faster than one for each line."""
+    lines: list[dict[str, Any]] = json.loads(b"[%b]" % body.rstrip(b"\n").replace(b"\n", b","))
+    return lines
+
+
+def _parse_url(url: str) -> SplitResult:
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise ValueError(f"url={url!r} must start with http:// or https:// and name a host")
+    if parts.scheme == "http" and not _is_loopback(parts.hostname):
+        raise ValueError(f"url={url!r} would send the token unencrypted; use https://")
+    return parts
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class Transport:
+    """Sends each request once, to the current gateway. A transient failure selects the next."""
+
+    def __init__(
+        self, urls: Sequence[str], token: str, ca_file: str | None, timeout_s: float
+    ) -> None:
+        if not urls:
+            raise ValueError("url is empty; pass at least one gateway")
+        token = token.strip()
+        # http.client would quote an invalid header value, and so the token, in its exception.
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("token contains a character that is not printable ASCII")
+        self._urls = [_parse_url(url) for url in urls]
+        self._url_index = 0
+        self._headers = {"Authorization": f"Bearer {token}"}
+        uses_tls = any(url.scheme == "https" for url in self._urls)
+        self._tls_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
+        self._idle_connections: deque[tuple[int, http.client.HTTPConnection]] = deque()
+        self._attempt_timeout_s = min(timeout_s, ATTEMPT_TIMEOUT_S)
+
+    def close(self) -> None:
+        while (idle := self._pop_idle_connection()) is not None:
+            idle[1].close()
+
+    def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        with self._open_response(method, path, body, self._attempt_timeout_s) as response:
+            return response.read()
+
+    def stream_lines(self, path: str) -> Iterator[list[dict[str, Any]]]:
+        """Yields the lines of a response as they arrive. Raises if its last line is an error."""
+        with self._open_response("GET", path, None, ATTEMPT_TIMEOUT_S) as response:
+            partial_line = b""
+            while chunk := response.read1(_READ_SIZE_BYTES):
+                complete_lines, _, partial_line = (partial_line + chunk).rpartition(b"\n")
+                lines = parse_lines(complete_lines)
+                if lines and "error" in lines[-1]:
+                    yield lines[:-1]
+                    raise parse_error(lines[-1])
+                yield lines
+            if partial_line or response.length:
+                raise http.client.IncompleteRead(partial_line)
+
+    def _pop_idle_connection(self) -> tuple[int, http.client.HTTPConnection] | None:
+        try:
+            return self._idle_connections.pop()
+        except IndexError:
+            return None
+
+    def _get_connection(self, url_index: int) -> http.client.HTTPConnection:
+        while (idle := self._pop_idle_connection()) is not None:
+            if idle[0] == url_index:
+                return idle[1]
+            idle[1].close()
+        url = self._urls[url_index]
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(url.netloc, context=self._tls_context)
+        return http.client.HTTPConnection(url.netloc)
+
+    @contextmanager
+    def _open_response(
+        self, method: str, path: str, body: bytes | None, timeout_s: float
+    ) -> Iterator[http.client.HTTPResponse]:
+        url_index = self._url_index
+        url = self._urls[url_index]
+        connection = self._get_connection(url_index)
+        is_reusable = is_sent = False
+        try:
+            try:
+                connection.timeout = timeout_s
+                if connection.sock is None:
+                    connection.connect()
+                connection.sock.settimeout(timeout_s)
+                is_sent = True
+                connection.request(method, url.path.rstrip("/") + path, body, self._headers)
+                response = connection.getresponse()
+                if response.status >= 300:
+                    raise _read_error(response)
+                yield response
+                is_reusable = response.isclosed()
+            except (OSError, http.client.HTTPException) as cause:
+                is_untrusted = isinstance(cause, ssl.SSLCertVerificationError)
+                raise TailfoldError(
+                    "untrusted_certificate" if is_untrusted else "connection_failed",
+                    f"{url.netloc}: {cause!r}",
+                    None if is_sent or method != "POST" else "not_saved",
+                ) from cause
+        except TailfoldError as error:
+            if error.is_transient:
+                self._url_index = (url_index + 1) % len(self._urls)
+            raise
+        finally:
+            if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
+                self._idle_connections.append((url_index, connection))
+            else:
+                connection.close()
+
+
+def _read_error(response: http.client.HTTPResponse) -> TailfoldError:
+    body = response.read()
+    try:
+        return parse_error(json.loads(body))
+    except (ValueError, KeyError, TypeError):
+        # A load balancer answers in its own format.
+        code = "unavailable" if response.status in (502, 503, 504) else "http_error"
+        return TailfoldError(code, f"status={response.status}, body={body[:200]!r}")

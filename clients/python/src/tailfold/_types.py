@@ -1,0 +1,75 @@
+"""The values that the client sends and returns."""
+
+from binascii import a2b_base64
+from datetime import datetime
+from typing import Any, NamedTuple
+
+
+class Record(NamedTuple):
+    """One input for the workload `key`.
+
+    The client generates `idempotency_key` if it is None. Pass your own, such as a payment id, to
+    make an append safe to repeat after your process restarts.
+    """
+
+    key: str
+    data: bytes
+    idempotency_key: str | None = None
+
+
+class Receipt(NamedTuple):
+    """The position of a saved input."""
+
+    offset: int
+    timestamp: datetime
+
+
+class Input(NamedTuple):
+    offset: int
+    timestamp: datetime
+    data: bytes
+
+
+class Output(NamedTuple):
+    """One output. If the guest rejected the input, `data` is None and `rejection` is the reason."""
+
+    key: str
+    offset: int
+    input_offset: int
+    data: bytes | None
+    rejection: str | None
+
+
+class OutputBatch(NamedTuple):
+    """Outputs in order for each workload. `cursor` resumes exactly after them."""
+
+    outputs: list[Output]
+    cursor: str
+
+
+class State(NamedTuple):
+    """The JSON that the guest's `query` emits after `offset` inputs."""
+
+    offset: int
+    digest: str
+    state: Any
+
+
+class WorkloadInfo(NamedTuple):
+    owner: str | None
+    log_leader: str | None
+    log_replicas: list[str]
+    input_tail: int
+    next_input_offset: int
+    output_tail: int
+
+
+def parse_input(line: dict[str, Any]) -> Input:
+    timestamp = datetime.fromisoformat(line["timestamp"])
+    return Input(line["offset"], timestamp, a2b_base64(line["data"]))
+
+
+def parse_output(key: str, line: dict[str, Any]) -> Output:
+    if "rejected" in line:
+        return Output(key, line["offset"], line["input_offset"], None, line["rejected"]["reason"])
+    return Output(key, line["offset"], line["input_offset"], a2b_base64(line["data"]), None)

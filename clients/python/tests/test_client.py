@@ -1,0 +1,96 @@
+"""The client against a running cluster."""
+
+import json
+from datetime import datetime
+
+import pytest
+from conftest import wait_until
+
+from tailfold import BatchError, Client, Receipt, Record, TailfoldError
+
+
+@pytest.mark.parametrize("key", ["4711", 'a/b ?#%"\\ü\n'])
+def test_appends_reads_and_queries(client, app, key):
+    payloads = [b"\x00\xff\n", b"", bytes(1 << 20)]
+    receipts = [client.append(app, key, data) for data in payloads]
+    assert [receipt.offset for receipt in receipts] == [0, 1, 2]
+    assert list(client.read_inputs(app, key)) == [
+        (*receipt, data) for receipt, data in zip(receipts, payloads, strict=True)
+    ]
+
+    wait_until(lambda: client.describe_workload(app, key).next_input_offset == 3)
+    first, rejected, _ = client.read_outputs(app, key)
+    assert json.loads(first.data) == {"input_count": 1, "byte_count": 3}
+    assert rejected.data is None
+    assert "the input is empty" in rejected.rejection
+    assert client.get_state(app, key).state["input_count"] == 2
+    assert client.get_state(app, key, time=receipts[0].timestamp) == client.get_state(
+        app, key, offset=1
+    )
+
+
+def test_an_idempotency_key_saves_one_payload(client, app):
+    receipt = client.append(app, "m", b"a", "payment-1")
+    assert client.append(app, "m", b"a", "payment-1") == receipt
+    with pytest.raises(BatchError) as failure:
+        client.append_many(app, [Record("m", b"other", "payment-1"), Record("m", b"b")])
+    conflict, saved = failure.value.results
+    assert (conflict.code, conflict.outcome) == ("idempotency_conflict", "not_saved")
+    assert isinstance(saved, Receipt)
+    assert [record.data for record in client.read_inputs(app, "m")] == [b"a", b"b"]
+
+
+def test_splits_a_batch_that_exceeds_one_request(client, app):
+    records = [Record("m", bytes([index]) * 500_000) for index in range(40)]
+    assert [receipt.offset for receipt in client.append_many(app, records)] == list(range(40))
+    assert [record.data for record in client.read_inputs(app, "m")] == [r.data for r in records]
+
+
+def test_names_the_cause_of_a_refusal(client, cluster, app):
+    for code, append in [
+        ("unknown_application", lambda: client.append("missing", "m", b"a")),
+        ("too_large", lambda: client.append(app, "m", bytes((1 << 20) + 1))),
+        ("invalid_request", lambda: client.append(app, "m", b"a", idempotency_key="")),
+        ("unauthenticated", lambda: Client(cluster["url"], "wrong").append(app, "m", b"a")),
+    ]:
+        with pytest.raises(TailfoldError) as failure:
+            append()
+        assert (failure.value.code, failure.value.outcome) == (code, "not_saved")
+    with pytest.raises(ValueError, match="no time zone"):
+        client.get_state(app, "m", time=datetime(2027, 1, 7))
+    with pytest.raises(TailfoldError, match="invalid cursor"):
+        next(client.subscribe(app, "damaged"))
+
+
+def test_refuses_plain_http_to_another_host():
+    with pytest.raises(ValueError, match="unencrypted"):
+        Client("http://gateway.invalid:7400", "token")
+
+
+def test_a_producer_keeps_order_and_stops_at_a_failure(client, app):
+    with client.create_producer(app) as producer:
+        pending = [producer.send(f"m{index % 7}", b"%d" % index) for index in range(7000)]
+    assert [append.wait_for_receipt().offset for append in pending] == [i // 7 for i in range(7000)]
+
+    producer = client.create_producer("missing")
+    producer.send("m", b"a")
+    with pytest.raises(TailfoldError, match="unknown_application"):
+        producer.flush()
+    with pytest.raises(TailfoldError, match="an earlier record failed"):
+        producer.send("m", b"b")
+
+
+def test_a_cursor_resumes_exactly(client, app):
+    cursor = next(client.subscribe(app, start="latest")).cursor
+    for offset in range(3):
+        keys = [f"m{index}" for index in range(20)]
+        client.append_many(app, [Record(key, b"a") for key in keys])
+        positions = []
+        for batch in client.subscribe(app, cursor):
+            positions += [(output.key, output.offset) for output in batch.outputs]
+            cursor = batch.cursor
+            if len(positions) >= len(keys):
+                break
+        assert sorted(positions) == sorted((key, offset) for key in keys)
+    batches = client.subscribe(app, key_prefix="m19", follow=False)
+    assert [output.offset for batch in batches for output in batch.outputs] == [0, 1, 2]

@@ -1,0 +1,98 @@
+"""The client behind a proxy that breaks connections."""
+
+import contextlib
+import select
+import socket
+import socketserver
+import threading
+from urllib.parse import urlsplit
+
+import pytest
+
+from tailfold import Client, Record, TailfoldError
+
+
+class BreakingProxy(socketserver.ThreadingTCPServer):
+    """Closes a connection after the next element of `response_limits` bytes of responses."""
+
+    daemon_threads = True
+
+    def __init__(self, upstream_url):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.upstream_port = urlsplit(upstream_url).port
+        self.url = f"http://127.0.0.1:{self.server_address[1]}"
+        self.response_limits = []
+
+
+class ProxyHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        limits = self.server.response_limits
+        remaining_bytes = limits.pop(0) if limits else 1 << 60
+        upstream = socket.create_connection(("127.0.0.1", self.server.upstream_port))
+        with upstream, contextlib.suppress(ConnectionError):
+            while True:
+                source = select.select([self.request, upstream], [], [])[0][0]
+                if not (chunk := source.recv(1 << 16)):
+                    return
+                if source is self.request:
+                    upstream.sendall(chunk)
+                    continue
+                self.request.sendall(chunk[:remaining_bytes])
+                remaining_bytes -= len(chunk)
+                if remaining_bytes < 0:
+                    return
+
+
+@pytest.fixture
+def proxy(cluster):
+    with BreakingProxy(cluster["url"]) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        yield proxy
+        proxy.shutdown()
+
+
+@pytest.fixture
+def refusing_url():
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{reserved.getsockname()[1]}"
+
+
+def test_saves_once_when_responses_are_lost(client, cluster, app, proxy):
+    proxy.response_limits += [0, 20, 1000]
+    payloads = [b"%d" % index for index in range(500)]
+    receipts = Client(proxy.url, cluster["token"]).append_many(
+        app, [Record("m", data) for data in payloads]
+    )
+    assert not proxy.response_limits
+    assert [receipt.offset for receipt in receipts] == list(range(500))
+    assert [record.data for record in client.read_inputs(app, "m")] == payloads
+
+
+def test_distinguishes_not_saved_from_unknown(cluster, app, proxy, refusing_url):
+    with pytest.raises(TailfoldError) as failure:
+        Client(refusing_url, cluster["token"], timeout_s=0.2).append(app, "m", b"a")
+    assert failure.value.outcome == "not_saved"
+
+    proxy.response_limits += [0] * 1000
+    with pytest.raises(TailfoldError) as failure:
+        Client([proxy.url, refusing_url], cluster["token"], timeout_s=0.5).append(app, "m", b"a")
+    assert failure.value.outcome == "unknown"
+
+
+def test_uses_the_next_gateway(cluster, app, refusing_url):
+    client = Client([refusing_url, cluster["url"]], cluster["token"])
+    assert client.append(app, "m", b"a").offset == 0
+
+
+def test_a_subscription_survives_broken_connections(client, cluster, app, proxy):
+    client.append_many(app, [Record(f"m{index % 10}", b"a") for index in range(20_000)])
+    proxy.response_limits += [0, 150, 5000, 400_000, 777]
+    offsets = {f"m{index}": [] for index in range(10)}
+    for batch in Client(proxy.url, cluster["token"]).subscribe(app):
+        for output in batch.outputs:
+            offsets[output.key].append(output.offset)
+        if sum(map(len, offsets.values())) >= 20_000:
+            break
+    assert not proxy.response_limits
+    assert all(received == list(range(2000)) for received in offsets.values())
