@@ -36,7 +36,7 @@ def test_counts_each_output_once_across_kills(client, cluster, tmp_path):
     def append_payments(round_index):
         first_id = round_index * payments_per_round
         payments = [
-            json.dumps({"kind": kind, "payment_id": payment_id, "amount": 1000}).encode()
+            json.dumps({"type": kind, "payment_id": payment_id, "amount": 1000}).encode()
             for payment_id in range(first_id, first_id + payments_per_round)
             for kind in ("authorize", "capture")
         ]

@@ -16,7 +16,10 @@ use tailfold_protocol::{
     machine::{Event, Network, StateMachine},
     message::{Message, Request, Response},
     records::{AppendBatch, AppendRecord},
-    shard::{Append, ShardRequest, ShardResponse, ShardStatus, SubscriptionStart, WorkloadInfo, WorkloadQuery, WorkloadRef},
+    shard::{
+        Append, ShardRequest, ShardResponse, ShardStatus, SubscriptionStart, WorkloadInfo,
+        WorkloadQuery, WorkloadRef,
+    },
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tailfold_storage::ManualExecutor;
@@ -33,7 +36,8 @@ const CLIENT: NodeId = NodeId::new(Role::Gateway, 0);
 const ROUND: Duration = Duration::from_millis(1);
 pub const WORKLOAD_COUNT: u64 = 40;
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new(RuntimeConfig::default()).unwrap());
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Runtime::new(RuntimeConfig::default()).unwrap());
 
 pub struct AgentNode {
     pub machine: Agent,
@@ -71,7 +75,11 @@ pub fn to_key(index: u64) -> String {
 
 impl Cluster {
     /// Agent N is in zone N modulo 2.
-    pub fn start(agent_count: u32, dispatch_config: DispatchConfig, agent_config: AgentConfig) -> Self {
+    pub fn start(
+        agent_count: u32,
+        dispatch_config: DispatchConfig,
+        agent_config: AgentConfig,
+    ) -> Self {
         let placement = GroupPlacement { replicas: vec![LOG] };
         let create_info = |node: NodeId| NodeInfo {
             address: node.to_string(),
@@ -83,11 +91,18 @@ impl Cluster {
             lane_count: 1,
             replica_count: 1,
             retention: Retention::default(),
-            nodes: (0..agent_count).map(to_agent).chain([LOG]).map(|node| (node, create_info(node))).collect(),
+            nodes: (0..agent_count)
+                .map(to_agent)
+                .chain([LOG])
+                .map(|node| (node, create_info(node)))
+                .collect(),
             // Only shard 0 runs. The second one's home agents are available as recruits.
             shards: vec![placement.clone(); 2],
             metadata_group: placement,
-            applications: vec![Application { name: "test".into(), latest_deployment: DeploymentId(0) }],
+            applications: vec![Application {
+                name: "test".into(),
+                latest_deployment: DeploymentId(0),
+            }],
             tokens: BTreeMap::new(),
         };
         let mut wires = Wires::default();
@@ -111,7 +126,9 @@ impl Cluster {
         };
         (0..agent_count).for_each(|index| cluster.start_agent(to_agent(index)));
         cluster.deploy_guest(31);
-        let ShardResponse::Producer(producer) = cluster.call(ShardRequest::OpenProducer) else { panic!() };
+        let ShardResponse::Producer(producer) = cluster.call(ShardRequest::OpenProducer) else {
+            panic!()
+        };
         cluster.producer = producer;
         cluster.subscribe();
         cluster.run_idle(20);
@@ -120,9 +137,13 @@ impl Cluster {
 
     pub fn start_agent(&mut self, node: NodeId) {
         let executor = ManualExecutor::new();
-        let machine = Agent::new(self.agent_config, RUNTIME.clone(), executor.clone(), node.index.into());
+        let machine =
+            Agent::new(self.agent_config, RUNTIME.clone(), executor.clone(), node.index.into());
         let deadline = Some(MonotonicTime(0));
-        self.agents.insert(node, AgentNode { machine, is_frozen: false, are_jobs_paused: false, executor, deadline });
+        self.agents.insert(
+            node,
+            AgentNode { machine, is_frozen: false, are_jobs_paused: false, executor, deadline },
+        );
         self.wires.inboxes.insert(node, Default::default());
     }
 
@@ -155,8 +176,17 @@ impl Cluster {
         let module = RUNTIME.prepare_module(source.as_bytes(), &limits).unwrap();
         self.deployment = self.deployment + 1;
         let (module_hash, source_hash) = (module.module_hash, module.source_hash);
-        let deployment = Deployment { id: self.deployment, module_hash, source_hash, limits, created_at: self.now.wall };
-        self.log.propose_command(self.now, &Command::Deploy { app: APP, deployment, module: module.bytes });
+        let deployment = Deployment {
+            id: self.deployment,
+            module_hash,
+            source_hash,
+            limits,
+            created_at: self.now.wall,
+        };
+        self.log.propose_command(
+            self.now,
+            &Command::Deploy { app: APP, deployment, module: module.bytes },
+        );
         self.model.multiplier = multiplier;
         self.run_idle(1);
     }
@@ -170,14 +200,24 @@ impl Cluster {
 
     fn subscribe(&mut self) {
         let start = SubscriptionStart::At(self.next_output);
-        self.send_request(ShardRequest::Subscribe { app: APP, key_prefix: String::new(), start, credit_bytes: u32::MAX });
+        self.send_request(ShardRequest::Subscribe {
+            app: APP,
+            key_prefix: String::new(),
+            start,
+            credit_bytes: u32::MAX,
+        });
     }
 
     pub fn append_inputs(&mut self, inputs: impl IntoIterator<Item = (String, InputKind)>) {
         let mut records = AppendBatch::default();
         for (key, kind) in inputs {
             self.model.record_input(self.now.monotonic, &key, kind);
-            records.push(&AppendRecord { app: APP, key: &key, idempotency_key: &[], data: &[kind as u8; 32] });
+            records.push(&AppendRecord {
+                app: APP,
+                key: &key,
+                idempotency_key: &[],
+                data: &[kind as u8; 32],
+            });
         }
         self.unacknowledged.push(records);
         self.send_batch(self.unacknowledged.len() - 1);
@@ -194,7 +234,11 @@ impl Cluster {
 
     fn send_request(&mut self, request: ShardRequest) {
         self.last_request_id = self.last_request_id + 1;
-        let message = Message::Request { id: self.last_request_id, group: SHARD, request: Request::Shard(request) };
+        let message = Message::Request {
+            id: self.last_request_id,
+            group: SHARD,
+            request: Request::Shard(request),
+        };
         NodeNetwork { node: CLIENT, wires: &mut self.wires }.send(self.connection, &message);
     }
 
@@ -212,7 +256,9 @@ impl Cluster {
     }
 
     pub fn list_owners(&mut self) -> Vec<NodeId> {
-        (0..WORKLOAD_COUNT).map(|index| self.describe_workload(&to_key(index)).owner.unwrap()).collect()
+        (0..WORKLOAD_COUNT)
+            .map(|index| self.describe_workload(&to_key(index)).owner.unwrap())
+            .collect()
     }
 
     pub fn get_status(&mut self) -> ShardStatus {
@@ -229,7 +275,9 @@ impl Cluster {
         for _ in 0..round_count {
             let round = self.now.monotonic.0 / 1000;
             let kind = if round.is_multiple_of(97) { InputKind::Trap } else { InputKind::Plain };
-            self.append_inputs([0, round * 2, round * 2 + 1].map(|index| (to_key(index % WORKLOAD_COUNT), kind)));
+            self.append_inputs(
+                [0, round * 2, round * 2 + 1].map(|index| (to_key(index % WORKLOAD_COUNT), kind)),
+            );
             self.run_round();
         }
     }
@@ -247,19 +295,31 @@ impl Cluster {
     pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) {
         let deadline = self.now.monotonic + Duration::from_secs(15);
         while !condition(self) {
-            assert!(self.now.monotonic < deadline, "{} outputs are missing", self.model.count_pending());
+            assert!(
+                self.now.monotonic < deadline,
+                "{} outputs are missing",
+                self.model.count_pending()
+            );
             self.run_round();
         }
     }
 
     fn run_round(&mut self) {
-        self.now = Now { monotonic: self.now.monotonic + ROUND, wall: self.now.wall.saturating_add(ROUND) };
+        self.now = Now {
+            monotonic: self.now.monotonic + ROUND,
+            wall: self.now.wall.saturating_add(ROUND),
+        };
         for (node, agent) in self.agents.iter_mut().filter(|(_, agent)| !agent.is_frozen) {
             let events = std::mem::take(self.wires.inboxes.get_mut(node).unwrap());
             let has_job_result = !agent.are_jobs_paused && agent.executor.run_all_jobs() > 0;
-            if has_job_result || !events.is_empty() || agent.deadline.is_some_and(|at| at <= self.now.monotonic) {
+            if has_job_result
+                || !events.is_empty()
+                || agent.deadline.is_some_and(|at| at <= self.now.monotonic)
+            {
                 let network = &mut NodeNetwork { node: *node, wires: &mut self.wires };
-                events.into_iter().for_each(|event| agent.machine.handle_event(self.now, event, network));
+                events
+                    .into_iter()
+                    .for_each(|event| agent.machine.handle_event(self.now, event, network));
                 agent.deadline = agent.machine.poll(self.now, network);
             }
         }
@@ -274,7 +334,9 @@ impl Cluster {
     fn handle_response(&mut self, result: Result<Response, Error>) {
         match result {
             Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence })) => {
-                outputs.iter().for_each(|output| self.model.check_output(self.now.monotonic, &output.unwrap()));
+                outputs.iter().for_each(|output| {
+                    self.model.check_output(self.now.monotonic, &output.unwrap())
+                });
                 self.next_output = next_sequence;
             }
             Ok(Response::Shard(ShardResponse::Appended(_))) => {
@@ -283,7 +345,8 @@ impl Cluster {
             }
             Ok(Response::Shard(response)) => self.response = Some(response),
             // `change_leader` repeats the requests that these answer.
-            Err(Error::NotLeader { .. } | Error::OutcomeUnknown(_) | Error::SequenceGap { .. }) => {}
+            Err(Error::NotLeader { .. } | Error::OutcomeUnknown(_) | Error::SequenceGap { .. }) => {
+            }
             unexpected => panic!("{unexpected:?}"),
         }
     }

@@ -14,7 +14,9 @@ use tailfold_protocol::{
     codec::encode_value,
     machine::{Event, Executor},
 };
-use tailfold_storage::{Checkpoint, GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
+use tailfold_storage::{
+    Checkpoint, GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem,
+};
 
 use crate::network::{NodeNetwork, Wires};
 
@@ -76,7 +78,8 @@ impl LogNode {
     pub fn new(map: ClusterMap, config: DispatchConfig) -> Self {
         let executor = ManualExecutor::new();
         let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
-        let (store, _) = GroupStore::open(&storage, Path::new("/shard"), SHARD, executor.clone(), 0).unwrap();
+        let (store, _) =
+            GroupStore::open(&storage, Path::new("/shard"), SHARD, executor.clone(), 0).unwrap();
         Self {
             map: Arc::new(map),
             shard: Shard::restore(store, None, config, 0).unwrap(),
@@ -93,14 +96,16 @@ impl LogNode {
 
     /// Starts a new term, and loses the uncommitted entries.
     pub fn change_leader(&mut self) {
-        self.consensus = SingleReplica { term: self.consensus.term + 1, ..SingleReplica::default() };
+        self.consensus =
+            SingleReplica { term: self.consensus.term + 1, ..SingleReplica::default() };
     }
 
     pub fn run_round(&mut self, now: Now, wires: &mut Wires) {
         let events = std::mem::take(wires.inboxes.get_mut(&LOG).unwrap());
         let entries = std::mem::take(&mut self.consensus.uncommitted);
         let barrier_id = self.consensus.barrier_id.take();
-        let is_new_term = std::mem::replace(&mut self.leading_term, self.consensus.term) != self.consensus.term;
+        let is_new_term =
+            std::mem::replace(&mut self.leading_term, self.consensus.term) != self.consensus.term;
         let executor: Arc<dyn Executor> = self.executor.clone();
         let context = &mut Context {
             now,
@@ -117,9 +122,15 @@ impl LogNode {
         for event in events {
             match event {
                 Event::Message { connection, peer, message } => {
-                    self.shard.handle_message(context, Session { connection, peer, token_hash: None }, message);
+                    self.shard.handle_message(
+                        context,
+                        Session { connection, peer, token_hash: None },
+                        message,
+                    );
                 }
-                Event::Disconnected { connection, .. } => self.shard.handle_disconnection(context, connection),
+                Event::Disconnected { connection, .. } => {
+                    self.shard.handle_disconnection(context, connection)
+                }
                 Event::Connected { .. } => {}
             }
         }
@@ -128,7 +139,9 @@ impl LogNode {
             self.shard.apply_entry(context, self.applied_index, &entry).unwrap();
             // Sealing often makes the agents' reads go through segments and jobs.
             if self.applied_index.0.is_multiple_of(500) {
-                self.shard.get_store().seal(Checkpoint { index: self.applied_index, ..Checkpoint::default() });
+                self.shard
+                    .get_store()
+                    .seal(Checkpoint { index: self.applied_index, ..Checkpoint::default() });
             }
         }
         barrier_id.into_iter().for_each(|id| self.shard.handle_read_barrier(context, id));

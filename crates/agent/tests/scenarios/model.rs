@@ -37,7 +37,10 @@ pub struct Model {
 impl Model {
     pub fn record_input(&mut self, now: MonotonicTime, key: &str, kind: InputKind) {
         let workload = self.workloads.entry(key.to_owned()).or_default();
-        let hash = workload.hash.wrapping_mul(self.multiplier).wrapping_add(kind as u64 + workload.input_count);
+        let hash = workload
+            .hash
+            .wrapping_mul(self.multiplier)
+            .wrapping_add(kind as u64 + workload.input_count);
         let output = matches!(kind, InputKind::Plain | InputKind::FillMemory).then_some(hash);
         workload.hash = output.unwrap_or(workload.hash);
         workload.input_count += 1;

@@ -26,7 +26,11 @@ impl Wires {
     }
 
     fn deliver_event(&mut self, node: NodeId, event: Event) {
-        self.inboxes.get_mut(&node).into_iter().zip([event]).for_each(|(inbox, event)| inbox.push_back(event));
+        self.inboxes
+            .get_mut(&node)
+            .into_iter()
+            .zip([event])
+            .for_each(|(inbox, event)| inbox.push_back(event));
     }
 }
 
@@ -48,14 +52,20 @@ impl Network for NodeNetwork<'_> {
         if self.wires.inboxes.contains_key(&target.node) {
             self.wires.connections.insert(connection, [self.node, target.node]);
         } else {
-            self.wires.deliver_event(self.node, Event::Disconnected { connection, reason: "refused".into() });
+            self.wires.deliver_event(
+                self.node,
+                Event::Disconnected { connection, reason: "refused".into() },
+            );
         }
         connection
     }
 
     fn send(&mut self, connection: ConnectionId, message: &Message) {
         if let Some(peer) = self.find_peer(connection) {
-            self.wires.deliver_event(peer, Event::Message { connection, peer: self.node, message: message.clone() });
+            self.wires.deliver_event(
+                peer,
+                Event::Message { connection, peer: self.node, message: message.clone() },
+            );
         }
     }
 
@@ -64,7 +74,8 @@ impl Network for NodeNetwork<'_> {
     fn close(&mut self, connection: ConnectionId) {
         if let Some(peer) = self.find_peer(connection) {
             self.wires.connections.remove(&connection);
-            self.wires.deliver_event(peer, Event::Disconnected { connection, reason: "closed".into() });
+            self.wires
+                .deliver_event(peer, Event::Disconnected { connection, reason: "closed".into() });
         }
     }
 

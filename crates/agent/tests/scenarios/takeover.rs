@@ -110,7 +110,9 @@ fn a_stopping_agent_hands_over_without_a_stall_and_gets_work_after_its_restart()
     let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
     cluster.stop_agent(owner);
     cluster.run_load(100);
-    assert!(tailfold_protocol::machine::StateMachine::is_stopped(&cluster.get_agent(owner).machine));
+    assert!(tailfold_protocol::machine::StateMachine::is_stopped(
+        &cluster.get_agent(owner).machine
+    ));
     cluster.kill_agent(owner);
     cluster.run_load(100);
     cluster.start_agent(owner);

@@ -22,7 +22,11 @@ fn start_with_agents(agent_count: u32, config: AgentConfig) -> Cluster {
     Cluster::start(agent_count, DispatchConfig::default(), config)
 }
 
-fn inspect_instance(cluster: &Cluster, agent: NodeId, index: WorkloadIndex) -> Option<(Position, Digest)> {
+fn inspect_instance(
+    cluster: &Cluster,
+    agent: NodeId,
+    index: WorkloadIndex,
+) -> Option<(Position, Digest)> {
     cluster.agents[&agent].machine.inspect_instance(SHARD, index)
 }
 
@@ -40,7 +44,11 @@ fn snapshots_a_hot_workload_by_cost_and_a_dormant_one_by_age() {
 
 #[test]
 fn a_large_state_gets_a_standby_that_takes_the_snapshots_and_takes_over() {
-    let config = AgentConfig { standby_threshold_us: 5000, max_snapshot_interval_inputs: 500, ..AgentConfig::default() };
+    let config = AgentConfig {
+        standby_threshold_us: 5000,
+        max_snapshot_interval_inputs: 500,
+        ..AgentConfig::default()
+    };
     let mut cluster = start_with_agents(3, config);
     cluster.append_inputs((0..8).map(|_| (to_key(0), InputKind::FillMemory)));
     cluster.run_load(500);
@@ -69,7 +77,10 @@ fn a_large_state_gets_a_standby_that_takes_the_snapshots_and_takes_over() {
 
 #[test]
 fn a_standby_that_diverges_restores_its_instance() {
-    let config = DispatchConfig { takeover_policy: TakeoverPolicy::StandbysForAll, ..DispatchConfig::default() };
+    let config = DispatchConfig {
+        takeover_policy: TakeoverPolicy::StandbysForAll,
+        ..DispatchConfig::default()
+    };
     let mut cluster = Cluster::start(2, config, AgentConfig::default());
     cluster.run_load(100);
     cluster.finish_outputs();
@@ -80,7 +91,11 @@ fn a_standby_that_diverges_restores_its_instance() {
     cluster.run_load(10);
     let mut altered_count = 0;
     for event in cluster.wires.inboxes.get_mut(&standby).unwrap() {
-        let Event::Message { message: Message::Agent { message: AgentMessage::Feed(batch), .. }, .. } = event else {
+        let Event::Message {
+            message: Message::Agent { message: AgentMessage::Feed(batch), .. },
+            ..
+        } = event
+        else {
             continue;
         };
         let mut altered = FeedBatch::default();
@@ -104,7 +119,10 @@ fn a_standby_that_diverges_restores_its_instance() {
 
 #[test]
 fn migrates_across_deployments_while_an_owner_is_frozen() {
-    let mut cluster = start_with_agents(3, AgentConfig { max_snapshot_interval_inputs: 20, ..AgentConfig::default() });
+    let mut cluster = start_with_agents(
+        3,
+        AgentConfig { max_snapshot_interval_inputs: 20, ..AgentConfig::default() },
+    );
     cluster.run_load(100);
     cluster.get_agent(to_agent(0)).is_frozen = true;
     cluster.run_load(30);
@@ -125,7 +143,10 @@ fn migrates_across_deployments_while_an_owner_is_frozen() {
 #[test]
 fn evicts_instances_when_idle_or_over_the_memory_limit_and_restores_them() {
     let default = AgentConfig::default();
-    for config in [AgentConfig { idle_timeout_ms: 1000, ..default }, AgentConfig { max_instance_bytes: 0, ..default }] {
+    for config in [
+        AgentConfig { idle_timeout_ms: 1000, ..default },
+        AgentConfig { max_instance_bytes: 0, ..default },
+    ] {
         let mut cluster = start_with_agents(1, config);
         cluster.run_load(1000);
         let index = cluster.describe_workload(&to_key(0)).index;
