@@ -1,7 +1,10 @@
 //! One module per command, each with `Arguments` and `run_command`.
 
+mod bench;
 mod certificates;
+mod check_promises;
 mod completions;
+mod demo;
 mod dev;
 mod init;
 mod node;
@@ -13,6 +16,8 @@ use tailfold_protocol::Role;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // Start a cluster.
+    /// Run the example ledger on a temporary cluster, freeze an owner and check every output
+    Demo(demo::Arguments),
     /// Start a local cluster, one process per node, and run until SIGINT or SIGTERM
     Dev(dev::Arguments),
     /// Create the configuration and certificates of a cluster on several machines
@@ -30,6 +35,12 @@ pub enum Command {
     /// Renew certificates and rotate the certificate authority
     Certificates(certificates::Arguments),
 
+    // Test a cluster.
+    /// Apply open-loop load and faults, and check every output
+    Bench(Box<bench::Arguments>),
+    /// Record clients of a running cluster and check their history against each promise
+    CheckPromises(check_promises::Arguments),
+
     // Run one node.
     /// Run a log node
     Log(serve::Arguments),
@@ -45,6 +56,7 @@ impl Command {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
             // Start a cluster.
+            Self::Demo(arguments) => block_on_pool(demo::run_command(arguments)),
             Self::Dev(arguments) => dev::run_command(arguments),
             Self::Init(arguments) => init::run_command(arguments),
 
@@ -58,6 +70,10 @@ impl Command {
             Self::Node(arguments) => block_on(node::run_command(arguments)),
             Self::Certificates(arguments) => certificates::run_command(arguments),
 
+            // Test a cluster.
+            Self::Bench(arguments) => block_on_pool(bench::run_command(*arguments)),
+            Self::CheckPromises(arguments) => block_on_pool(check_promises::run_command(arguments)),
+
             // Run one node.
             Self::Log(arguments) => serve::run_command(Role::Log, arguments),
             Self::Agent(arguments) => serve::run_command(Role::Agent, arguments),
@@ -70,6 +86,26 @@ impl Command {
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Log(_) | Self::Agent(_) | Self::Gateway(_))
     }
+}
+
+/// Runs a command that spawns tasks on a thread pool. A signal drops the command, which stops the
+/// processes and deletes the temporary files that it created.
+fn block_on_pool(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .enable_all()
+        .build();
+    runtime.context("cannot start the async runtime")?.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            result = command => result,
+            _ = interrupt.recv() => anyhow::bail!("interrupted by SIGINT"),
+            _ = terminate.recv() => anyhow::bail!("interrupted by SIGTERM"),
+        }
+    })
 }
 
 /// Runs an asynchronous command on the calling thread.

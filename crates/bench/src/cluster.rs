@@ -1,0 +1,303 @@
+//! A local cluster with the means to inject faults, and the addresses of any cluster.
+//!
+//! Methods that wait for a process block their thread, so they need a multi-threaded runtime.
+
+use std::{
+    collections::BTreeSet,
+    fmt::Write,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
+use tailfold_client::{Client, ClientConfig};
+use tailfold_cluster::{LocalCluster, LocalOptions, Signal};
+use tailfold_protocol::{AppId, NodeId, Role, deployment::GuestLimits};
+use tailfold_runtime::{Runtime, RuntimeConfig};
+use tempfile::TempDir;
+use tokio::task::block_in_place;
+
+use crate::{
+    faults::proxy::ProxyNetwork, gateway_client::GatewayClient, guests::Guest,
+    load::options::ClusterOptions,
+};
+
+/// How long the load retries a request. It outlasts any outage that a run should survive.
+pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(300);
+const LOG_TAIL_LINES: usize = 15;
+
+/// What a client needs to reach a cluster.
+#[derive(Clone)]
+pub struct ClusterAccess {
+    pub client_config: ClientConfig,
+    pub gateway_urls: Vec<String>,
+}
+
+impl ClusterAccess {
+    pub async fn connect_client(
+        &self,
+        thread_count: usize,
+        timeout: Duration,
+    ) -> anyhow::Result<Client> {
+        let config = ClientConfig { thread_count, timeout, ..self.client_config.clone() };
+        Client::connect(config).await.context("cannot connect to the cluster")
+    }
+
+    pub fn connect_gateway(
+        &self,
+        index: usize,
+        guest: Guest,
+        timeout: Duration,
+    ) -> anyhow::Result<GatewayClient> {
+        let url = self.gateway_urls.get(index).context("HTTP requests need --gateway")?;
+        let token = self.client_config.token.clone().context("HTTP requests need a token")?;
+        Ok(GatewayClient::new(url, token, guest.get_app_name(), timeout)?)
+    }
+}
+
+/// Has no effect if the guest is already deployed.
+pub async fn deploy_guest(client: &Client, guest: Guest) -> anyhow::Result<AppId> {
+    let limits = GuestLimits::default();
+    let module = block_in_place(|| {
+        anyhow::Ok(
+            Runtime::new(RuntimeConfig::default())?.prepare_module(guest.get_module(), &limits)?,
+        )
+    })?;
+    let deployment =
+        client.deploy_module(guest.get_app_name(), module.bytes, module.source_hash, limits, None);
+    Ok(deployment.await.context("cannot deploy the guest")?.0)
+}
+
+/// Fault support that has a cost, so a benchmark enables it only when it needs it.
+#[derive(Clone, Copy, Default)]
+pub struct FaultRequirements {
+    pub has_proxies: bool,
+    pub has_disk_faults: bool,
+}
+
+/// The content of a node's `TAILFOLD_DISK_FAULT_FILE`.
+#[derive(Clone, Copy, Default, serde::Serialize)]
+pub struct DiskFault {
+    pub write_delay_ms: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub available_bytes: Option<u64>,
+    pub fail_sync: bool,
+}
+
+/// Dropping it kills the nodes and deletes a temporary directory.
+pub struct ManagedCluster {
+    pub network: ProxyNetwork,
+    local: Mutex<LocalCluster>,
+    client_config: ClientConfig,
+    requirements: FaultRequirements,
+    expected_exits: Mutex<BTreeSet<NodeId>>,
+    _temporary_directory: Option<TempDir>,
+}
+
+impl ManagedCluster {
+    pub async fn start(
+        binary: &Path,
+        options: &ClusterOptions,
+        requirements: FaultRequirements,
+    ) -> anyhow::Result<Self> {
+        let (path, temporary_directory) = match &options.data_dir {
+            Some(path) => (path.clone(), None),
+            None => {
+                let directory = tempfile::Builder::new().prefix("tailfold-bench-").tempdir()?;
+                (directory.path().to_owned(), Some(directory))
+            }
+        };
+        let is_used = fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(!is_used, "--data-dir {} is not empty", path.display());
+        let mut local = LocalCluster::open(&path, options.to_local_options(binary))?;
+        let mut client_config = local.get_client_config();
+        let nodes =
+            [Role::Log, Role::Agent, Role::Gateway].map(|role| local.list_nodes(role)).concat();
+
+        let mut network = ProxyNetwork::default();
+        let mut add_proxies = |client: NodeId| {
+            let servers = client_config.cluster_map.nodes.iter().filter(|(server, _)| {
+                let is_dialed = server.role == Role::Log
+                    || (server.role, client.role) == (Role::Agent, Role::Log);
+                requirements.has_proxies && is_dialed && **server != client
+            });
+            let add_proxy = |(server, info): (&NodeId, &tailfold_protocol::cluster::NodeInfo)| {
+                Ok((*server, network.add_proxy(client, *server, info.address.clone())?.to_string()))
+            };
+            servers.map(add_proxy).collect::<anyhow::Result<_>>()
+        };
+        for &node in &nodes {
+            let address_overrides = add_proxies(node)?;
+            local.update_config(node, |config| {
+                config.address_overrides = address_overrides;
+                for tuning in &options.tuning {
+                    config.set_tuning(&tuning.section, &tuning.name, tuning.value.clone());
+                }
+            })?;
+        }
+        client_config.node.address_overrides = add_proxies(client_config.node.id)?;
+
+        let local = Mutex::new(local);
+        let cluster = Self {
+            network,
+            local,
+            client_config,
+            requirements,
+            expected_exits: Mutex::default(),
+            _temporary_directory: temporary_directory,
+        };
+        cluster.start_nodes(&nodes)?;
+        cluster.wait_until_ready()?;
+        Ok(cluster)
+    }
+
+    pub fn get_access(&self) -> ClusterAccess {
+        let nodes = self.local.lock().describe_cluster().nodes;
+        let gateways = nodes.iter().filter(|node| node.role == Role::Gateway);
+        let gateway_urls = gateways.map(|node| format!("http://{}", node.address)).collect();
+        ClusterAccess { client_config: self.client_config.clone(), gateway_urls }
+    }
+
+    pub fn list_nodes(&self, role: Role) -> Vec<NodeId> {
+        self.local.lock().list_nodes(role)
+    }
+
+    /// Returns the role and the pid of each running node.
+    pub fn list_processes(&self) -> Vec<(Role, u32)> {
+        self.local.lock().list_pids().into_iter().map(|(node, pid)| (node.role, pid)).collect()
+    }
+
+    pub fn get_data_directory(&self, node: NodeId) -> anyhow::Result<PathBuf> {
+        Ok(self.local.lock().get_config(node)?.data_dir.clone())
+    }
+
+    pub fn measure_disk_bytes(&self) -> u64 {
+        let directories =
+            self.list_nodes(Role::Log).into_iter().flat_map(|node| self.get_data_directory(node));
+        let files = directories
+            .flat_map(walkdir::WalkDir::new)
+            .flatten()
+            .flat_map(|entry| entry.metadata());
+        files.filter(fs::Metadata::is_file).map(|metadata| metadata.len()).sum()
+    }
+
+    pub fn start_nodes(&self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        nodes.iter().try_for_each(|node| self.start_node_with_clock_offset(*node, 0))
+    }
+
+    pub fn start_node_with_clock_offset(&self, node: NodeId, offset_s: i64) -> anyhow::Result<()> {
+        let (offset_s, fault_path) = (offset_s.to_string(), self.get_disk_fault_path(node)?);
+        let mut environment = Vec::new();
+        if offset_s != "0" {
+            environment.push(("TAILFOLD_CLOCK_OFFSET_S", offset_s.as_str()));
+        }
+        if self.requirements.has_disk_faults {
+            environment.push((
+                "TAILFOLD_DISK_FAULT_FILE",
+                fault_path.to_str().context("the path is not UTF-8")?,
+            ));
+        }
+        Ok(block_in_place(|| self.local.lock().start_node(node, &environment))?)
+    }
+
+    /// Waits until every running node listens and every group has a leader.
+    pub fn wait_until_ready(&self) -> anyhow::Result<()> {
+        Ok(block_in_place(|| self.local.lock().wait_until_ready())?)
+    }
+
+    pub fn signal_nodes(&self, nodes: &[NodeId], signal: Signal) -> anyhow::Result<()> {
+        let local = self.local.lock();
+        Ok(nodes.iter().try_for_each(|node| local.signal_node(*node, signal))?)
+    }
+
+    pub async fn freeze_nodes(&self, nodes: &[NodeId], duration: Duration) -> anyhow::Result<()> {
+        self.signal_nodes(nodes, Signal::STOP)?;
+        tokio::time::sleep(duration).await;
+        self.signal_nodes(nodes, Signal::CONT)
+    }
+
+    /// Sends SIGKILL to all of `nodes` at once and waits for their exits.
+    pub fn kill_nodes(&self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        self.signal_nodes(nodes, Signal::KILL)?;
+        Ok(block_in_place(|| nodes.iter().try_for_each(|node| self.local.lock().kill_node(*node)))?)
+    }
+
+    /// Stops `node` with SIGTERM and starts it again.
+    pub fn restart_node(&self, node: NodeId) -> anyhow::Result<()> {
+        block_in_place(|| self.local.lock().stop_node(node))?;
+        self.start_nodes(&[node])
+    }
+
+    pub fn set_disk_fault(&self, node: NodeId, fault: DiskFault) -> anyhow::Result<()> {
+        ensure!(self.requirements.has_disk_faults, "the cluster was started without disk faults");
+        Ok(tailfold_transport::files::write_json(&self.get_disk_fault_path(node)?, &fault)?)
+    }
+
+    fn get_disk_fault_path(&self, node: NodeId) -> anyhow::Result<PathBuf> {
+        Ok(self.local.lock().get_config(node)?.directory.join("disk-fault.json"))
+    }
+
+    /// Returns the last lines that `node` wrote to stderr.
+    pub fn read_log_tail(&self, node: NodeId, line_count: usize) -> String {
+        let log = self.local.lock().get_log_path(node).ok().and_then(|path| fs::read(path).ok());
+        let log = String::from_utf8_lossy(log.as_deref().unwrap_or_default());
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(line_count)..].join("\n")
+    }
+
+    /// Makes [`Self::supervise_nodes`] accept the next exit of `node`.
+    pub fn expect_exit(&self, node: NodeId) {
+        self.expected_exits.lock().insert(node);
+    }
+
+    /// Returns false once the node was killed or [`Self::supervise_nodes`] has seen its exit.
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.local.lock().list_pids().iter().any(|(running, _)| *running == node)
+    }
+
+    /// Waits until a node exits unexpectedly, and returns a description.
+    async fn wait_for_exit(&self) -> String {
+        loop {
+            let mut exits = self.local.lock().reap_exited_nodes();
+            exits.retain(|(node, _)| !self.expected_exits.lock().remove(node));
+            let mut description = String::new();
+            for (node, status) in &exits {
+                let log_tail = self.read_log_tail(*node, LOG_TAIL_LINES);
+                writeln!(description, "{node} exited with {status}:\n{log_tail}")
+                    .expect("a String accepts every write");
+            }
+            if !exits.is_empty() {
+                return description;
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+    }
+
+    /// Runs `work`, and fails as soon as a node exits by itself.
+    pub async fn supervise_nodes<T>(
+        &self,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            result = work => result,
+            description = self.wait_for_exit() => bail!(description),
+        }
+    }
+}
+
+impl ClusterOptions {
+    fn to_local_options(&self, binary: &Path) -> LocalOptions {
+        let mut local = LocalOptions::new(binary);
+        (local.log_node_count, local.agent_count, local.gateway_count) =
+            (self.log_nodes, self.agents, self.gateways);
+        let settings = &mut local.settings;
+        settings.replica_count = self.replicas.unwrap_or(settings.replica_count);
+        settings.shard_count = self.shards.unwrap_or(settings.shard_count);
+        settings.lane_count = self.lanes.unwrap_or(settings.lane_count);
+        settings.retention.audit_horizon =
+            self.audit_horizon.unwrap_or(settings.retention.audit_horizon);
+        local
+    }
+}

@@ -1,0 +1,225 @@
+//! The faults that `tailfold bench` injects. Each one hits the hottest workload where it can.
+
+pub mod proxy;
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tailfold_client::Client;
+use tailfold_protocol::{NodeId, Role, cluster::ClusterMap, metadata::Change, shard::WorkloadInfo};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{DiskFault, FaultRequirements, ManagedCluster};
+
+const SLOW_DISK_DELAY_MS: u64 = 100;
+/// The frozen and the running part of a cycle.
+const SLOW_CYCLE: [Duration; 2] = [Duration::from_millis(45), Duration::from_millis(5)];
+const FLAPPING_CYCLE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(1)];
+/// The measured time that a fault without a duration adds before the recovery time.
+const INSTANT_FAULT_DURATION: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    None,
+    /// SIGSTOP the hottest workload's owner, then resume it
+    FreezeAgent,
+    /// SIGKILL that owner
+    KillAgent,
+    /// Drain that owner
+    DrainAgent,
+    /// Let that owner run 10% of the time
+    SlowAgent,
+    /// Freeze that owner every other second
+    FlappingAgent,
+    /// SIGKILL that owner and its standby
+    KillOwnerAndStandby,
+    /// SIGKILL a third of the agents, with that owner
+    KillThirdOfAgents,
+    /// SIGKILL every agent but one, with that owner
+    KillAllAgentsButOne,
+    /// SIGSTOP the hottest workload's log leader, then resume it
+    FreezeLogLeader,
+    /// SIGKILL that leader
+    KillLogLeader,
+    /// SIGTERM that leader and start it again
+    RestartLogNode,
+    /// Delay each disk write of that leader by 100 ms
+    SlowLogLeaderDisk,
+    /// Block what that leader sends to other nodes
+    OneWayPartition,
+    /// SIGSTOP the owner and the leader together, then resume them
+    FreezeAgentAndLogLeader,
+    /// SIGSTOP the hottest workload's follower that leads the fewest workloads, then resume it
+    FreezeLogFollower,
+    /// Delay each disk write of that follower by 100 ms
+    SlowLogFollowerDisk,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Action {
+    Freeze,
+    Kill,
+    Drain,
+    Restart,
+    FreezeRepeatedly([Duration; 2]),
+    SlowDisk,
+    BlockOutbound,
+}
+
+impl Fault {
+    fn get_action(self) -> Option<Action> {
+        use Fault::*;
+        Some(match self {
+            None => return Option::None,
+            FreezeAgent | FreezeLogLeader | FreezeAgentAndLogLeader | FreezeLogFollower => {
+                Action::Freeze
+            }
+            KillAgent | KillOwnerAndStandby | KillThirdOfAgents | KillAllAgentsButOne
+            | KillLogLeader => Action::Kill,
+            DrainAgent => Action::Drain,
+            RestartLogNode => Action::Restart,
+            SlowAgent => Action::FreezeRepeatedly(SLOW_CYCLE),
+            FlappingAgent => Action::FreezeRepeatedly(FLAPPING_CYCLE),
+            SlowLogLeaderDisk | SlowLogFollowerDisk => Action::SlowDisk,
+            OneWayPartition => Action::BlockOutbound,
+        })
+    }
+
+    /// Returns the measured time that the fault needs, given the `--fault-duration`.
+    pub fn get_duration(self, fault_duration: Duration) -> Option<Duration> {
+        self.get_action().map(|action| match action {
+            Action::Kill | Action::Drain | Action::Restart => INSTANT_FAULT_DURATION,
+            _ => fault_duration,
+        })
+    }
+
+    pub fn get_requirements(self) -> FaultRequirements {
+        FaultRequirements {
+            has_proxies: self.get_action() == Some(Action::BlockOutbound),
+            has_disk_faults: self.get_action() == Some(Action::SlowDisk),
+        }
+    }
+}
+
+/// A fault and the nodes that it hits.
+pub struct FaultPlan {
+    action: Action,
+    targets: Vec<NodeId>,
+}
+
+impl FaultPlan {
+    pub fn new(
+        fault: Fault,
+        map: &ClusterMap,
+        hottest: &WorkloadInfo,
+        workloads: &[WorkloadInfo],
+    ) -> anyhow::Result<Self> {
+        use Fault::*;
+        let action = fault.get_action().context("there is no fault to plan")?;
+        let owner = hottest.owner.context("the hottest workload has no owner")?;
+        let other_agents = map.list_nodes(Role::Agent).map(|(id, _)| id).filter(|id| *id != owner);
+        let agents: Vec<_> = std::iter::once(owner).chain(other_agents).collect();
+        let targets = match fault {
+            None | FreezeAgent | KillAgent | DrainAgent | SlowAgent | FlappingAgent => vec![owner],
+            KillOwnerAndStandby => std::iter::once(owner).chain(hottest.standby).collect(),
+            KillThirdOfAgents => agents[..agents.len().div_ceil(3)].to_vec(),
+            KillAllAgentsButOne => agents[..agents.len() - 1].to_vec(),
+            FreezeLogLeader | KillLogLeader | RestartLogNode | SlowLogLeaderDisk
+            | OneWayPartition => vec![hottest.log_leader],
+            FreezeAgentAndLogLeader => vec![owner, hottest.log_leader],
+            FreezeLogFollower | SlowLogFollowerDisk => {
+                let count_led = |node: &&NodeId| {
+                    workloads.iter().filter(|other| other.log_leader == **node).count()
+                };
+                let followers =
+                    hottest.log_replicas.iter().filter(|node| **node != hottest.log_leader);
+                followers.min_by_key(count_led).into_iter().copied().collect()
+            }
+        };
+        let has_agent_left = agents.iter().any(|agent| !targets.contains(agent));
+        let has_majority_left =
+            hottest.log_replicas.len() >= 3 || targets.iter().all(|node| node.role == Role::Agent);
+        ensure!(
+            !targets.is_empty() && has_agent_left && has_majority_left,
+            "this fault must leave one agent and a log majority running; raise --agents or --log-nodes"
+        );
+        Ok(Self { action, targets })
+    }
+
+    pub fn is_affected(&self, workload: &WorkloadInfo) -> bool {
+        self.targets
+            .iter()
+            .any(|node| *node == workload.log_leader || Some(*node) == workload.owner)
+    }
+
+    /// Injects the fault, ends it after `duration` if it has an end, and returns its description.
+    pub async fn inject(
+        &self,
+        cluster: &ManagedCluster,
+        client: &Client,
+        duration: Duration,
+        report_step: &dyn Fn(&str),
+    ) -> anyhow::Result<String> {
+        let names = match self.targets.as_slice() {
+            [node] => node.to_string(),
+            [first, second] => format!("{first} and {second}"),
+            nodes => format!("{} agents", nodes.len()),
+        };
+        let length = format!("{} s", duration.as_secs_f64());
+        let description = match self.action {
+            Action::Freeze => format!("freeze {names} for {length}"),
+            Action::Kill => format!("kill {names}"),
+            Action::Drain => format!("drain {names}"),
+            Action::Restart => format!("restart {names}"),
+            Action::FreezeRepeatedly([frozen, running]) => {
+                format!(
+                    "freeze {names} for {frozen:?} in every {:?}, for {length}",
+                    frozen + running
+                )
+            }
+            Action::SlowDisk => {
+                format!("delay the writes of {names} by {SLOW_DISK_DELAY_MS} ms for {length}")
+            }
+            Action::BlockOutbound => {
+                format!("block what {names} sends to other nodes for {length}")
+            }
+        };
+        report_step(&description);
+
+        let node = self.targets[0];
+        match self.action {
+            Action::Freeze => {
+                cluster.freeze_nodes(&self.targets, duration).await?;
+                report_step(&format!("resume {names}"));
+            }
+            Action::Kill => cluster.kill_nodes(&self.targets)?,
+            Action::Drain => drop(
+                client.apply_change(Change::SetDraining { node, is_draining: true }, None).await?,
+            ),
+            Action::Restart => cluster.restart_node(node)?,
+            Action::FreezeRepeatedly([frozen, running]) => {
+                let deadline = Instant::now() + duration;
+                while Instant::now() < deadline {
+                    cluster.freeze_nodes(&self.targets, frozen).await?;
+                    sleep(running).await;
+                }
+            }
+            Action::SlowDisk => {
+                cluster.set_disk_fault(
+                    node,
+                    DiskFault { write_delay_ms: SLOW_DISK_DELAY_MS, ..Default::default() },
+                )?;
+                sleep(duration).await;
+                cluster.set_disk_fault(node, DiskFault::default())?;
+            }
+            Action::BlockOutbound => {
+                let nodes = [Role::Log, Role::Agent].map(|role| cluster.list_nodes(role)).concat();
+                cluster.network.block_direction(&self.targets, &nodes);
+                sleep(duration).await;
+                cluster.network.heal_links(&nodes);
+            }
+        }
+        Ok(description)
+    }
+}

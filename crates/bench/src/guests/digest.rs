@@ -1,0 +1,78 @@
+//! The digest guest: a hash over all inputs, their offsets and timestamps, with an optional table
+//! of incompressible state. Any lost, repeated or reordered input changes every later output.
+//!
+//! An input has at least [`HEADER_BYTES`] bytes: the operation (1), the output count (1), padding
+//! (6) and a unique id (8).
+
+use tailfold_protocol::records::{InputRecord, OutputBody};
+
+use super::ReferenceFold;
+
+pub const MODULE: &[u8] = include_bytes!("digest.wat");
+pub const HEADER_BYTES: usize = 16;
+/// The size of the module's input buffer.
+pub const MAX_INPUT_BYTES: usize = 127 << 10;
+/// The state that one [`Operation::ExtendTable`] adds.
+pub const EXTENSION_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Mix = 0,
+    ExtendTable = 1,
+    /// Changes the state, emits its outputs and then traps.
+    Trap = 2,
+    /// Changes the state, emits its outputs and then exceeds the gas limit.
+    Spin = 3,
+}
+
+pub fn encode_input(operation: Operation, output_count: u8, id: u64) -> [u8; HEADER_BYTES] {
+    let mut input = [0; HEADER_BYTES];
+    input[..2].copy_from_slice(&[operation as u8, output_count]);
+    input[8..].copy_from_slice(&id.to_le_bytes());
+    input
+}
+
+#[derive(Default)]
+pub struct DigestFold {
+    hash: u64,
+    table: Vec<u64>,
+}
+
+impl DigestFold {
+    fn mix(&mut self, word: u64) -> u64 {
+        let sum = (self.hash.rotate_left(29) ^ word).wrapping_add(1);
+        self.hash = sum.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.hash
+    }
+}
+
+impl ReferenceFold for DigestFold {
+    fn apply(&mut self, input: &InputRecord<'_>, emit: &mut dyn FnMut(OutputBody<'_>)) {
+        let [operation, output_count, ..] = *input.data else { return };
+        if operation == Operation::Trap as u8 || operation == Operation::Spin as u8 {
+            return emit(OutputBody::Rejected { reason: "poison input" });
+        }
+        self.mix(input.offset.0);
+        self.mix(input.timestamp.0 as u64);
+        for word in input.data.as_chunks().0 {
+            self.mix(u64::from_le_bytes(*word));
+        }
+        if operation == Operation::ExtendTable as u8 {
+            for _ in 0..EXTENSION_BYTES / 8 {
+                let word = self.mix(0);
+                self.table.push(word);
+            }
+        }
+        if !self.table.is_empty() {
+            let slot = (self.hash >> 32) as usize % self.table.len();
+            self.table[slot] = self.mix(self.table[slot]);
+        }
+        for index in (1..=output_count).rev() {
+            emit(OutputBody::Data(&self.mix(index.into()).to_le_bytes()));
+        }
+    }
+
+    fn query_state(&self) -> serde_json::Value {
+        format!("{:016x}", self.hash).into()
+    }
+}

@@ -1,0 +1,149 @@
+//! The guests under load: each one's module, seeded traffic and native reference fold.
+
+pub mod digest;
+
+use std::io::Write;
+
+use tailfold_fraud_scorer::FraudScorer;
+use tailfold_guest::{Input, Outputs, Workload};
+use tailfold_ledger::{Ledger, Payment, generate_record};
+use tailfold_protocol::records::{InputRecord, OutputBody};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::digest::{DigestFold, Operation};
+
+const COUNTRIES: [&str; 8] = ["DE", "DE", "DE", "DE", "DE", "FR", "NL", "US"];
+const CARDS_PER_MERCHANT: u64 = 1000;
+
+/// One workload's state outside the sandbox.
+pub trait ReferenceFold: Send + Sync {
+    fn apply(&mut self, input: &InputRecord<'_>, emit: &mut dyn FnMut(OutputBody<'_>));
+
+    /// Returns the JSON that the guest's `query` emits.
+    fn query_state(&self) -> serde_json::Value;
+}
+
+/// Runs the source code of a Rust guest natively.
+#[derive(Default)]
+struct NativeFold<W>(W);
+
+impl<W: Workload + Send + Sync> ReferenceFold for NativeFold<W> {
+    fn apply(&mut self, input: &InputRecord<'_>, emit: &mut dyn FnMut(OutputBody<'_>)) {
+        thread_local! {
+            static OUTPUTS: std::cell::RefCell<Outputs> = Default::default();
+        }
+        let input =
+            Input { data: input.data, offset: input.offset.0, timestamp_us: input.timestamp.0 };
+        OUTPUTS.with_borrow_mut(|outputs| {
+            outputs.clear();
+            match self.0.apply(input, outputs) {
+                Ok(()) => outputs.iter().for_each(|data| emit(OutputBody::Data(data))),
+                Err(rejection) => emit(OutputBody::Rejected { reason: &rejection.to_string() }),
+            }
+        });
+    }
+
+    fn query_state(&self) -> serde_json::Value {
+        let mut outputs = Outputs::default();
+        self.0.query(b"", &mut outputs).expect("the examples answer an empty query");
+        let json: Vec<u8> = outputs.iter().flatten().copied().collect();
+        serde_json::from_slice(&json).expect("the examples emit JSON")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Guest {
+    /// The example ledger with binary records
+    Ledger,
+    /// The example ledger with JSON records
+    JsonLedger,
+    /// The example fraud scorer
+    Fraud,
+    /// A hash of all inputs, with a state of adjustable size
+    Digest,
+}
+
+impl Guest {
+    pub fn get_app_name(self) -> &'static str {
+        match self {
+            Self::Ledger | Self::JsonLedger => "bench-ledger",
+            Self::Fraud => "bench-fraud",
+            Self::Digest => "bench-digest",
+        }
+    }
+
+    pub fn get_module(self) -> &'static [u8] {
+        match self {
+            Self::Ledger | Self::JsonLedger => tailfold_example_modules::LEDGER,
+            Self::Fraud => tailfold_example_modules::FRAUD_SCORER,
+            Self::Digest => digest::MODULE,
+        }
+    }
+
+    pub fn create_reference_fold(self) -> Box<dyn ReferenceFold> {
+        match self {
+            Self::Ledger | Self::JsonLedger => Box::<NativeFold<Ledger>>::default(),
+            Self::Fraud => Box::<NativeFold<FraudScorer>>::default(),
+            Self::Digest => Box::<DigestFold>::default(),
+        }
+    }
+}
+
+/// One workload's inputs. They depend only on the fields.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    pub guest: Guest,
+    pub seed: u64,
+    /// The size of a binary record. JSON records have their natural size.
+    pub record_bytes: u32,
+    /// The number of initial inputs that each extend the digest guest's state.
+    pub extension_count: u32,
+    /// Makes the digest guest reject every later input, half of them by exceeding the gas limit.
+    pub is_poisoned: bool,
+}
+
+impl Traffic {
+    /// Replaces the contents of `record` with the input at `offset`.
+    #[inline]
+    pub fn generate_input(&self, offset: u64, record: &mut Vec<u8>) {
+        record.clear();
+        let draw_random =
+            |stream: u64| xxh3_64_with_seed(&offset.to_le_bytes(), self.seed ^ stream);
+        match self.guest {
+            Guest::Ledger => record.extend_from_slice(&generate_record(self.seed, offset)),
+            Guest::JsonLedger => {
+                let payment = Payment::generate(self.seed, offset);
+                return serde_json::to_writer(record, &payment).expect("a Vec accepts every write");
+            }
+            Guest::Fraud => {
+                // The product of two uniform values makes some cards and small amounts frequent.
+                let draw_skewed = |stream, limit| {
+                    (draw_random(stream) % limit) * (draw_random(stream + 1) % limit) / limit
+                };
+                let (card, amount) =
+                    (draw_skewed(0, CARDS_PER_MERCHANT), 100 + draw_skewed(2, 50_000));
+                let country = COUNTRIES[draw_random(4) as usize % COUNTRIES.len()];
+                return write!(
+                    record,
+                    r#"{{"card":"tok_{card:08}","amount":{amount},"country":"{country}"}}"#
+                )
+                .expect("a Vec accepts every write");
+            }
+            Guest::Digest => {
+                let operation = match offset {
+                    _ if offset < self.extension_count.into() => Operation::ExtendTable,
+                    _ if !self.is_poisoned => Operation::Mix,
+                    _ if offset.is_multiple_of(2) => Operation::Trap,
+                    _ => Operation::Spin,
+                };
+                record.extend_from_slice(&digest::encode_input(operation, 1, draw_random(0)));
+            }
+        }
+        // The padding is incompressible.
+        while record.len() < self.record_bytes as usize {
+            record.extend_from_slice(&draw_random(record.len() as u64).to_le_bytes());
+        }
+        record.truncate(self.record_bytes as usize);
+    }
+}

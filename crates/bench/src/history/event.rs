@@ -1,0 +1,119 @@
+//! What clients sent and received, in a form that can be stored as JSON Lines.
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    Timestamp,
+    records::{InputRecord, OutputBody, OutputRecord},
+};
+
+use crate::gateway_client::StateBody;
+
+/// One operation. Both times are readings of the recorder's monotonic clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    /// For example `rust-0` or `http-1`.
+    pub client: String,
+    pub key: String,
+    pub invoked_us: u64,
+    pub returned_us: u64,
+    #[serde(flatten)]
+    pub observation: Observation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "operation", rename_all = "snake_case")]
+pub enum Observation {
+    /// One attempt. `data` identifies the input, so attempts with equal `data` are retries.
+    Append {
+        data: Vec<u8>,
+        result: AppendResult,
+    },
+    Describe {
+        input_tail: u64,
+        next_input_offset: u64,
+        output_tail: u64,
+    },
+    ReadInputs {
+        from: u64,
+        inputs: Vec<Input>,
+    },
+    ReadOutputs {
+        from: u64,
+        outputs: Vec<Output>,
+    },
+    /// An output that a subscription delivered.
+    Delivery {
+        output: Output,
+    },
+    /// `answer` is `None` if the query was refused as out of range.
+    State {
+        point: StatePoint,
+        answer: Option<StateBody>,
+    },
+    /// The complete logs, read after all other operations.
+    FinalLogs {
+        inputs: Vec<Input>,
+        outputs: Vec<Output>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AppendResult {
+    Saved {
+        offset: u64,
+        timestamp: Timestamp,
+    },
+    /// This attempt definitely had no effect.
+    NotSaved {
+        reason: String,
+    },
+    Unknown {
+        reason: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    pub offset: u64,
+    pub timestamp: Timestamp,
+    pub data: Vec<u8>,
+}
+
+impl From<InputRecord<'_>> for Input {
+    fn from(record: InputRecord<'_>) -> Self {
+        Self { offset: record.offset.0, timestamp: record.timestamp, data: record.data.to_vec() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Output {
+    pub offset: u64,
+    pub input_offset: u64,
+    /// `None` for a rejection record.
+    pub data: Option<Vec<u8>>,
+}
+
+impl Output {
+    pub fn new(offset: u64, input_offset: u64, body: OutputBody<'_>) -> Self {
+        let data = match body {
+            OutputBody::Data(data) => Some(data.to_vec()),
+            OutputBody::Rejected { .. } => None,
+        };
+        Self { offset, input_offset, data }
+    }
+}
+
+impl From<OutputRecord<'_>> for Output {
+    fn from(record: OutputRecord<'_>) -> Self {
+        Self::new(record.offset.0, record.input_offset.0, record.body)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StatePoint {
+    Latest,
+    Offset(u64),
+    Time(Timestamp),
+}

@@ -1,0 +1,204 @@
+//! Encodes one source's batches, submits them, and passes their acknowledgements to the verifier.
+
+use std::{fmt::Write, mem, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use base64::prelude::*;
+use bytes::Bytes;
+use tailfold_client::{PendingAppend, Producer, Receipt};
+use tailfold_protocol::{
+    AppId, GroupId, InputOffset, Timestamp,
+    records::{AppendBatch, AppendRecord},
+};
+use tokio::{sync::mpsc, time::Instant};
+
+use super::{
+    checker::Findings,
+    verifier::{SentInput, Verifier},
+};
+use crate::{
+    cluster::CLIENT_TIMEOUT,
+    gateway_client::{Acknowledgement, AppendLine, GatewayClient, HttpError},
+};
+
+const FULL_BATCH_BYTES: usize = 256 << 10;
+/// More than the client's own buffer holds, so that the client applies the backpressure.
+const MAX_NATIVE_BATCHES: usize = 1 << 20;
+const HTTP_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+pub enum Destination {
+    Shard { producer: Producer, app: AppId, shard: GroupId },
+    HttpLines(GatewayClient),
+    HttpSingle(GatewayClient),
+}
+
+#[derive(PartialEq, Eq)]
+pub enum SubmitStatus {
+    Submitted,
+    /// The batch is kept, and can grow until the next attempt.
+    Blocked,
+}
+
+enum Request {
+    Submitted(PendingAppend),
+    HttpLines(GatewayClient, Bytes),
+    HttpSingle { gateway: GatewayClient, idempotency_key: String, data: Vec<u8> },
+}
+
+struct SentBatch {
+    inputs: Vec<SentInput>,
+    sent_us: u64,
+    request: Request,
+}
+
+pub struct Appender {
+    destination: Destination,
+    inputs: Vec<SentInput>,
+    body: AppendBatch,
+    idempotency_key: String,
+    base64_data: String,
+    sent_batches: mpsc::Sender<SentBatch>,
+}
+
+impl Appender {
+    /// Also returns the task that awaits the acknowledgements. It ends after the appender drops.
+    pub fn new(
+        destination: Destination,
+        verifier: Arc<Verifier>,
+    ) -> (Self, impl Future<Output = anyhow::Result<()>>) {
+        // The task sends HTTP requests one at a time, which keeps each workload's order.
+        let is_native = matches!(destination, Destination::Shard { .. });
+        let (sent_batches, receiver) =
+            mpsc::channel(if is_native { MAX_NATIVE_BATCHES } else { 1 });
+        let (inputs, body, idempotency_key, base64_data) = Default::default();
+        let appender =
+            Self { destination, inputs, body, idempotency_key, base64_data, sent_batches };
+        (appender, receive_acknowledgements(receiver, verifier))
+    }
+
+    pub fn get_inputs(&self) -> &[SentInput] {
+        &self.inputs
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        match self.destination {
+            Destination::HttpSingle(_) => !self.inputs.is_empty(),
+            _ => self.body.get_size_bytes() >= FULL_BATCH_BYTES,
+        }
+    }
+
+    #[inline]
+    pub fn add_input(&mut self, input: SentInput, key: &str, offset: u64, data: &[u8]) {
+        self.inputs.push(input);
+        if let Destination::Shard { app, .. } = self.destination {
+            self.body.0.reserve(data.len() + key.len() + 16);
+            return self.body.push(&AppendRecord { app, key, idempotency_key: b"", data });
+        }
+        self.idempotency_key.clear();
+        write!(self.idempotency_key, "payment-request-{offset:020}")
+            .expect("a String accepts every write");
+        if let Destination::HttpSingle(_) = self.destination {
+            return self.body.0.extend_from_slice(data);
+        }
+        self.base64_data.clear();
+        BASE64_STANDARD.encode_string(data, &mut self.base64_data);
+        let line =
+            AppendLine { key, idempotency_key: &self.idempotency_key, data: &self.base64_data };
+        line.encode_into(&mut self.body.0);
+    }
+
+    /// Calls `on_accept` before any acknowledgement of the batch can reach the verifier.
+    pub fn submit_batch(
+        &mut self,
+        sent_us: u64,
+        on_accept: impl FnOnce(&[SentInput]),
+    ) -> SubmitStatus {
+        let Ok(permit) = self.sent_batches.try_reserve() else { return SubmitStatus::Blocked };
+        let body = mem::take(&mut self.body);
+        let request = match &mut self.destination {
+            Destination::Shard { producer, shard, .. } => {
+                match producer.try_submit_to_shard(*shard, body, self.inputs.len()) {
+                    Ok(pending) => Request::Submitted(pending),
+                    Err(body) => {
+                        self.body = body;
+                        return SubmitStatus::Blocked;
+                    }
+                }
+            }
+            Destination::HttpLines(gateway) => Request::HttpLines(gateway.clone(), body.0.into()),
+            Destination::HttpSingle(gateway) => Request::HttpSingle {
+                gateway: gateway.clone(),
+                idempotency_key: self.idempotency_key.clone(),
+                data: body.0,
+            },
+        };
+        on_accept(&self.inputs);
+        permit.send(SentBatch { inputs: mem::take(&mut self.inputs), sent_us, request });
+        SubmitStatus::Submitted
+    }
+}
+
+async fn receive_acknowledgements(
+    mut batches: mpsc::Receiver<SentBatch>,
+    verifier: Arc<Verifier>,
+) -> anyhow::Result<()> {
+    let (mut findings, mut record, mut receipts) = (Findings::default(), Vec::new(), Vec::new());
+    while let Some(SentBatch { inputs, sent_us, request }) = batches.recv().await {
+        let key = &verifier.workloads[inputs[0].rank as usize].key;
+        complete_request(request, key, &mut receipts).await.context("an append failed")?;
+        let (receipt_count, input_count) = (receipts.len(), inputs.len());
+        ensure!(
+            receipt_count == input_count,
+            "an append of {input_count} records has {receipt_count} results"
+        );
+        for (input, receipt) in inputs.into_iter().zip(receipts.drain(..)) {
+            verifier.record_acknowledgement(input, sent_us, receipt, &mut record, &mut findings);
+        }
+        verifier.merge_findings(&mut findings);
+    }
+    Ok(())
+}
+
+async fn complete_request(
+    request: Request,
+    first_key: &str,
+    receipts: &mut Vec<(InputOffset, Timestamp)>,
+) -> anyhow::Result<()> {
+    let convert = |saved: Acknowledgement| (InputOffset(saved.offset), saved.timestamp);
+    match request {
+        Request::Submitted(pending) => {
+            let result = pending.await?;
+            for outcome in result.outcomes {
+                let Receipt { offset, timestamp, .. } =
+                    Receipt::from_outcome(outcome, result.timestamp)?;
+                receipts.push((offset, timestamp));
+            }
+        }
+        Request::HttpLines(gateway, lines) => {
+            let append =
+                || async { gateway.append_lines(lines.clone()).await?.into_iter().collect() };
+            let saved: Vec<_> = retry_request(append).await?;
+            receipts.extend(saved.into_iter().map(convert));
+        }
+        Request::HttpSingle { gateway, idempotency_key, data } => {
+            let append = || gateway.append_record(first_key, Some(&idempotency_key), data.clone());
+            receipts.push(convert(retry_request(append).await?));
+        }
+    }
+    Ok(())
+}
+
+async fn retry_request<T, F>(send_request: impl Fn() -> F) -> Result<T, HttpError>
+where
+    F: Future<Output = Result<T, HttpError>>,
+{
+    let deadline = Instant::now() + CLIENT_TIMEOUT;
+    loop {
+        match send_request().await {
+            Err(error) if error.is_transient() && Instant::now() < deadline => {
+                tokio::time::sleep(HTTP_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! The options of `tailfold bench`. Their names and defaults are stable across versions.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::ensure;
+use clap::{ValueEnum, value_parser};
+use serde::Serialize;
+use tailfold_ledger::BINARY_RECORD_BYTES;
+use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::parse_duration};
+
+use crate::{
+    faults::Fault,
+    guests::{Guest, digest},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Distribution {
+    /// The workload of rank N receives a share proportional to 1/N
+    Zipf,
+    Uniform,
+}
+
+impl Distribution {
+    /// Returns each workload's fraction of the total rate, by popularity rank.
+    pub fn compute_weights(self, workload_count: u32) -> Vec<f64> {
+        let get_weight = |rank: u32| match self {
+            Self::Zipf => 1.0 / f64::from(rank),
+            Self::Uniform => 1.0,
+        };
+        let total: f64 = (1..=workload_count).map(get_weight).sum();
+        (1..=workload_count).map(|rank| get_weight(rank) / total).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AppendProtocol {
+    /// The Rust client's producer
+    Native,
+    /// HTTP JSON Lines, with an idempotency key for each record
+    HttpLines,
+    /// One HTTP request with an idempotency key for each record
+    HttpSingle,
+}
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct BenchOptions {
+    #[command(flatten)]
+    pub load: LoadOptions,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+}
+
+impl BenchOptions {
+    /// Parses options that are separated by spaces.
+    pub fn parse_text(text: &str) -> Result<Self, clap::Error> {
+        clap::Parser::try_parse_from(std::iter::once("bench").chain(text.split_whitespace()))
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Load")]
+pub struct LoadOptions {
+    /// The number of workloads
+    #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u32).range(1..=10_000_000))]
+    pub workloads: u32,
+    /// Scheduled inputs per second; 0 measures the idle cost
+    #[arg(long, value_name = "N", default_value_t = 25_000, value_parser = value_parser!(u64).range(..=100_000_000))]
+    pub rate: u64,
+    /// The measured time; a fault or a burst extends it to cover the recovery
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    pub duration: Duration,
+    /// Load before the measured time; its outputs are checked too
+    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
+    pub warmup: Duration,
+    /// The popularity of workloads
+    #[arg(long, value_enum, default_value_t = Distribution::Zipf)]
+    pub distribution: Distribution,
+    /// Determines the schedule and the records [default: random]
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// The module and its traffic
+    #[arg(long, value_enum, default_value_t = Guest::Ledger)]
+    pub guest: Guest,
+    /// The size of a binary record, such as 1KiB
+    #[arg(long, value_name = "SIZE", default_value = "128", value_parser = parse_size)]
+    pub record_size: u64,
+    /// With `--guest digest`: the state size of the hottest workloads, such as 100MB
+    #[arg(long, value_name = "SIZE", default_value = "0", value_parser = parse_size)]
+    pub state_size: u64,
+    /// The number of workloads that `--state-size` applies to
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub large_workloads: u32,
+    /// With `--guest digest`: make the sandbox reject every input of the hottest workload
+    #[arg(long)]
+    pub poison: bool,
+    /// How inputs are appended; outputs always arrive through the Rust client
+    #[arg(long, value_enum, default_value_t = AppendProtocol::Native)]
+    pub protocol: AppendProtocol,
+    /// The number of HTTP connections, each with one request in flight
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = value_parser!(u32).range(1..=10_000))]
+    pub connections: u32,
+    /// State queries per second, at random past offsets
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=1000))]
+    pub audit_rate: u32,
+    /// Time a second subscriber that reads every output from the start, after the load
+    #[arg(long)]
+    pub catch_up: bool,
+    /// Read every input back after the load; always on with `--cluster`
+    #[arg(long)]
+    pub read_back: bool,
+
+    /// The fault to inject
+    #[arg(long, value_enum, default_value_t = Fault::None, help_heading = "Disturbances")]
+    pub fault: Fault,
+    /// How long a freeze, a slowdown or a partition lasts
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration, help_heading = "Disturbances")]
+    pub fault_duration: Duration,
+    /// Multiply the rate by `--burst-factor` for this long
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "fault", help_heading = "Disturbances")]
+    pub burst: Option<Duration>,
+    /// The rate during a burst, relative to `--rate`
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..=100), help_heading = "Disturbances")]
+    pub burst_factor: u32,
+    /// The measured time before the fault or the burst
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = parse_duration, help_heading = "Disturbances")]
+    pub disturb_after: Duration,
+}
+
+impl LoadOptions {
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let day = Duration::from_secs(24 * 60 * 60);
+        ensure!(self.duration >= Duration::from_millis(100), "--duration must be at least 100ms");
+        let durations = [self.duration, self.warmup, self.fault_duration, self.disturb_after];
+        let is_within_day = durations.into_iter().chain(self.burst).all(|duration| duration <= day);
+        ensure!(is_within_day, "a duration of the load must be at most 1d");
+        let (min_bytes, max_bytes) = match self.guest {
+            Guest::Ledger => (BINARY_RECORD_BYTES, MAX_RECORD_BYTES),
+            Guest::Digest => (digest::HEADER_BYTES, digest::MAX_INPUT_BYTES),
+            Guest::JsonLedger | Guest::Fraud => (BINARY_RECORD_BYTES, BINARY_RECORD_BYTES),
+        };
+        ensure!(
+            (min_bytes as u64..=max_bytes as u64).contains(&self.record_size),
+            "--record-size must be from {min_bytes} to {max_bytes} bytes for this guest, not {}",
+            self.record_size
+        );
+        ensure!(
+            self.guest == Guest::Digest || (self.state_size == 0 && !self.poison),
+            "--state-size and --poison need --guest digest"
+        );
+        ensure!(self.state_size <= 250_000_000, "--state-size must be at most 250MB");
+        Ok(())
+    }
+}
+
+/// The cluster that the benchmark starts.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Local cluster")]
+#[group(id = "local_cluster")]
+pub struct ClusterOptions {
+    /// The number of agent processes
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
+    pub agents: u32,
+    /// The number of log node processes
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
+    pub log_nodes: u32,
+    /// The number of gateway processes; the load uses the first
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub gateways: u32,
+    /// Replicas of each shard [default: as for `dev`]
+    #[arg(long, value_name = "N")]
+    pub replicas: Option<u8>,
+    /// The number of shards [default: as for `dev`]
+    #[arg(long, value_name = "N")]
+    pub shards: Option<u32>,
+    /// Shard threads of each log node [default: as for `dev`]
+    #[arg(long, value_name = "N")]
+    pub lanes: Option<u16>,
+    /// A short horizon makes the log trim during the run [default: 400d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with_all = ["read_back", "catch_up"])]
+    pub audit_horizon: Option<Duration>,
+    /// Sets a value in every node's configuration, such as dispatch.takeover_policy=lease_only
+    #[arg(long, value_name = "SECTION.NAME=VALUE", value_parser = parse_tuning)]
+    pub tuning: Vec<Tuning>,
+    /// An empty directory in which the cluster's files are kept [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub section: String,
+    pub name: String,
+    pub value: toml::Value,
+}
+
+/// Parses `SECTION.NAME=VALUE`. A value that is not valid TOML is a string.
+fn parse_tuning(text: &str) -> Result<Tuning, String> {
+    let parse_parts = || {
+        let (path, value) = text.split_once('=')?;
+        let (section, name) = path.split_once('.')?;
+        let value = value.parse().unwrap_or_else(|_| value.into());
+        Some(Tuning { section: section.into(), name: name.into(), value })
+    };
+    parse_parts().ok_or_else(|| "expected SECTION.NAME=VALUE".into())
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    text.parse().map(|size: bytesize::ByteSize| size.as_u64())
+}

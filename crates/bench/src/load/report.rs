@@ -1,0 +1,219 @@
+//! The result of a run, as JSON and as text.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::Serialize;
+use tailfold_protocol::Role;
+
+use super::{
+    options::{AppendProtocol, Distribution},
+    statistics::Percentiles,
+};
+use crate::{faults::Fault, guests::Guest, violation::Violations};
+
+/// Rates, latencies and CPU cover the measured time. Checks and counts cover the whole run.
+#[derive(Debug, Serialize)]
+pub struct BenchReport {
+    /// Inputs whose last output was received.
+    pub inputs_per_s: f64,
+    pub latency_ms: Percentiles,
+    pub max_stall_ms: f64,
+    /// `None` without inputs, and for a cluster that this run did not start.
+    pub cpu_s_per_million: Option<f64>,
+    #[serde(flatten)]
+    pub violations: Violations,
+    pub settings: Settings,
+    pub input_count: u64,
+    pub checked_output_count: u64,
+    /// Inputs that were due but that backpressure kept in the generator until the end.
+    pub unsent_input_count: u64,
+    /// From an input's scheduled time until the client accepted it. Part of the latency.
+    pub generator_lag_ms: Percentiles,
+    /// The CPU use of this process, including its client.
+    pub generator_cores: f64,
+    pub servers: Option<ServerUsage>,
+    #[serde(flatten)]
+    pub activity: ClusterActivity,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disturbance: Option<Disturbance>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub audit_latency_ms: Option<Percentiles>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub catch_up_outputs_per_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_back_input_count: Option<u64>,
+    pub timeline: Vec<Second>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Settings {
+    pub workloads: u32,
+    pub rate: u64,
+    pub duration_s: f64,
+    pub warmup_s: f64,
+    pub distribution: Distribution,
+    pub seed: u64,
+    pub guest: Guest,
+    pub record_bytes: u64,
+    pub state_bytes: u64,
+    pub protocol: AppendProtocol,
+    pub fault: Fault,
+    pub key_prefix: String,
+    pub agents: usize,
+    pub log_nodes: usize,
+    pub replicas: usize,
+    pub shards: usize,
+    pub lanes: u16,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ServerUsage {
+    #[serde(flatten)]
+    pub total: RoleUsage,
+    /// Resident memory at the end, with shared pages counted once.
+    pub proportional_memory_bytes: u64,
+    /// The size of all log nodes' data directories at the end.
+    pub disk_bytes: u64,
+    pub by_role: BTreeMap<Role, RoleUsage>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RoleUsage {
+    pub cores: f64,
+    pub peak_private_memory_bytes: u64,
+}
+
+/// Changes during the measured time, summed over all shards.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct ClusterActivity {
+    /// The increase of Raft terms.
+    pub election_count: u64,
+    pub move_count: u64,
+    pub hedge_count: u64,
+    pub refused_step_count: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Disturbance {
+    pub description: String,
+    /// Relative to the start of the measured time.
+    pub start_s: f64,
+    pub end_s: f64,
+    /// The p99 before the disturbance.
+    pub normal_p99_ms: f64,
+    /// From the start of a fault, or the end of a burst, until p99 stays within twice the normal
+    /// value for a second. `None` if it never does.
+    pub recovery_ms: Option<f64>,
+    /// Workloads whose owner or log leader the fault hit.
+    pub affected_workload_count: usize,
+    /// Of the other workloads, from the start of the fault until the recovery and for at least 1 s.
+    pub unaffected_p99_ms: f64,
+    pub unaffected_max_stall_ms: f64,
+    /// From the end of the disturbance, such as the resumption of a frozen node.
+    pub max_stall_after_end_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Second {
+    pub time_s: u64,
+    pub inputs_per_s: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_stall_ms: f64,
+    pub cores: Option<f64>,
+    pub private_memory_bytes: Option<u64>,
+}
+
+fn to_mib(bytes: u64) -> u64 {
+    bytes >> 20
+}
+
+impl fmt::Display for BenchReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut write_row = |name: &str, value: String| writeln!(formatter, "{name:<14}{value}");
+        let Settings { workloads, rate, duration_s, warmup_s, seed, .. } = self.settings;
+        let Settings { log_nodes, agents, shards, replicas, .. } = self.settings;
+        write_row(
+            "load",
+            format!(
+                "{rate} inputs/s over {workloads} workloads, {duration_s} s after a warm-up of {warmup_s} s, seed {seed}"
+            ),
+        )?;
+        write_row(
+            "cluster",
+            format!(
+                "{log_nodes} log nodes, {agents} agents, {shards} shards of {replicas} replicas"
+            ),
+        )?;
+        write_row("throughput", format!("{:.0} inputs/s", self.inputs_per_s))?;
+        if self.unsent_input_count > 0 {
+            write_row(
+                "overload",
+                format!("backpressure left {} inputs unsent", self.unsent_input_count),
+            )?;
+        }
+        write_row("latency", self.latency_ms.to_string())?;
+        write_row("longest stall", format!("{:.1} ms", self.max_stall_ms))?;
+        write_row(
+            "generator",
+            format!("{:.2} cores; lag {}", self.generator_cores, self.generator_lag_ms),
+        )?;
+        if let Some(cpu_s) = self.cpu_s_per_million {
+            write_row("server CPU", format!("{cpu_s:.2} s per million inputs"))?;
+        }
+        for (role, usage) in self.servers.iter().flat_map(|servers| &servers.by_role) {
+            let memory_mib = to_mib(usage.peak_private_memory_bytes);
+            write_row(
+                &format!("  {}", role.as_str()),
+                format!("{:.2} cores, {memory_mib} MiB", usage.cores),
+            )?;
+        }
+        let ClusterActivity { election_count, move_count, hedge_count, refused_step_count } =
+            self.activity;
+        write_row(
+            "activity",
+            format!(
+                "{election_count} elections, {move_count} moves, {hedge_count} hedges, {refused_step_count} refused steps"
+            ),
+        )?;
+        if let Some(disturbance) = &self.disturbance {
+            let Disturbance {
+                description, start_s, normal_p99_ms, affected_workload_count, ..
+            } = disturbance;
+            write_row("disturbance", format!("at {start_s:.1} s: {description}"))?;
+            let recovery =
+                disturbance.recovery_ms.map_or("never".into(), |ms| format!("after {ms:.0} ms"));
+            write_row(
+                "  recovery",
+                format!("p99 within twice its normal {normal_p99_ms:.2} ms: {recovery}"),
+            )?;
+            write_row(
+                "  unaffected",
+                format!(
+                    "p99 {:.2} ms, longest stall {:.1} ms (all but {affected_workload_count} workloads)",
+                    disturbance.unaffected_p99_ms, disturbance.unaffected_max_stall_ms
+                ),
+            )?;
+            write_row(
+                "  afterwards",
+                format!("longest stall {:.1} ms", disturbance.max_stall_after_end_ms),
+            )?;
+        }
+        if let Some(latency) = self.audit_latency_ms {
+            write_row("audit queries", latency.to_string())?;
+        }
+        if let Some(rate) = self.catch_up_outputs_per_s {
+            write_row("catch-up", format!("{rate:.0} outputs/s"))?;
+        }
+        if let Some(count) = self.read_back_input_count {
+            write_row("read back", format!("{count} inputs"))?;
+        }
+        write_row(
+            "checked",
+            format!(
+                "{} outputs of {} inputs: {}",
+                self.checked_output_count, self.input_count, self.violations
+            ),
+        )
+    }
+}

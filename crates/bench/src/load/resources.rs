@@ -1,0 +1,88 @@
+//! CPU time and memory of processes, from the Linux kernel.
+
+use std::{collections::BTreeMap, fs};
+
+use tailfold_protocol::Role;
+
+/// The totals of a set of processes at one time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Includes processes that have exited, up to their last sample.
+    pub cpu_s: f64,
+    /// Resident memory that no file backs.
+    pub private_memory_bytes: u64,
+}
+
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Self>>(usages: I) -> Self {
+        usages.fold(Self::default(), |sum, usage| Self {
+            cpu_s: sum.cpu_s + usage.cpu_s,
+            private_memory_bytes: sum.private_memory_bytes + usage.private_memory_bytes,
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct UsageSampler {
+    latest_by_process: BTreeMap<(Role, u32), Usage>,
+}
+
+impl UsageSampler {
+    /// Returns the usage of each role. `processes` lists the role and pid of each running process.
+    pub fn sample_usage(&mut self, processes: &[(Role, u32)]) -> BTreeMap<Role, Usage> {
+        self.latest_by_process.values_mut().for_each(|usage| usage.private_memory_bytes = 0);
+        for &(role, pid) in processes {
+            if let Some(usage) = read_usage(pid) {
+                self.latest_by_process.insert((role, pid), usage);
+            }
+        }
+        let mut usage_by_role = BTreeMap::<Role, Usage>::new();
+        for ((role, _), usage) in &self.latest_by_process {
+            let total = usage_by_role.entry(*role).or_default();
+            *total = [*total, *usage].into_iter().sum();
+        }
+        usage_by_role
+    }
+}
+
+/// Returns `None` if the process has exited.
+pub fn read_usage(pid: u32) -> Option<Usage> {
+    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    let mut page_counts = statm.split(' ').skip(1).map_while(|field| field.parse::<u64>().ok());
+    let private_page_count = page_counts.next()?.saturating_sub(page_counts.next()?);
+    let private_memory_bytes = private_page_count * rustix::param::page_size() as u64;
+    Some(Usage { cpu_s: read_cpu_s(pid)?, private_memory_bytes })
+}
+
+/// Reads the process's CPU clock. `/proc` rounds to 10 ms, which hides the cost of idle agents.
+fn read_cpu_s(pid: u32) -> Option<f64> {
+    let (mut clock, mut time) = (0, libc::timespec::default());
+    // SAFETY: Both pointers refer to initialized local variables that outlive the calls.
+    let is_valid = unsafe {
+        libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    is_valid.then_some(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
+}
+
+/// Returns resident memory with each shared page divided among its users. The kernel walks the
+/// page tables for this, so it must not run during a measurement.
+pub fn read_proportional_memory_bytes(pid: u32) -> Option<u64> {
+    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+    let value = rollup.lines().find_map(|line| line.strip_prefix("Pss:"))?;
+    Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_cpu_time_of_exited_processes() {
+        let mut sampler = UsageSampler::default();
+        let running = sampler.sample_usage(&[(Role::Log, std::process::id())])[&Role::Log];
+        assert!(running.cpu_s > 0.0 && running.private_memory_bytes > 0);
+        let exited = sampler.sample_usage(&[])[&Role::Log];
+        assert_eq!((exited.cpu_s, exited.private_memory_bytes), (running.cpu_s, 0));
+    }
+}

@@ -1,0 +1,298 @@
+//! The phases of a run: create the workloads, warm up, measure, drain and read back.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use futures_util::future::OptionFuture;
+use tailfold_client::{Client, Cursor, Start};
+use tailfold_protocol::GroupId;
+use tokio::task::JoinSet;
+
+use super::{
+    Progress,
+    appender::{Appender, Destination},
+    generator::{Pacing, Source, run_sources},
+    monitor::{ShardCounters, sample_processes},
+    options::{AppendProtocol, LoadOptions},
+    readers::Readers,
+    report::BenchReport,
+    schedule::RateProfile,
+    summary::{Measurement, create_report, summarize_second},
+    verifier::{Verifier, create_workloads},
+};
+use crate::{
+    clock::{RunClock, SECOND_US, to_us},
+    cluster::{CLIENT_TIMEOUT, ClusterAccess, ManagedCluster, deploy_guest},
+    faults::{Fault, FaultPlan},
+};
+
+/// The measured time after a disturbance has ended.
+const RECOVERY_US: u64 = 5 * SECOND_US;
+/// An output is reported as missing after this time without any output.
+const DRAIN_TIMEOUT_US: u64 = 60 * SECOND_US;
+const INPUTS_PER_S_PER_THREAD: u64 = 400_000;
+
+/// Runs the load against `access`. Faults and CPU figures need `cluster`.
+pub async fn run_load(
+    options: &LoadOptions,
+    access: &ClusterAccess,
+    cluster: Option<&ManagedCluster>,
+    report_progress: &dyn Fn(Progress<'_>),
+) -> anyhow::Result<BenchReport> {
+    options.validate()?;
+    ensure!(
+        cluster.is_some() || options.fault == Fault::None,
+        "--fault needs a cluster that the benchmark starts"
+    );
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    // Runs that share a cluster need their own workloads, also if they share a seed.
+    let key_prefix = match cluster {
+        Some(_) => "merchant-".to_owned(),
+        None => format!("m{:08x}-", rand::random::<u32>()),
+    };
+    let scaled_rate = options.rate * options.record_size.div_ceil(512);
+    let thread_count = (1 + scaled_rate / INPUTS_PER_S_PER_THREAD).min(4) as usize;
+    let client = access.connect_client(thread_count, CLIENT_TIMEOUT).await?;
+    let app = deploy_guest(&client, options.guest).await?;
+    let workloads = create_workloads(options, &key_prefix, seed);
+    let verifier = Arc::new(Verifier::new(key_prefix, workloads));
+    let readers = Readers { client, app, verifier, clock: RunClock::start() };
+
+    let mut tasks = JoinSet::new();
+    let subscriptions = readers.open_subscriptions(vec![Start::Latest; 2 * thread_count]).await?;
+    let cursors =
+        subscriptions.iter().map(|subscription| subscription.get_cursor().clone()).collect();
+    for subscription in subscriptions {
+        tasks.spawn(readers.clone().verify_outputs(subscription));
+    }
+    let sources = create_sources(options, access, &readers, &mut tasks)?;
+    let run = Run { options, access, cluster, report_progress, readers, seed, thread_count };
+    let first_failure = async {
+        while let Some(result) = tasks.join_next().await {
+            result??;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = run.run_phases(sources, cursors) => result,
+        result = first_failure => result,
+    }
+}
+
+/// Returns one source for each shard or HTTP connection that has a workload.
+fn create_sources(
+    options: &LoadOptions,
+    access: &ClusterAccess,
+    Readers { client, app, verifier, .. }: &Readers,
+    tasks: &mut JoinSet<anyhow::Result<()>>,
+) -> anyhow::Result<Vec<Source>> {
+    let mut ranks_by_partition = std::collections::BTreeMap::<u32, Vec<u32>>::new();
+    for (rank, workload) in (0..).zip(&verifier.workloads) {
+        let partition = match options.protocol {
+            AppendProtocol::Native => client.locate_shard(*app, &workload.key).0,
+            _ => rank % options.connections,
+        };
+        ranks_by_partition.entry(partition).or_default().push(rank);
+    }
+    let connect_gateway = || access.connect_gateway(0, options.guest, CLIENT_TIMEOUT);
+    let create_source = |(partition, ranks)| {
+        let destination = match options.protocol {
+            AppendProtocol::Native => Destination::Shard {
+                producer: client.create_producer(),
+                app: *app,
+                shard: GroupId(partition),
+            },
+            AppendProtocol::HttpLines => Destination::HttpLines(connect_gateway()?),
+            AppendProtocol::HttpSingle => Destination::HttpSingle(connect_gateway()?),
+        };
+        let (appender, task) = Appender::new(destination, verifier.clone());
+        tasks.spawn(task);
+        Ok(Source::new(ranks, appender, verifier))
+    };
+    ranks_by_partition.into_iter().map(create_source).collect()
+}
+
+pub(super) struct Run<'a> {
+    pub options: &'a LoadOptions,
+    pub cluster: Option<&'a ManagedCluster>,
+    pub readers: Readers,
+    pub seed: u64,
+    access: &'a ClusterAccess,
+    report_progress: &'a dyn Fn(Progress<'_>),
+    thread_count: usize,
+}
+
+/// A fault that was injected, or a burst.
+pub(super) struct DisturbanceRecord {
+    pub description: String,
+    /// The end of the undisturbed time.
+    pub normal_until_us: u64,
+    pub interval_us: Range<u64>,
+    pub recovery_from_us: u64,
+    pub affected_workload_count: usize,
+}
+
+impl Run<'_> {
+    fn get_client(&self) -> &Client {
+        &self.readers.client
+    }
+
+    async fn run_phases(
+        &self,
+        sources: Vec<Source>,
+        cursors: Vec<Cursor>,
+    ) -> anyhow::Result<BenchReport> {
+        let Readers { clock, verifier, .. } = &self.readers;
+        (self.report_progress)(Progress::Phase("creating the workloads"));
+        let pacing = Pacing {
+            clock: *clock,
+            verifier: verifier.clone(),
+            measured_from_us: u64::MAX,
+            deadline_us: u64::MAX,
+        };
+        let sources = run_sources(sources, self.thread_count, pacing.clone()).await?;
+        let missing_count = self.wait_for_outputs().await;
+        ensure!(
+            missing_count == 0,
+            "{missing_count} initial inputs have no output after {} s",
+            DRAIN_TIMEOUT_US / SECOND_US
+        );
+
+        (self.report_progress)(Progress::Phase("warming up"));
+        let measurement = self.measure_load(sources, pacing).await?;
+        (self.report_progress)(Progress::Phase("waiting for the last outputs"));
+        self.wait_for_outputs().await;
+        verifier.check_end(clock.read_us());
+        let mut report = create_report(self, measurement);
+
+        if self.options.catch_up {
+            (self.report_progress)(Progress::Phase("catching up from the first cursor"));
+            report.catch_up_outputs_per_s = Some(self.readers.measure_catch_up(cursors).await?);
+        }
+        if self.options.read_back || self.cluster.is_none() {
+            (self.report_progress)(Progress::Phase("reading every input back"));
+            report.read_back_input_count = Some(self.readers.read_back_inputs().await?);
+        }
+        report.violations.merge(std::mem::take(&mut verifier.totals.lock().violations));
+        Ok(report)
+    }
+
+    async fn measure_load(
+        &self,
+        mut sources: Vec<Source>,
+        pacing: Pacing,
+    ) -> anyhow::Result<Measurement> {
+        let (options, Readers { clock, verifier, .. }) = (self.options, &self.readers);
+        // The delay covers building the schedules.
+        let warmup_us = clock.read_us() + 20_000 + u64::from(options.workloads) / 4;
+        let start_us = warmup_us + to_us(options.warmup);
+        let disturbance_us = start_us + to_us(options.disturb_after);
+        let disturbance_length =
+            options.burst.or(options.fault.get_duration(options.fault_duration));
+        let min_end_us =
+            disturbance_length.map_or(0, |length| disturbance_us + to_us(length) + RECOVERY_US);
+        let measured_us = start_us..min_end_us.max(start_us + to_us(options.duration));
+        let profile = RateProfile {
+            inputs_per_s: options.rate as f64,
+            interval_us: warmup_us..measured_us.end,
+            burst_us: disturbance_us..disturbance_us + options.burst.map_or(0, to_us),
+            burst_factor: options.burst_factor.into(),
+        };
+        verifier.totals.lock().statistics.start_measurement(measured_us.clone());
+        sources.iter_mut().for_each(|source| source.start_schedule(profile.clone(), verifier));
+
+        let pacing = Pacing {
+            measured_from_us: start_us,
+            deadline_us: measured_us.end + SECOND_US,
+            ..pacing
+        };
+        let duration_s = (measured_us.end - start_us).div_ceil(SECOND_US);
+        let report_second = |time_us: u64| {
+            let Some(time_s) = (time_us - start_us).div_ceil(SECOND_US).checked_sub(1) else {
+                return;
+            };
+            let second = summarize_second(&verifier.totals.lock().statistics, start_us, time_s);
+            (self.report_progress)(Progress::Second { second: &second, duration_s });
+        };
+        let gateway = (options.audit_rate > 0)
+            .then(|| self.access.connect_gateway(0, options.guest, CLIENT_TIMEOUT))
+            .transpose()?;
+        let audit = gateway.as_ref().map(|gateway| {
+            self.readers.query_states(gateway, options.audit_rate, measured_us.end, self.seed)
+        });
+        let (sources, samples, first_counters, disturbance, audit_latencies) = tokio::try_join!(
+            run_sources(sources, self.thread_count, pacing),
+            async {
+                Ok(sample_processes(self.cluster, *clock, measured_us.clone(), report_second).await)
+            },
+            async {
+                clock.sleep_until(start_us).await;
+                Ok(ShardCounters::fetch(self.get_client()).await)
+            },
+            self.run_disturbance(&profile),
+            async { OptionFuture::from(audit).await.transpose() },
+        )?;
+        let activity =
+            ShardCounters::fetch(self.get_client()).await.subtract_earlier(&first_counters);
+        Ok(Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies })
+    }
+
+    async fn run_disturbance(
+        &self,
+        profile: &RateProfile,
+    ) -> anyhow::Result<Option<DisturbanceRecord>> {
+        let Readers { client, app, verifier, clock } = &self.readers;
+        let interval_us = profile.burst_us.clone();
+        let Some(cluster) = self.cluster.filter(|_| self.options.fault != Fault::None) else {
+            return Ok((!interval_us.is_empty()).then(|| DisturbanceRecord {
+                description: format!("a burst of {} times the rate", profile.burst_factor),
+                normal_until_us: interval_us.start,
+                recovery_from_us: interval_us.end,
+                interval_us,
+                affected_workload_count: verifier.workloads.len(),
+            }));
+        };
+        // Listing the workloads loads the log, so that time is neither normal nor disturbed.
+        let normal_until_us = interval_us.start.saturating_sub(SECOND_US / 2);
+        clock.sleep_until(normal_until_us).await;
+        let workloads = client.list_workloads(*app, &verifier.key_prefix).await?;
+        let hottest = workloads.iter().find(|workload| workload.key == verifier.workloads[0].key);
+        let hottest = hottest.context("the cluster does not list the hottest workload")?;
+        let plan =
+            FaultPlan::new(self.options.fault, &client.get_cluster_map(), hottest, &workloads)?;
+        let mut is_affected = vec![false; verifier.workloads.len()];
+        for workload in &workloads {
+            is_affected[verifier.find_rank(&workload.key)?] = plan.is_affected(workload);
+        }
+        let affected_workload_count =
+            is_affected.iter().filter(|is_affected| **is_affected).count();
+        verifier.totals.lock().statistics.set_affected_workloads(is_affected);
+
+        clock.sleep_until(interval_us.start).await;
+        let start_us = clock.read_us();
+        let report_step = |step: &str| (self.report_progress)(Progress::Fault(step));
+        let description =
+            plan.inject(cluster, client, self.options.fault_duration, &report_step).await?;
+        Ok(Some(DisturbanceRecord {
+            description,
+            normal_until_us,
+            interval_us: start_us..clock.read_us(),
+            recovery_from_us: start_us,
+            affected_workload_count,
+        }))
+    }
+
+    /// Waits while outputs arrive, and returns the number of inputs that are still unresolved.
+    async fn wait_for_outputs(&self) -> u64 {
+        let Readers { clock, verifier, .. } = &self.readers;
+        let (mut outstanding_count, mut progress_us) = (u64::MAX, clock.read_us());
+        while outstanding_count > 0 && clock.read_us() < progress_us + DRAIN_TIMEOUT_US {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            if verifier.get_outstanding_count() != outstanding_count {
+                (outstanding_count, progress_us) =
+                    (verifier.get_outstanding_count(), clock.read_us());
+            }
+        }
+        outstanding_count
+    }
+}

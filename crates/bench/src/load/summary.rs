@@ -1,0 +1,141 @@
+//! Turns the statistics and samples of a run into its report.
+
+use std::ops::Range;
+
+use tailfold_protocol::Role;
+
+use super::{
+    generator::Source,
+    monitor::{Sample, compute_cores, summarize_servers},
+    report::{BenchReport, ClusterActivity, Disturbance, Second, Settings},
+    run::{DisturbanceRecord, Run},
+    statistics::{Latencies, Statistics},
+};
+use crate::{
+    clock::{SECOND_US, to_ms},
+    faults::Fault,
+    violation::{MAX_STALL, Promise, Violations},
+};
+
+pub(super) struct Measurement {
+    pub measured_us: Range<u64>,
+    pub sources: Vec<Source>,
+    pub samples: Vec<Sample>,
+    pub activity: ClusterActivity,
+    pub disturbance: Option<DisturbanceRecord>,
+    pub audit_latencies: Option<Latencies>,
+}
+
+pub(super) fn summarize_second(statistics: &Statistics, start_us: u64, time_s: u64) -> Second {
+    let second_us = start_us + time_s * SECOND_US;
+    let window = statistics.merge_windows(second_us..second_us + SECOND_US);
+    let latency = window.latencies.summarize();
+    Second {
+        time_s,
+        inputs_per_s: window.received_count,
+        p50_ms: latency.p50,
+        p99_ms: latency.p99,
+        max_stall_ms: to_ms(window.max_stall_us),
+        cores: None,
+        private_memory_bytes: None,
+    }
+}
+
+fn summarize_disturbance(
+    statistics: &Statistics,
+    start_us: u64,
+    record: DisturbanceRecord,
+) -> Disturbance {
+    let DisturbanceRecord { interval_us, recovery_from_us, .. } = record;
+    let normal_p99_ms =
+        statistics.merge_windows(0..record.normal_until_us).latencies.summarize().p99;
+    let recovery_us = statistics.measure_recovery_us(recovery_from_us, 2.0 * normal_p99_ms);
+    let recovered_us =
+        recovery_us.map_or(u64::MAX, |length_us| recovery_from_us + length_us.max(SECOND_US));
+    let until_recovery = statistics.merge_windows(interval_us.start..recovered_us);
+    let until_end = statistics.merge_windows(interval_us.start..u64::MAX);
+    let to_relative_s = |time_us: u64| time_us.saturating_sub(start_us) as f64 / 1e6;
+    Disturbance {
+        description: record.description,
+        start_s: to_relative_s(interval_us.start),
+        end_s: to_relative_s(interval_us.end),
+        normal_p99_ms,
+        recovery_ms: recovery_us.map(to_ms),
+        affected_workload_count: record.affected_workload_count,
+        unaffected_p99_ms: until_recovery.unaffected_latencies.summarize().p99,
+        unaffected_max_stall_ms: to_ms(until_end.unaffected_max_stall_us),
+        max_stall_after_end_ms: to_ms(
+            statistics.merge_windows(interval_us.end..u64::MAX).max_stall_us,
+        ),
+    }
+}
+
+fn list_settings(run: &Run<'_>, duration_s: f64) -> Settings {
+    let (options, map) = (run.options, run.readers.client.get_cluster_map());
+    Settings {
+        workloads: options.workloads,
+        rate: options.rate,
+        duration_s,
+        warmup_s: options.warmup.as_secs_f64(),
+        distribution: options.distribution,
+        seed: run.seed,
+        guest: options.guest,
+        record_bytes: options.record_size,
+        state_bytes: options.state_size,
+        protocol: options.protocol,
+        fault: options.fault,
+        key_prefix: run.readers.verifier.key_prefix.clone(),
+        agents: map.list_nodes(Role::Agent).count(),
+        log_nodes: map.list_nodes(Role::Log).count(),
+        replicas: map.shards[0].replicas.len(),
+        shards: map.shards.len(),
+        lanes: map.lane_count,
+    }
+}
+
+/// The report does not yet include the verifier's violations.
+pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchReport {
+    let Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies } =
+        measurement;
+    let totals = run.readers.verifier.totals.lock();
+    let statistics = &totals.statistics;
+    let total = statistics.merge_windows(measured_us.clone());
+    let duration_s = (measured_us.end - measured_us.start) as f64 / 1e6;
+    let inputs_per_s = total.received_count as f64 / duration_s;
+    let servers = run.cluster.map(|cluster| summarize_servers(cluster, &samples));
+    let mut lags = Latencies::default();
+    sources.iter().for_each(|source| lags.merge(&source.lags));
+
+    let mut violations = Violations::default();
+    let stall_ms = statistics.max_stall_after_send_us / 1000;
+    if run.options.fault != Fault::None && u128::from(stall_ms) > MAX_STALL.as_millis() {
+        violations.add(Promise::BoundedStall, "*", format!("output stalled for {stall_ms} ms"));
+    }
+    let timeline = (0..).zip(samples.windows(2)).map(|(time_s, pair)| Second {
+        cores: run.cluster.map(|_| compute_cores(pair, |sample| sample.get_usage(None).cpu_s)),
+        private_memory_bytes: run.cluster.map(|_| pair[1].get_usage(None).private_memory_bytes),
+        ..summarize_second(statistics, measured_us.start, time_s)
+    });
+    BenchReport {
+        inputs_per_s,
+        latency_ms: total.latencies.summarize(),
+        max_stall_ms: to_ms(total.max_stall_us),
+        cpu_s_per_million: (servers.as_ref().filter(|_| inputs_per_s > 0.0))
+            .map(|servers| servers.total.cores * 1e6 / inputs_per_s),
+        violations,
+        settings: list_settings(run, duration_s),
+        input_count: sources.iter().map(|source| source.sent_count).sum(),
+        checked_output_count: totals.checked_output_count,
+        unsent_input_count: sources.iter().map(Source::estimate_unsent_count).sum(),
+        generator_lag_ms: lags.summarize(),
+        generator_cores: compute_cores(&samples, |sample| sample.generator_cpu_s),
+        servers,
+        activity,
+        disturbance: disturbance
+            .map(|record| summarize_disturbance(statistics, measured_us.start, record)),
+        audit_latency_ms: audit_latencies.map(|latencies| latencies.summarize()),
+        catch_up_outputs_per_s: None,
+        read_back_input_count: None,
+        timeline: timeline.collect(),
+    }
+}

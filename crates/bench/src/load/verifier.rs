@@ -1,0 +1,180 @@
+//! The checkers of all workloads and the statistics of a run, shared by its tasks.
+//!
+//! Each workload has its own lock, and a task merges its findings once for each batch.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Context;
+use parking_lot::{Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_protocol::{
+    InputOffset, Timestamp,
+    records::{InputRecord, KeyedOutputBatch},
+};
+
+use super::{
+    checker::{Findings, SendTimes, WorkloadChecker},
+    options::LoadOptions,
+    statistics::Statistics,
+};
+use crate::{
+    guests::{Traffic, digest},
+    violation::{Promise, Violations},
+};
+
+/// The constant part of a workload.
+pub struct WorkloadSpec {
+    pub key: String,
+    pub traffic: Traffic,
+    /// The workload's fraction of the total rate.
+    pub weight: f64,
+}
+
+/// Returns the workloads by popularity rank. Each key is `key_prefix` and the rank.
+pub fn create_workloads(options: &LoadOptions, key_prefix: &str, seed: u64) -> Vec<WorkloadSpec> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let extension_count = options.state_size.div_ceil(digest::EXTENSION_BYTES as u64) as u32;
+    let create_workload = |(rank, weight)| WorkloadSpec {
+        key: format!("{key_prefix}{rank}"),
+        weight,
+        traffic: Traffic {
+            guest: options.guest,
+            seed: random.random(),
+            record_bytes: options.record_size as u32,
+            extension_count: if rank < options.large_workloads { extension_count } else { 0 },
+            is_poisoned: options.poison && rank == 0,
+        },
+    };
+    (0..)
+        .zip(options.distribution.compute_weights(options.workloads))
+        .map(create_workload)
+        .collect()
+}
+
+/// An input that the client has accepted.
+#[derive(Clone, Copy)]
+pub struct SentInput {
+    pub rank: u32,
+    pub scheduled_us: u64,
+}
+
+#[derive(Default)]
+pub struct Totals {
+    pub statistics: Statistics,
+    pub violations: Violations,
+    pub checked_output_count: u64,
+}
+
+pub struct Verifier {
+    pub key_prefix: String,
+    pub workloads: Vec<WorkloadSpec>,
+    pub totals: Mutex<Totals>,
+    checkers: Vec<Mutex<WorkloadChecker>>,
+    /// Inputs that were sent and are not yet resolved.
+    outstanding_count: AtomicU64,
+}
+
+impl Verifier {
+    pub fn new(key_prefix: String, workloads: Vec<WorkloadSpec>) -> Self {
+        let create_checker = |(rank, workload): (u32, &WorkloadSpec)| {
+            let fold = workload.traffic.guest.create_reference_fold();
+            Mutex::new(WorkloadChecker::new(workload.key.clone(), rank, fold))
+        };
+        let checkers = (0..).zip(&workloads).map(create_checker).collect();
+        Self {
+            key_prefix,
+            workloads,
+            totals: Mutex::default(),
+            checkers,
+            outstanding_count: 0.into(),
+        }
+    }
+
+    pub(super) fn lock_checker(&self, rank: usize) -> MutexGuard<'_, WorkloadChecker> {
+        self.checkers[rank].lock()
+    }
+
+    pub fn find_rank(&self, key: &str) -> anyhow::Result<usize> {
+        let rank = key.strip_prefix(&self.key_prefix).and_then(|rank| rank.parse().ok());
+        rank.filter(|rank| *rank < self.checkers.len())
+            .with_context(|| format!("the cluster returned key={key:?}, which this run never used"))
+    }
+
+    pub fn get_outstanding_count(&self) -> u64 {
+        self.outstanding_count.load(Ordering::Relaxed)
+    }
+
+    pub fn add_outstanding_inputs(&self, input_count: usize) {
+        self.outstanding_count.fetch_add(input_count as u64, Ordering::Relaxed);
+    }
+
+    /// Folds an input. Its data is generated again, so inputs in flight cost no memory here.
+    #[inline]
+    pub(super) fn record_acknowledgement(
+        &self,
+        input: SentInput,
+        sent_us: u64,
+        (offset, timestamp): (InputOffset, Timestamp),
+        buffer: &mut Vec<u8>,
+        findings: &mut Findings,
+    ) {
+        let rank = input.rank as usize;
+        self.workloads[rank].traffic.generate_input(offset.0, buffer);
+        let times = SendTimes { scheduled_us: input.scheduled_us, sent_us };
+        let record = InputRecord { offset, timestamp, data: buffer };
+        self.lock_checker(rank).record_input(&record, times, findings);
+    }
+
+    pub(super) fn record_outputs(
+        &self,
+        outputs: &KeyedOutputBatch,
+        received_us: u64,
+        findings: &mut Findings,
+    ) -> anyhow::Result<()> {
+        for output in outputs.iter() {
+            let output = output?;
+            self.lock_checker(self.find_rank(output.key)?).record_output(
+                &output,
+                received_us,
+                findings,
+            );
+        }
+        self.merge_findings(findings);
+        Ok(())
+    }
+
+    /// Adds `findings` to the totals and clears it.
+    pub(super) fn merge_findings(&self, findings: &mut Findings) {
+        if findings.resolved_input_count + findings.checked_output_count + findings.violations.count
+            == 0
+        {
+            return;
+        }
+        let mut totals = self.totals.lock();
+        totals.statistics.record_completions(&findings.completions);
+        findings.completions.clear();
+        totals.violations.merge(std::mem::take(&mut findings.violations));
+        totals.checked_output_count += std::mem::take(&mut findings.checked_output_count);
+        self.outstanding_count
+            .fetch_sub(std::mem::take(&mut findings.resolved_input_count), Ordering::Relaxed);
+    }
+
+    pub fn report_violation(&self, rank: usize, promise: Promise, description: String) {
+        let mut findings = Findings::default();
+        self.lock_checker(rank).report_violation(promise, description, &mut findings);
+        self.merge_findings(&mut findings);
+    }
+
+    /// Reports each workload with missing or excess outputs.
+    pub fn check_end(&self, now_us: u64) {
+        let mut findings = Findings::default();
+        for checker in &self.checkers {
+            let mut checker = checker.lock();
+            if let Some(start_us) = checker.get_stall_start_us() {
+                self.totals.lock().statistics.record_open_stall(start_us, now_us);
+            }
+            checker.check_end(&mut findings);
+        }
+        self.merge_findings(&mut findings);
+    }
+}

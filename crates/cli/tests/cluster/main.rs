@@ -1,0 +1,11 @@
+//! Tests with real processes. They share one binary because linking is slow.
+
+mod agent_faults;
+mod clock_faults;
+mod disk_faults;
+mod end_to_end;
+mod gateway_faults;
+mod log_faults;
+mod overload;
+mod scenario;
+mod support;

@@ -1,0 +1,94 @@
+//! More load than the cluster sustains, and workloads that take more than their share.
+
+use tailfold_bench::{
+    guests::digest::{Operation, encode_input},
+    load::{options::BenchOptions, report::BenchReport, run_load},
+};
+use tailfold_protocol::records::AppendRecord;
+
+use crate::{
+    scenario::{Scenario, run_scenario},
+    support::{acquire_cluster_permit, start_cluster},
+};
+
+/// Far above the sum of all queue limits of a cluster of this size.
+const MAX_MEMORY_BYTES: u64 = 3 << 30;
+
+async fn run_at_rate(rate: u64, duration: &str) -> anyhow::Result<BenchReport> {
+    let cluster = start_cluster("--agents 1").await?;
+    let load = "--guest digest --record-size 16 --workloads 1000 --warmup 1s";
+    let options = BenchOptions::parse_text(&format!("{load} --rate {rate} --duration {duration}"))?;
+    let report = cluster
+        .supervise_nodes(run_load(&options.load, &cluster.get_access(), Some(&cluster), &|_| {}))
+        .await?;
+    println!("{report}");
+    assert_eq!(report.violations.count, 0);
+    assert_eq!(report.checked_output_count, report.input_count);
+    Ok(report)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twice_the_sustainable_rate_meets_backpressure() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let saturated = run_at_rate(50_000_000, "2s").await?;
+    assert!(saturated.unsent_input_count > 0);
+    let overloaded = run_at_rate(2 * saturated.inputs_per_s as u64, "6s").await?;
+    for report in [saturated, overloaded] {
+        let last_second = report.timeline.last().expect("the run has a timeline");
+        assert!(report.inputs_per_s > 0.0);
+        assert!(
+            last_second.private_memory_bytes.is_some_and(|bytes| bytes < MAX_MEMORY_BYTES),
+            "{last_second:?}"
+        );
+    }
+    Ok(())
+}
+
+/// Appends `input_count` inputs to a workload that the recorder does not use.
+async fn flood_workload(
+    scenario: &Scenario<'_>,
+    operation: Operation,
+    input_count: u64,
+) -> anyhow::Result<()> {
+    let (client, app) = (&scenario.recorder.client, scenario.recorder.get_app());
+    let mut batch = client.create_batch();
+    for id in 0..input_count {
+        let data = &encode_input(operation, 1, id);
+        batch.push(&AppendRecord { app, key: "neighbor", idempotency_key: b"", data })?;
+    }
+    Ok(client.append_batch(batch).await.into_iter().try_for_each(|result| result.map(drop))?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn poisoned_workload_does_not_starve_its_neighbors() -> anyhow::Result<()> {
+    run_scenario("--agents 1", async |scenario| {
+        // Each of these inputs uses the whole gas limit, so they take minutes in all.
+        flood_workload(scenario, Operation::Spin, 200_000).await?;
+        scenario.hold_fault().await?;
+        let info = scenario
+            .recorder
+            .client
+            .describe_workload(scenario.recorder.get_app(), "neighbor")
+            .await?;
+        let info = info.expect("the workload has inputs");
+        assert!((1..info.input_tail.0).contains(&info.position.next_input_offset.0), "{info:?}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_workload_does_not_starve_its_neighbors() -> anyhow::Result<()> {
+    run_scenario("--agents 1", async |scenario| {
+        let flood_forever = async {
+            loop {
+                flood_workload(scenario, Operation::Mix, 100_000).await?;
+            }
+        };
+        tokio::select! {
+            result = scenario.hold_fault() => result,
+            result = flood_forever => result,
+        }
+    })
+    .await
+}

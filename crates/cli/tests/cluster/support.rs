@@ -1,0 +1,66 @@
+//! Helpers for every test module.
+
+use std::{path::Path, sync::LazyLock, time::Duration};
+
+use anyhow::{Context, ensure};
+use tailfold_bench::{
+    cluster::{FaultRequirements, ManagedCluster},
+    load::options::BenchOptions,
+};
+use tokio::{
+    process::Command,
+    sync::{Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tailfold");
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Limits the number of clusters that run at once. Hold the permit while the cluster runs.
+pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
+    static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Semaphore::new((core_count / 5).max(2))
+    });
+    PERMITS.acquire().await.expect("the semaphore is never closed")
+}
+
+/// Starts a cluster of six shards with proxies and disk faults. `options` are `tailfold bench`'s.
+pub async fn start_cluster(options: &str) -> anyhow::Result<ManagedCluster> {
+    let options = BenchOptions::parse_text(&format!("--shards 6 --lanes 2 {options}"))?;
+    let requirements = FaultRequirements { has_proxies: true, has_disk_faults: true };
+    ManagedCluster::start(Path::new(BINARY), &options.cluster, requirements).await
+}
+
+/// Runs `tailfold` with `arguments` and `--json`, and returns the object that it prints.
+pub async fn run_json_command(arguments: &str) -> anyhow::Result<serde_json::Value> {
+    let mut command = Command::new(BINARY);
+    let output = command
+        .args(arguments.split_whitespace())
+        .arg("--json")
+        .kill_on_drop(true)
+        .output()
+        .await?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "`tailfold {arguments}` failed with {}: {stderr}",
+        output.status
+    );
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+/// Polls `condition` for up to a minute.
+pub async fn wait_until(
+    description: &str,
+    mut condition: impl AsyncFnMut() -> bool,
+) -> anyhow::Result<()> {
+    let poll_condition = async {
+        while !condition().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(WAIT_TIMEOUT, poll_condition)
+        .await
+        .with_context(|| format!("timed out waiting until {description}"))
+}
