@@ -10,6 +10,7 @@ mod logging;
 mod node_address;
 mod output;
 mod progress;
+mod record_printer;
 mod record_reader;
 mod time;
 

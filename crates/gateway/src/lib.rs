@@ -1,1 +1,24 @@
-//! The HTTP API and the web console.
+//! The HTTP API, the web console and the metrics exporter.
+//!
+//! A gateway holds no durable state. It reaches the log nodes with its own certificate, and checks
+//! each request's token against its copy of the cluster map. The public modules hold the formats
+//! and reports that the command line shares with the HTTP API.
+
+mod access;
+pub mod administration;
+mod coalescer;
+pub mod deploy;
+mod error;
+mod exporter;
+mod extract;
+mod https;
+pub mod lines;
+mod node;
+mod recorder;
+mod routes;
+mod server;
+pub mod status;
+
+pub use error::GatewayError;
+pub use exporter::install_exporter;
+pub use node::run_node;

@@ -1,14 +1,22 @@
 //! One module per command, each with `Arguments` and `run_command`.
 
+mod admin_log;
+mod append;
 mod bench;
 mod certificates;
 mod check_promises;
 mod completions;
 mod demo;
+mod deploy;
 mod dev;
 mod init;
 mod node;
+mod read;
+mod retention;
 mod serve;
+mod status;
+mod subscribe;
+mod token;
 
 use anyhow::Context;
 use tailfold_protocol::Role;
@@ -26,10 +34,29 @@ pub enum Command {
     // Develop a guest.
 
     // Use a cluster.
+    /// Create or upgrade an application from a WebAssembly module
+    Deploy(deploy::Arguments),
+    /// List an application's deployments
+    Deployments(deploy::HistoryArguments),
+    /// Append records from an argument, a file or stdin
+    Append(append::Arguments),
+    /// Print a workload's outputs or inputs
+    Read(read::Arguments),
+    /// Print the outputs of all workloads of an application as they commit
+    Subscribe(subscribe::Arguments),
+    /// Show the health of the cluster, or why a workload is stalled
+    Status(status::Arguments),
 
     // Audit.
 
     // Administer a cluster.
+    /// Create, list and revoke access tokens
+    #[command(subcommand)]
+    Token(token::Command),
+    /// Show or change for how long history and idempotency keys are kept
+    Retention(retention::Arguments),
+    /// Print the log of administrative actions
+    AdminLog(admin_log::Arguments),
     /// List, add, drain and remove nodes
     Node(node::Arguments),
     /// Renew certificates and rotate the certificate authority
@@ -63,10 +90,19 @@ impl Command {
             // Develop a guest.
 
             // Use a cluster.
+            Self::Deploy(arguments) => block_on(deploy::run_command(arguments)),
+            Self::Deployments(arguments) => block_on(deploy::list_deployments(arguments)),
+            Self::Append(arguments) => block_on(append::run_command(arguments)),
+            Self::Read(arguments) => block_on(read::run_command(arguments)),
+            Self::Subscribe(arguments) => block_on(subscribe::run_command(arguments)),
+            Self::Status(arguments) => block_on(status::run_command(arguments)),
 
             // Audit.
 
             // Administer a cluster.
+            Self::Token(command) => block_on(token::run_command(command)),
+            Self::Retention(arguments) => block_on(retention::run_command(arguments)),
+            Self::AdminLog(arguments) => block_on(admin_log::run_command(arguments)),
             Self::Node(arguments) => block_on(node::run_command(arguments)),
             Self::Certificates(arguments) => certificates::run_command(arguments),
 

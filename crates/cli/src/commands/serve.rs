@@ -28,12 +28,12 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
     tailfold_transport::files::create_private_directory(&config.data_dir)?;
     start_registration(&config)?;
     if role != Role::Gateway {
-        // TODO tailfold_gateway::install_exporter(&config)?;
+        tailfold_gateway::install_exporter(&config)?;
     }
     match role {
         Role::Log => drop(config), // TODO tailfold_log::run_node(config)?,
         Role::Agent => tailfold_agent::run_node(config)?,
-        Role::Gateway => drop(config), // TODO tailfold_gateway::run_node(config)?,
+        Role::Gateway => tailfold_gateway::run_node(config)?,
         Role::Client => bail!("{id} is a client and cannot be run"),
     }
     Ok(())

@@ -1,0 +1,185 @@
+//! `tailfold append`
+//!
+//! A thread parses batches, one task submits them and another collects their results. Bounded
+//! channels connect the three, so memory does not depend on the size of the input.
+
+mod source;
+
+use std::path::PathBuf;
+
+use anyhow::{anyhow, bail};
+use serde::Serialize;
+use tailfold_client::{AppendError, Client, PendingBatch, Receipt};
+use tokio::sync::mpsc;
+
+use self::source::{Batch, RecordSource};
+use crate::{
+    connection::ClusterArguments, output::OutputArguments, progress::create_byte_bar,
+    record_reader::RecordFormat,
+};
+
+const MAX_PENDING_BATCH_COUNT: usize = 8;
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  tailfold append ledger 4711 --data '{"type":"void","id":1}'
+  tailfold append ledger 4711 --file payments.jsonl --idempotency-prefix import-1
+  tailfold append ledger --file payments.jsonl --key-field merchant --idempotency-field event_id
+
+Without KEY and --key-field, each line names its workload and has `json`, `text` or base64 `data`:
+  {"key": "4711", "json": {"type": "void", "id": 1}, "idempotency_key": "optional"}"#)]
+#[command(group = clap::ArgGroup::new("workload").args(["key", "key_field"]))]
+pub struct Arguments {
+    app: String,
+    /// The workload of every record
+    key: Option<String>,
+    /// Append this text as one record
+    #[arg(long, value_name = "TEXT", requires = "key", conflicts_with_all = ["file", "format"], allow_hyphen_values = true)]
+    data: Option<String>,
+    /// Read the records from this file [default: stdin]
+    #[arg(long, value_name = "PATH")]
+    file: Option<PathBuf>,
+    /// How the input is divided into records
+    #[arg(long, value_enum, default_value = "lines")]
+    format: RecordFormat,
+    /// Take the workload key from this field of each JSON record
+    #[arg(long, value_name = "FIELD")]
+    key_field: Option<String>,
+    /// The idempotency key of a single record (--data or --format raw)
+    #[arg(long, value_name = "KEY", group = "idempotency", requires = "key", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    idempotency_key: Option<String>,
+    /// Take the idempotency key from this field of each JSON record
+    #[arg(long, value_name = "FIELD", group = "idempotency", requires = "workload")]
+    idempotency_field: Option<String>,
+    /// Give each record the idempotency key PREFIX:LINE, so that the command can be repeated
+    #[arg(long, value_name = "PREFIX", group = "idempotency")]
+    idempotency_prefix: Option<String>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    /// Includes `duplicate_count`.
+    saved_count: u64,
+    /// Records that an earlier append with the same idempotency key had saved.
+    duplicate_count: u64,
+    not_saved_count: u64,
+    unknown_count: u64,
+    /// The offset and the timestamp of the last saved record.
+    offset: Option<u64>,
+    timestamp: Option<String>,
+    #[serde(skip)]
+    first_failure: Option<(u64, AppendError)>,
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let output = arguments.output;
+    let client = arguments.cluster.connect_client().await?;
+    let app = client.find_application(&arguments.app).await?;
+    let source = RecordSource::open(arguments, app)?;
+    let progress = create_byte_bar("Appending", source.get_size_bytes());
+    let (batch_sender, batches) = mpsc::channel(1);
+    let reader_client = client.clone();
+    let reader =
+        tokio::task::spawn_blocking(move || source.send_batches(&reader_client, &batch_sender));
+    let (pending_sender, mut pending_batches) = mpsc::channel(MAX_PENDING_BATCH_COUNT);
+    let collect_results = async {
+        let mut summary = Summary::default();
+        while let Some(Batch { records, line_numbers, end_position_bytes }) =
+            pending_batches.recv().await
+        {
+            summary.add_results(PendingBatch::wait_for_results(records).await, &line_numbers);
+            progress.set_position(end_position_bytes);
+            if summary.first_failure.is_some() {
+                pending_batches.close();
+            }
+        }
+        summary
+    };
+    let ((), summary) =
+        tokio::join!(submit_batches(&client, batches, pending_sender), collect_results);
+    drop(progress);
+    if summary.saved_count > 0 || summary.first_failure.is_none() {
+        output.print_result(&summary, Summary::format_text)?;
+    }
+    // After a failure the reader may be blocked on stdin.
+    if summary.first_failure.is_none()
+        && let Err(error) = reader.await?
+    {
+        bail!("{error:#}; this line and all later ones are not saved");
+    }
+    summary.into_result()
+}
+
+/// Submits batches until the input ends or the collector closes `pending`.
+async fn submit_batches(
+    client: &Client,
+    mut batches: mpsc::Receiver<Batch>,
+    pending: mpsc::Sender<Batch<PendingBatch>>,
+) {
+    let mut producer = client.create_producer();
+    // The slot is reserved first, so the collector receives the results of every submitted batch.
+    while let Ok(slot) = pending.reserve().await {
+        let batch = tokio::select! {
+            batch = batches.recv() => batch,
+            () = pending.closed() => None,
+        };
+        let Some(Batch { records, line_numbers, end_position_bytes }) = batch else { return };
+        slot.send(Batch {
+            records: producer.submit_batch(records).await,
+            line_numbers,
+            end_position_bytes,
+        });
+    }
+}
+
+impl Summary {
+    fn add_results(&mut self, results: Vec<Result<Receipt, AppendError>>, line_numbers: &[u64]) {
+        if let Some(receipt) = results.iter().flatten().next_back() {
+            (self.offset, self.timestamp) =
+                (Some(receipt.offset.0), Some(receipt.timestamp.to_string()));
+        }
+        for (result, line_number) in results.into_iter().zip(line_numbers) {
+            match result {
+                Ok(receipt) => {
+                    self.saved_count += 1;
+                    self.duplicate_count += u64::from(receipt.is_duplicate);
+                }
+                Err(error) => {
+                    self.unknown_count += u64::from(error.is_outcome_unknown());
+                    self.not_saved_count += u64::from(!error.is_outcome_unknown());
+                    self.first_failure.get_or_insert((*line_number, error));
+                }
+            }
+        }
+    }
+
+    fn format_text(&self) -> String {
+        match (self.saved_count, self.duplicate_count, self.offset.zip(self.timestamp.as_ref())) {
+            (1, 0, Some((offset, timestamp))) => format!("Saved at offset {offset} ({timestamp})."),
+            (1, _, Some((offset, timestamp))) => {
+                format!("Already saved at offset {offset} ({timestamp}).")
+            }
+            (count, 0, _) => format!("Saved {count} records."),
+            (count, duplicate_count, _) => {
+                format!("Saved {count} records, of which {duplicate_count} were already saved.")
+            }
+        }
+    }
+
+    fn into_result(self) -> anyhow::Result<()> {
+        let Self { saved_count, not_saved_count, unknown_count, .. } = self;
+        let Some((line_number, error)) = self.first_failure else { return Ok(()) };
+        let submitted_count = saved_count + not_saved_count + unknown_count;
+        if submitted_count == 1 && line_number == 1 {
+            return Err(error.into());
+        }
+        Err(anyhow!(error).context(format!(
+            "stopped after the first {submitted_count} records (saved_count={saved_count}, \
+             not_saved_count={not_saved_count}, unknown_count={unknown_count}); the first failure is on line {line_number}"
+        )))
+    }
+}

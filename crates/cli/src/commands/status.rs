@@ -1,0 +1,183 @@
+//! `tailfold status`
+
+use anyhow::ensure;
+use tailfold_gateway::status::{
+    ClusterReport, NodeState, Problem, WorkloadReport, fetch_cluster_report, fetch_workload_report,
+    list_workload_reports,
+};
+use tailfold_protocol::NodeId;
+
+use crate::{
+    connection::ClusterArguments,
+    output::{OutputArguments, escape_controls, format_table},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// List this application's workloads instead of the cluster's health
+    app: Option<String>,
+    /// Describe this workload, and say why it is stalled if it is
+    key: Option<String>,
+    /// Exit with status 1 if there is a problem
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let (client, output) = (arguments.cluster.connect_client().await?, arguments.output);
+    let problem_count = match (&arguments.app, &arguments.key) {
+        (None, _) => {
+            let report = fetch_cluster_report(&client).await?;
+            output.print_result(&report, format_cluster)?;
+            report.problems.len()
+        }
+        (Some(app), None) => {
+            let reports = list_workload_reports(&client, app).await?;
+            output.print_result(&reports, |reports| format_workload_table(reports))?;
+            reports.iter().map(|report| report.problems.len()).sum()
+        }
+        (Some(app), Some(key)) => {
+            let report = fetch_workload_report(&client, app, key).await?;
+            output.print_result(&report, format_workload)?;
+            report.problems.len()
+        }
+    };
+    ensure!(!arguments.check || problem_count == 0, "found {problem_count} problems");
+    Ok(())
+}
+
+fn format_cluster(report: &ClusterReport) -> String {
+    let totals = &report.totals;
+    let applications: Vec<_> = report
+        .applications
+        .iter()
+        .map(|app| format!("{} (deployment {})", app.name, app.deployment))
+        .collect();
+    let available_count = report.shards.iter().filter(|shard| shard.counts.is_some()).count();
+    let serving_count = report.agents.iter().filter(|agent| agent.leased_shard_count > 0).count();
+    let mut text = format_problems(&report.problems, "The cluster is healthy.");
+    text += &format_fields([
+        (
+            "Applications",
+            if applications.is_empty() {
+                "none; run `tailfold deploy`".into()
+            } else {
+                applications.join(", ")
+            },
+        ),
+        ("Shards", format!("{available_count} of {} available", report.shards.len())),
+        ("Agents", format!("{serving_count} of {} hold a lease", report.agents.len())),
+        ("Workloads", totals.workload_count.to_string()),
+        (
+            "Inputs",
+            format!(
+                "{} saved, {} waiting, {} rejected",
+                totals.input_count, totals.waiting_input_count, totals.rejection_count
+            ),
+        ),
+        ("Outputs", totals.output_count.to_string()),
+        ("Migrations", format!("{} failed", totals.failed_migration_count)),
+    ]);
+    let log_nodes = report.log_nodes.iter().map(|node| {
+        let state = match node.state {
+            NodeState::Up => "up",
+            NodeState::Draining => "draining",
+            NodeState::Unreachable | NodeState::NoLease => "unreachable",
+        };
+        let disk = node
+            .available_disk_bytes
+            .map_or("-".into(), |bytes| indicatif::HumanBytes(bytes).to_string());
+        let (replicas, leads) = (node.replica_count.to_string(), node.led_shard_count.to_string());
+        [
+            node.id.to_string(),
+            state.into(),
+            node.zone.clone(),
+            node.address.clone(),
+            replicas,
+            leads,
+            disk,
+        ]
+    });
+    text += &format!(
+        "\n{}",
+        format_table(
+            ["LOG NODE", "STATE", "ZONE", "ADDRESS", "REPLICAS", "LEADS", "FREE DISK"],
+            log_nodes
+        )
+    );
+    if !report.lagging_workloads.is_empty() {
+        text +=
+            &format!("\nLagging workloads:\n{}", format_workload_table(&report.lagging_workloads));
+    }
+    text
+}
+
+fn format_workload_table(reports: &[WorkloadReport]) -> String {
+    let rows = reports.iter().map(|report| {
+        [
+            report.app.clone(),
+            report.key.clone(),
+            report.input_tail.to_string(),
+            (report.input_tail - report.next_input_offset).to_string(),
+            format!("{} ms", report.stall_ms),
+            format_node(report.owner),
+            report.problems.first().map(|problem| problem.cause.clone()).unwrap_or_default(),
+        ]
+    });
+    format_table(["APP", "KEY", "INPUTS", "WAITING", "STALL", "OWNER", "PROBLEM"], rows)
+}
+
+fn format_workload(report: &WorkloadReport) -> String {
+    let waiting_count = report.input_tail - report.next_input_offset;
+    let summary = match (report.input_tail, waiting_count) {
+        (0, _) => "The workload has no inputs.",
+        (_, 0) => "The workload is up to date.",
+        _ => "The workload is making progress.",
+    };
+    let replicas: Vec<_> = report.log_replicas.iter().map(NodeId::to_string).collect();
+    format_problems(&report.problems, summary)
+        + &format_fields([
+            (
+                "Inputs",
+                format!(
+                    "{} saved, {} processed, {waiting_count} waiting",
+                    report.input_tail, report.next_input_offset
+                ),
+            ),
+            ("Outputs", report.output_tail.to_string()),
+            ("Snapshot", format!("covers {} inputs", report.snapshot_offset)),
+            ("Owner", format_node(report.owner)),
+            ("Standby", format_node(report.standby)),
+            (
+                "Shard",
+                format!(
+                    "{}, led by {}, on {}",
+                    report.shard,
+                    format_node(report.log_leader),
+                    replicas.join(", ")
+                ),
+            ),
+        ])
+}
+
+fn format_problems(problems: &[Problem], summary_without_problems: &str) -> String {
+    if problems.is_empty() {
+        return format!("{summary_without_problems}\n\n");
+    }
+    let format_problem = |Problem { cause, action }: &Problem| {
+        format!("Problem: {}\nAction:  {}\n\n", escape_controls(cause), escape_controls(action))
+    };
+    problems.iter().map(format_problem).collect()
+}
+
+fn format_fields<const N: usize>(fields: [(&str, String); N]) -> String {
+    fields.map(|(name, value)| format!("{name:14}{value}\n")).concat()
+}
+
+fn format_node(node: Option<NodeId>) -> String {
+    node.map_or("none".into(), |node| node.to_string())
+}

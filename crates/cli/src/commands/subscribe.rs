@@ -1,0 +1,107 @@
+//! `tailfold subscribe`
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use tailfold_client::{Cursor, Start, SubscribeOptions};
+use tailfold_transport::files;
+
+use crate::{connection::ClusterArguments, record_printer::PrinterArguments};
+
+/// The size of the outputs after which stdout is flushed and the cursor is saved.
+const CHUNK_BYTES: usize = 4 << 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    app: String,
+    /// Only the workloads whose key starts with this
+    #[arg(long, value_name = "PREFIX", default_value = "", hide_default_value = true)]
+    key_prefix: String,
+    /// Start at the next output to commit instead of the oldest retained one
+    #[arg(long)]
+    latest: bool,
+    /// Resume after the outputs that preceded this cursor, which --json prints
+    #[arg(long, conflicts_with = "latest", allow_hyphen_values = true)]
+    cursor: Option<Cursor>,
+    /// Resume from this file if it exists, and update it after each batch is printed
+    #[arg(long, value_name = "PATH", conflicts_with = "cursor")]
+    cursor_file: Option<PathBuf>,
+    /// Stop after the outputs that are committed now
+    #[arg(long)]
+    no_follow: bool,
+    /// Stop after this many outputs
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+    #[command(flatten)]
+    printer: PrinterArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let saved_cursor = arguments
+        .cursor_file
+        .as_deref()
+        .filter(|path| path.exists())
+        .map(read_cursor)
+        .transpose()?;
+    let start = match (arguments.cursor.or(saved_cursor), arguments.latest) {
+        (Some(cursor), _) => Start::Cursor(cursor),
+        (None, true) => Start::Latest,
+        (None, false) => Start::Earliest,
+    };
+    let client = arguments.cluster.connect_client().await?;
+    let app = client.find_application(&arguments.app).await?;
+    let subscribe = |start| {
+        client.subscribe(
+            app,
+            SubscribeOptions {
+                start,
+                key_prefix: arguments.key_prefix.clone(),
+                ..Default::default()
+            },
+        )
+    };
+    let end = match arguments.no_follow {
+        true => Some(subscribe(Start::Latest).await?.get_cursor().clone()),
+        false => None,
+    };
+    let mut subscription = subscribe(start).await?;
+    let mut cursor = subscription.get_cursor().clone();
+    let mut printer = arguments.printer.create_printer();
+    let mut remaining_count = arguments.limit.unwrap_or(u64::MAX);
+    loop {
+        // The cursor is saved after its outputs are printed, so a crash can repeat but not lose one.
+        printer.write_cursor(&cursor);
+        printer.flush_lines()?;
+        if let Some(path) = &arguments.cursor_file {
+            files::replace_file(path, &format!("{cursor}\n"))?;
+        }
+        if remaining_count == 0 || end.as_ref().is_some_and(|end| cursor.has_reached(end)) {
+            return Ok(());
+        }
+        let (mut next_batch, mut size_bytes) = (Some(subscription.next_batch().await?), 0);
+        while let Some(batch) = next_batch.take() {
+            let mut next_sequence = batch.next_sequence;
+            for output in batch.outputs.iter() {
+                let output = output?;
+                if remaining_count == 0 {
+                    next_sequence = output.sequence;
+                    break;
+                }
+                printer.write_keyed_output(&output);
+                remaining_count -= 1;
+            }
+            cursor.set_position(batch.shard, next_sequence);
+            size_bytes += batch.outputs.get_size_bytes();
+            if size_bytes < CHUNK_BYTES && remaining_count > 0 {
+                next_batch = subscription.try_next_batch()?;
+            }
+        }
+    }
+}
+
+fn read_cursor(path: &Path) -> anyhow::Result<Cursor> {
+    let cursor = files::read_text(path)?.trim_start_matches('\u{feff}').trim().parse();
+    cursor.with_context(|| format!("cannot resume from {}", path.display()))
+}

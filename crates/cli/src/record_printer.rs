@@ -1,0 +1,91 @@
+//! Prints records, as one line of text each or in the JSON Lines form of the HTTP API.
+
+use std::io::IsTerminal;
+
+use tailfold_client::Cursor;
+use tailfold_gateway::lines::{Encoding, LineEncoder};
+use tailfold_protocol::{
+    InputOffset,
+    records::{InputRecord, KeyedOutput, OutputBody, OutputRecord},
+};
+
+use crate::output::{OutputArguments, escape_controls, format_payload, write_stdout};
+
+#[derive(clap::Args)]
+pub struct PrinterArguments {
+    #[command(flatten)]
+    output: OutputArguments,
+    /// With --json: `base64` puts every payload in `data`; `text` puts UTF-8 payloads in `text`
+    #[arg(long, default_value = "base64", value_parser = ["base64", "text"], requires = "json", help_heading = "Output")]
+    encoding: String,
+}
+
+impl PrinterArguments {
+    pub fn create_printer(&self) -> RecordPrinter {
+        match (self.output.json, self.encoding.as_str()) {
+            (false, _) => RecordPrinter::Text(String::new()),
+            (true, "text") => RecordPrinter::Json(LineEncoder::new(Encoding::Text)),
+            (true, _) => RecordPrinter::Json(LineEncoder::new(Encoding::Base64)),
+        }
+    }
+}
+
+/// Buffers lines until `flush_lines`.
+pub enum RecordPrinter {
+    Text(String),
+    Json(LineEncoder),
+}
+
+impl RecordPrinter {
+    /// Returns whether a progress bar can be drawn without mixing with the records.
+    pub fn is_redirected() -> bool {
+        !std::io::stdout().is_terminal()
+    }
+
+    pub fn write_input(&mut self, record: &InputRecord<'_>) {
+        match self {
+            Self::Text(text) => write_body(text, record.offset, OutputBody::Data(record.data)),
+            Self::Json(encoder) => encoder.write_input(record),
+        }
+    }
+
+    pub fn write_output(&mut self, record: &OutputRecord<'_>) {
+        match self {
+            Self::Text(text) => write_body(text, record.input_offset, record.body),
+            Self::Json(encoder) => encoder.write_output(record),
+        }
+    }
+
+    pub fn write_keyed_output(&mut self, record: &KeyedOutput<'_>) {
+        match self {
+            Self::Text(text) => {
+                text.extend([&escape_controls(record.key), "\t"]);
+                write_body(text, record.input_offset, record.body);
+            }
+            Self::Json(encoder) => encoder.write_keyed_output(record),
+        }
+    }
+
+    /// Text has no cursor lines.
+    pub fn write_cursor(&mut self, cursor: &Cursor) {
+        if let Self::Json(encoder) = self {
+            encoder.write_cursor(cursor);
+        }
+    }
+
+    pub fn flush_lines(&mut self) -> anyhow::Result<()> {
+        match self {
+            Self::Text(text) => write_stdout(std::mem::take(text).as_bytes()),
+            Self::Json(encoder) => write_stdout(&encoder.take_lines()),
+        }
+    }
+}
+
+fn write_body(text: &mut String, input_offset: InputOffset, body: OutputBody<'_>) {
+    match body {
+        OutputBody::Data(data) => text.extend([&format_payload(data), "\n"]),
+        OutputBody::Rejected { reason } => {
+            *text += &format!("rejected input {input_offset}: {}\n", escape_controls(reason));
+        }
+    }
+}

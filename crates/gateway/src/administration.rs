@@ -1,0 +1,104 @@
+//! Retention, tokens and the administration log, in the form that users see.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tailfold_client::Client;
+use tailfold_protocol::{
+    Error,
+    access::Grant,
+    cluster::{ClusterMap, Retention},
+    metadata::{AdminLogRecord, Change},
+    text::format_duration,
+};
+
+#[derive(Debug, Serialize, utoipa::ToSchema)]
+pub struct RetentionReport {
+    #[schema(example = "400d")]
+    pub audit_horizon: String,
+    #[schema(example = "1d")]
+    pub idempotency_key_lifetime: String,
+}
+
+impl From<Retention> for RetentionReport {
+    fn from(retention: Retention) -> Self {
+        Self {
+            audit_horizon: format_duration(retention.audit_horizon),
+            idempotency_key_lifetime: format_duration(retention.idempotency_key_lifetime),
+        }
+    }
+}
+
+/// An absent duration keeps its value.
+#[derive(Clone, Copy, Debug)]
+pub struct RetentionChange {
+    pub audit_horizon: Option<Duration>,
+    pub idempotency_key_lifetime: Option<Duration>,
+    pub confirm_deletion: bool,
+}
+
+impl RetentionChange {
+    /// Refuses to shorten either duration without `confirm_deletion`.
+    pub async fn apply_to(
+        self,
+        client: &Client,
+        actor: Option<String>,
+    ) -> Result<RetentionReport, Error> {
+        let current = client.fetch_cluster_map().await?.retention;
+        let retention = Retention {
+            audit_horizon: self.audit_horizon.unwrap_or(current.audit_horizon),
+            idempotency_key_lifetime: self
+                .idempotency_key_lifetime
+                .unwrap_or(current.idempotency_key_lifetime),
+        };
+        for (name, before, after, deleted) in [
+            ("audit_horizon", current.audit_horizon, retention.audit_horizon, "history"),
+            (
+                "idempotency_key_lifetime",
+                current.idempotency_key_lifetime,
+                retention.idempotency_key_lifetime,
+                "keys",
+            ),
+        ] {
+            if after < before && !self.confirm_deletion {
+                return Err(Error::InvalidRequest(format!(
+                    "shortening {name} from {} to {} permanently deletes the older {deleted}; to proceed, \
+                     pass --confirm-deletion (over HTTP: \"confirm_deletion\": true)",
+                    format_duration(before),
+                    format_duration(after),
+                )));
+            }
+        }
+        let change = Change::SetRetention { retention, confirm_deletion: self.confirm_deletion };
+        Ok(client.apply_change(change, actor).await?.retention.into())
+    }
+}
+
+/// The only time that a token's secret is shown.
+#[derive(Serialize, utoipa::ToSchema)]
+pub struct CreatedToken {
+    pub name: String,
+    pub token: String,
+}
+
+/// Returns the grant of each token, by name.
+pub fn list_grants(map: &ClusterMap) -> Vec<Grant> {
+    let mut grants: Vec<_> = map.tokens.values().cloned().collect();
+    grants.sort_by(|left, right| left.name.cmp(&right.name));
+    grants
+}
+
+#[derive(Debug, Serialize, utoipa::ToSchema)]
+pub struct AdminLogEntry {
+    pub offset: u64,
+    pub timestamp: String,
+    /// A token name or a node id.
+    pub actor: String,
+    pub description: String,
+}
+
+impl From<AdminLogRecord> for AdminLogEntry {
+    fn from(AdminLogRecord { offset, timestamp, actor, description }: AdminLogRecord) -> Self {
+        Self { offset, timestamp: timestamp.to_string(), actor, description }
+    }
+}

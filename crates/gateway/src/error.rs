@@ -1,0 +1,180 @@
+//! The status code and the body of every failed request, and the errors that stop a gateway.
+
+use std::{io, path::PathBuf};
+
+use axum::{
+    Json,
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use tailfold_audit::AuditError;
+use tailfold_client::AppendError;
+use tailfold_protocol::{Error, codec::DecodeError};
+use tailfold_runtime::{ModuleError, RuntimeError};
+use tailfold_transport::TransportError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error(
+        "cannot listen on {address}; stop the process that uses it, or configure another address"
+    )]
+    Listen { address: String, source: io::Error },
+    #[error("cannot serve HTTPS with {path}: {reason}")]
+    InvalidIdentity { path: PathBuf, reason: String },
+    #[error("cannot start the HTTP server")]
+    System(#[from] io::Error),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Runtime(#[from] RuntimeError),
+}
+
+/// Whether a failed append can still be in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    NotSaved,
+    /// A retry is safe only with an idempotency key.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, utoipa::ToSchema)]
+pub(crate) struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    error: ErrorDetail,
+}
+
+#[derive(Clone, Debug, Serialize, utoipa::ToSchema)]
+struct ErrorDetail {
+    code: &'static str,
+    message: String,
+    /// Present if the request was an append.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outcome: Option<Outcome>,
+}
+
+impl ApiError {
+    pub(crate) fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
+        Self { status, error: ErrorDetail { code, message: message.to_string(), outcome: None } }
+    }
+
+    pub(crate) fn new_invalid(message: impl ToString) -> Self {
+        Error::InvalidRequest(message.to_string()).into()
+    }
+
+    pub(crate) fn new_internal(message: impl ToString) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message)
+    }
+
+    /// Marks an append that was refused before any of its records was submitted.
+    pub(crate) fn mark_not_saved(mut self) -> Self {
+        self.error.outcome = Some(Outcome::NotSaved);
+        self.error.message.insert_str(0, "not saved: ");
+        self
+    }
+
+    pub(crate) fn add_line_number(mut self, line_number: usize) -> Self {
+        self.error.message.insert_str(0, &format!("line {line_number}: "));
+        self
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        let (status, code) = match &error {
+            Error::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request"),
+            Error::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Error::PermissionDenied(_) => (StatusCode::FORBIDDEN, "permission_denied"),
+            Error::UnknownApplication(_) => (StatusCode::NOT_FOUND, "unknown_application"),
+            Error::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
+            Error::Trimmed { .. } | Error::BeforeHorizon { .. } => {
+                (StatusCode::GONE, "before_horizon")
+            }
+            Error::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Error::InFuture { .. } => (StatusCode::RANGE_NOT_SATISFIABLE, "out_of_range"),
+            Error::Overloaded(_) => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Error::DiskFull { .. } => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
+            Error::NotLeader { .. }
+            | Error::Unavailable(_)
+            | Error::ProducerExpired
+            | Error::SequenceGap { .. }
+            | Error::SequenceReused { .. } => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Error::OutcomeUnknown(_) => (StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown"),
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl From<AppendError> for ApiError {
+    fn from(error: AppendError) -> Self {
+        let message = error.to_string();
+        let (status, code, outcome) = match error {
+            AppendError::NotSaved(cause) => {
+                let Self { status, error } = cause.into();
+                (status, error.code, Outcome::NotSaved)
+            }
+            AppendError::KeyConflict { .. } => {
+                (StatusCode::CONFLICT, "idempotency_conflict", Outcome::NotSaved)
+            }
+            AppendError::OutcomeUnknown(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", Outcome::Unknown)
+            }
+        };
+        Self { status, error: ErrorDetail { code, message, outcome: Some(outcome) } }
+    }
+}
+
+impl From<DecodeError> for ApiError {
+    fn from(error: DecodeError) -> Self {
+        Self::new_internal(format!("a log node sent an invalid response: {error}"))
+    }
+}
+
+impl From<ModuleError> for ApiError {
+    fn from(error: ModuleError) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_module", error)
+    }
+}
+
+impl From<AuditError> for ApiError {
+    fn from(error: AuditError) -> Self {
+        let (status, code) = match error {
+            AuditError::Cluster(error) => return error.into(),
+            AuditError::Module(error) => return error.into(),
+            AuditError::OffsetBeforeHorizon { .. } => (StatusCode::GONE, "before_horizon"),
+            AuditError::OffsetNotProcessed { .. } => {
+                (StatusCode::RANGE_NOT_SATISFIABLE, "out_of_range")
+            }
+            AuditError::ProcessingTimeout { .. } => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
+            AuditError::QueryFailed { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "query_failed"),
+            AuditError::Mismatch { .. } => (StatusCode::INTERNAL_SERVER_ERROR, "history_mismatch"),
+            AuditError::InvalidExport(_) | AuditError::Runtime(_) | AuditError::Io(_) => {
+                return Self::new_internal(error);
+            }
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(&self)).into_response();
+        let (name, value) = match self.status {
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                (header::RETRY_AFTER, "1")
+            }
+            StatusCode::INTERNAL_SERVER_ERROR => {
+                tracing::error!(code = self.error.code, cause = ?self.error.message, "a request failed");
+                return response;
+            }
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}

@@ -1,0 +1,152 @@
+//! Writes records as JSON Lines, with no allocation per record.
+
+use std::io::Write;
+
+use base64::Engine;
+use serde::{Deserialize, Serialize};
+use tailfold_client::{Cursor, Receipt};
+use tailfold_protocol::{
+    InputOffset, OutputOffset, Timestamp,
+    records::{InputRecord, KeyedOutput, OutputBody, OutputRecord},
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Encoding {
+    /// Every payload is in `data`.
+    #[default]
+    Base64,
+    /// A payload is in `text` if it is UTF-8, and otherwise in `data`.
+    Text,
+}
+
+#[derive(Default)]
+pub struct LineEncoder {
+    buffer: Vec<u8>,
+    encoding: Encoding,
+    /// The records of a batch share a timestamp, so the last one is kept formatted.
+    timestamp: Option<Timestamp>,
+    timestamp_field: Vec<u8>,
+}
+
+impl LineEncoder {
+    pub fn new(encoding: Encoding) -> Self {
+        Self { encoding, ..Self::default() }
+    }
+
+    /// Returns the lines written since the last call.
+    pub fn take_lines(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.buffer)
+    }
+
+    pub fn write_input(&mut self, record: &InputRecord<'_>) {
+        self.write_integer(r#"{"offset":"#, record.offset.0);
+        self.write_timestamp(record.timestamp);
+        self.write_payload(record.data);
+        self.write_raw("}\n");
+    }
+
+    pub fn write_output(&mut self, record: &OutputRecord<'_>) {
+        self.write_raw("{");
+        self.write_output_fields(record.offset, record.input_offset, record.body);
+    }
+
+    pub fn write_keyed_output(&mut self, record: &KeyedOutput<'_>) {
+        self.write_value(r#"{"key":"#, record.key);
+        self.write_raw(",");
+        self.write_output_fields(record.offset, record.input_offset, record.body);
+    }
+
+    /// Writes the result of a successful append.
+    pub fn write_receipt(&mut self, receipt: &Receipt) {
+        self.write_integer(r#"{"offset":"#, receipt.offset.0);
+        self.write_timestamp(receipt.timestamp);
+        self.write_raw(if receipt.is_duplicate { ",\"duplicate\":true}\n" } else { "}\n" });
+    }
+
+    pub fn write_cursor(&mut self, cursor: &Cursor) {
+        self.write_value(r#"{"cursor":"#, &cursor.to_string());
+        self.write_raw("}\n");
+    }
+
+    pub fn write_object(&mut self, object: &impl Serialize) {
+        self.write_value("", object);
+        self.write_raw("\n");
+    }
+
+    fn write_output_fields(
+        &mut self,
+        offset: OutputOffset,
+        input_offset: InputOffset,
+        body: OutputBody<'_>,
+    ) {
+        self.write_integer(r#""offset":"#, offset.0);
+        self.write_integer(r#","input_offset":"#, input_offset.0);
+        match body {
+            OutputBody::Data(data) => self.write_payload(data),
+            OutputBody::Rejected { reason } => {
+                self.write_value(r#","rejected":{"reason":"#, reason);
+                self.write_raw("}");
+            }
+        }
+        self.write_raw("}\n");
+    }
+
+    fn write_payload(&mut self, data: &[u8]) {
+        if self.encoding == Encoding::Text
+            && let Ok(text) = str::from_utf8(data)
+        {
+            return self.write_value(r#","text":"#, text);
+        }
+        self.write_raw(r#","data":""#);
+        let start = self.buffer.len();
+        self.buffer.resize(start + data.len().div_ceil(3) * 4, 0);
+        super::BASE64
+            .encode_slice(data, &mut self.buffer[start..])
+            .expect("the buffer has the encoded size");
+        self.write_raw("\"");
+    }
+
+    fn write_timestamp(&mut self, timestamp: Timestamp) {
+        if self.timestamp.replace(timestamp) != Some(timestamp) {
+            self.timestamp_field.clear();
+            write!(self.timestamp_field, r#","timestamp":"{timestamp}""#)
+                .expect("a Vec accepts every write");
+        }
+        self.buffer.extend_from_slice(&self.timestamp_field);
+    }
+
+    fn write_integer(&mut self, prefix: &str, value: u64) {
+        self.write_raw(prefix);
+        self.write_raw(itoa::Buffer::new().format(value));
+    }
+
+    fn write_value(&mut self, prefix: &str, value: &(impl Serialize + ?Sized)) {
+        self.write_raw(prefix);
+        serde_json::to_writer(&mut self.buffer, value).expect("lines have string keys only");
+    }
+
+    fn write_raw(&mut self, json: &str) {
+        self.buffer.extend_from_slice(json.as_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_encoding_falls_back_to_base64() {
+        let mut encoder = LineEncoder::new(Encoding::Text);
+        for (offset, data) in [(0, &b"a\"\n"[..]), (1, &[0xff, 0])] {
+            let timestamp = Timestamp(offset as i64);
+            encoder.write_input(&InputRecord { offset: InputOffset(offset), timestamp, data });
+        }
+        assert_eq!(
+            String::from_utf8(encoder.take_lines()).unwrap(),
+            r#"{"offset":0,"timestamp":"1970-01-01T00:00:00.000000Z","text":"a\"\n"}
+{"offset":1,"timestamp":"1970-01-01T00:00:00.000001Z","data":"/wA="}
+"#
+        );
+    }
+}

@@ -1,0 +1,124 @@
+//! Starts and stops a gateway process.
+
+use std::{path::PathBuf, sync::Arc};
+
+use serde::Deserialize;
+use tailfold_audit::Auditor;
+use tailfold_client::{Client, ClientConfig};
+use tailfold_protocol::Error;
+use tailfold_runtime::{Runtime, RuntimeConfig};
+use tailfold_transport::{NodeConfig, credentials::IDENTITY_FILE};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+use crate::{
+    GatewayError,
+    coalescer::Coalescer,
+    exporter, https, routes,
+    server::{ShutdownSignal, serve_router},
+    status::{ClusterReport, fetch_cluster_report},
+};
+
+/// The table `[tuning.gateway]` of `node.toml`.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Tuning {
+    /// A PEM file with the HTTPS certificate chain and its key, relative to `node.toml`. With it,
+    /// a loopback address serves HTTPS too.
+    tls_identity_file: Option<PathBuf>,
+    /// Threads that parse and format requests. The default is the core count, up to 4.
+    thread_count: Option<usize>,
+}
+
+/// What the handlers share.
+pub(crate) struct Gateway {
+    pub client: Client,
+    /// Has its own connections, so that appends do not wait behind snapshots and replayed inputs.
+    pub audit_client: Client,
+    pub runtime: Runtime,
+    pub auditor: Auditor,
+    pub shutdown: ShutdownSignal,
+    pub map_refresh: Coalescer<()>,
+    pub readiness_probe: Coalescer<bool>,
+    report_refresh: Coalescer<Result<Arc<ClusterReport>, Error>>,
+}
+
+impl Gateway {
+    pub(crate) async fn fetch_report(&self) -> Result<Arc<ClusterReport>, Error> {
+        let fetch_report = async { fetch_cluster_report(&self.client).await.map(Arc::new) };
+        self.report_refresh.run_shared(fetch_report).await
+    }
+}
+
+/// Runs a gateway until SIGINT or SIGTERM. It can start before the log nodes.
+pub fn run_node(config: NodeConfig) -> Result<(), GatewayError> {
+    tailfold_transport::raise_file_limit();
+    exporter::install_recorder(&config);
+    let tuning: Tuning = config.get_tuning("gateway")?;
+    let default_thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    let executor = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(tuning.thread_count.unwrap_or(default_thread_count).max(1))
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    let result = executor.block_on(serve_until_signal(&config, tuning));
+    // A replay can still be running on a blocking thread.
+    executor.shutdown_background();
+    result
+}
+
+async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), GatewayError> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let (shutdown_sender, shutdown) = ShutdownSignal::create_pair();
+    let client_config = ClientConfig::from_node(config)?;
+    let runtime = Runtime::new(RuntimeConfig::default())?;
+    let gateway = Arc::new(Gateway {
+        client: Client::start(client_config.clone())?,
+        audit_client: Client::start(client_config)?,
+        auditor: Auditor::new(runtime.clone()),
+        runtime,
+        shutdown: shutdown.clone(),
+        map_refresh: Coalescer::default(),
+        readiness_probe: Coalescer::default(),
+        report_refresh: Coalescer::default(),
+    });
+    if let Some(address) = config.metrics_address {
+        let listener = bind_listener(&address.to_string()).await?;
+        let router = routes::create_metrics_router(gateway.clone());
+        tokio::spawn(serve_router(listener, || None, router, shutdown.clone()));
+    }
+
+    let listener = bind_listener(&config.listen_address).await?;
+    let address = listener.local_addr()?;
+    // Tokens cross a network only inside TLS.
+    let identity_file = tuning
+        .tls_identity_file
+        .or_else(|| (!address.ip().is_loopback()).then(|| IDENTITY_FILE.into()));
+    let acceptor =
+        identity_file.map(|path| https::watch_identity(config.directory.join(path))).transpose()?;
+    let scheme = if acceptor.is_some() { "https" } else { "http" };
+    tracing::info!(node = %config.id, url = %format_args!("{scheme}://{address}"), "listening");
+
+    let get_acceptor = move || acceptor.as_ref().map(|acceptor| acceptor.borrow().clone());
+    let stop_on_signal = async {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        tracing::info!("stopping");
+        shutdown_sender.send_replace(true);
+    };
+    tokio::join!(
+        serve_router(listener, get_acceptor, routes::create_router(gateway), shutdown),
+        stop_on_signal
+    );
+    Ok(())
+}
+
+async fn bind_listener(address: &str) -> Result<TcpListener, GatewayError> {
+    let result = TcpListener::bind(address).await;
+    result.map_err(|source| GatewayError::Listen { address: address.to_owned(), source })
+}

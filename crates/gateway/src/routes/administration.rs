@@ -1,0 +1,147 @@
+//! Tokens, retention and the administration log.
+
+use axum::{Json, extract::Request, http::StatusCode, response::Response};
+use serde::Deserialize;
+use tailfold_protocol::{
+    access::{Action, Grant, TokenRole},
+    metadata::Change,
+    text::parse_duration,
+};
+
+use super::streams::create_lines_response;
+use crate::{
+    access::Caller,
+    administration::{AdminLogEntry, CreatedToken, RetentionChange, RetentionReport, list_grants},
+    error::ApiError,
+    extract::{Path, Query, read_json},
+    lines::LineEncoder,
+};
+
+#[derive(Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TokenRequest {
+    name: String,
+    /// `admin`, `producer`, `consumer` or `auditor`.
+    #[schema(value_type = String)]
+    role: TokenRole,
+    /// Restricts the token to one application.
+    app: Option<String>,
+    /// Restricts the token to the workloads whose key starts with this.
+    #[serde(default)]
+    key_prefix: String,
+}
+
+/// Create a token
+#[utoipa::path(
+    post, path = "/v1/tokens", tag = "administration", request_body = TokenRequest,
+    responses((status = 200, body = CreatedToken, description = "The secret, which the cluster does not store"))
+)]
+pub(super) async fn create_token(
+    caller: Caller,
+    request: Request,
+) -> Result<Json<CreatedToken>, ApiError> {
+    caller.authorize_cluster(Action::Administer)?;
+    let TokenRequest { name, role, app, key_prefix } = read_json(request).await?;
+    let grant = Grant { name: name.clone(), role, app, key_prefix };
+    let token = caller.gateway.client.create_token(grant, caller.get_actor()).await?;
+    Ok(Json(CreatedToken { name, token: token.0 }))
+}
+
+/// List the tokens' names, roles and scopes
+#[utoipa::path(
+    get, path = "/v1/tokens", tag = "administration",
+    responses((status = 200, body = Vec<TokenRequest>, description = "The tokens, without secrets"))
+)]
+pub(super) async fn list_tokens(caller: Caller) -> Result<Json<Vec<Grant>>, ApiError> {
+    caller.authorize_cluster(Action::Administer)?;
+    Ok(Json(list_grants(&*caller.gateway.client.fetch_cluster_map().await?)))
+}
+
+/// Revoke a token, and end its streams
+#[utoipa::path(
+    delete, path = "/v1/tokens/{name}", tag = "administration", params(("name" = String, Path)),
+    responses((status = 204, description = "Revoked"))
+)]
+pub(super) async fn revoke_token(
+    caller: Caller,
+    Path(name): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    caller.authorize_cluster(Action::Administer)?;
+    caller.gateway.client.apply_change(Change::RevokeToken { name }, caller.get_actor()).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Get the retention
+#[utoipa::path(
+    get, path = "/v1/retention", tag = "administration",
+    responses((status = 200, body = RetentionReport, description = "The retention"))
+)]
+pub(super) async fn get_retention(caller: Caller) -> Result<Json<RetentionReport>, ApiError> {
+    Ok(Json(caller.gateway.client.fetch_cluster_map().await?.retention.into()))
+}
+
+/// An absent duration keeps its value.
+#[derive(Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RetentionRequest {
+    #[schema(example = "400d")]
+    audit_horizon: Option<String>,
+    #[schema(example = "24h")]
+    idempotency_key_lifetime: Option<String>,
+    /// Required to shorten either duration, which deletes data permanently.
+    #[serde(default)]
+    confirm_deletion: bool,
+}
+
+/// Change the retention
+#[utoipa::path(
+    put, path = "/v1/retention", tag = "administration", request_body = RetentionRequest,
+    responses((status = 200, body = RetentionReport, description = "The new retention"))
+)]
+pub(super) async fn change_retention(
+    caller: Caller,
+    request: Request,
+) -> Result<Json<RetentionReport>, ApiError> {
+    caller.authorize_cluster(Action::Administer)?;
+    let request: RetentionRequest = read_json(request).await?;
+    let change = RetentionChange {
+        audit_horizon: request.audit_horizon.as_deref().map(parse_duration).transpose()?,
+        idempotency_key_lifetime: request
+            .idempotency_key_lifetime
+            .as_deref()
+            .map(parse_duration)
+            .transpose()?,
+        confirm_deletion: request.confirm_deletion,
+    };
+    Ok(Json(change.apply_to(&caller.gateway.client, caller.get_actor()).await?))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AdminLogParameters {
+    /// The first offset.
+    #[serde(default)]
+    from: u64,
+    /// The most entries to return.
+    limit: Option<u32>,
+}
+
+/// Read the log of administrative actions
+#[utoipa::path(
+    get, path = "/v1/admin-log", tag = "administration", params(AdminLogParameters),
+    responses((status = 200, body = AdminLogEntry, content_type = "application/x-ndjson", description = "Empty at the tail"))
+)]
+pub(super) async fn read_admin_log(
+    caller: Caller,
+    Query(parameters): Query<AdminLogParameters>,
+) -> Result<Response, ApiError> {
+    caller.authorize_cluster(Action::Audit)?;
+    let limit = parameters.limit.unwrap_or(u32::MAX);
+    let records = caller.gateway.client.read_admin_log(parameters.from, limit).await?;
+    let mut encoder = LineEncoder::default();
+    for record in records.into_iter().take(limit as usize) {
+        encoder.write_object(&AdminLogEntry::from(record));
+    }
+    Ok(create_lines_response(encoder.take_lines()))
+}

@@ -1,0 +1,138 @@
+//! Appends. Every failure states whether the record is not saved or its outcome is unknown.
+
+use axum::{Json, extract::Request, response::Response};
+use serde::Serialize;
+use tailfold_client::RecordBatch;
+use tailfold_protocol::{
+    AppId,
+    access::{Action, Scope},
+    limits::MAX_RECORD_BYTES,
+    records::AppendRecord,
+};
+
+use super::{openapi::Binary, streams::create_lines_response};
+use crate::{
+    access::Caller,
+    error::ApiError,
+    extract::{AppPath, Path, WorkloadPath, read_body, strip_byte_order_mark},
+    lines::{AppendLine, LineDecoder, LineEncoder},
+};
+
+const MAX_LINES_BYTES: usize = 16 << 20;
+
+#[derive(Serialize, utoipa::ToSchema)]
+pub(super) struct AppendReceipt {
+    offset: u64,
+    /// RFC 3339 in UTC with microseconds.
+    timestamp: String,
+}
+
+/// Append one record
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/workloads/{key}/inputs", tag = "records",
+    params(
+        WorkloadPath,
+        ("Idempotency-Key" = Option<String>, Header, description = "A retry with the same key is saved once."),
+    ),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, body = AppendReceipt, description = "Saved on a majority of replicas"),
+        (status = 409, body = ApiError, description = "The idempotency key was used for another payload"),
+        (status = 413, body = ApiError, description = "The record exceeds 1 MiB"),
+    )
+)]
+pub(super) async fn append_input(
+    caller: Result<Caller, ApiError>,
+    path: Result<Path<WorkloadPath>, ApiError>,
+    request: Request,
+) -> Result<Json<AppendReceipt>, ApiError> {
+    let parse_request = async {
+        let (caller, Path(path)) = (caller?, path?);
+        let app = caller.authorize_workload(Action::Append, &path).await?;
+        let idempotency_key = parse_idempotency_key(&request)?;
+        let body = read_body(request, "the record", MAX_RECORD_BYTES).await?;
+        Ok((caller, app, path.key, idempotency_key, body))
+    };
+    let (caller, app, key, idempotency_key, body) =
+        parse_request.await.map_err(ApiError::mark_not_saved)?;
+    let record =
+        AppendRecord { app, key: &key, idempotency_key: &idempotency_key, data: &body.bytes };
+    let receipt = caller.gateway.client.append(&record).await?;
+    Ok(Json(AppendReceipt { offset: receipt.offset.0, timestamp: receipt.timestamp.to_string() }))
+}
+
+/// Returns an empty key if the header is absent.
+fn parse_idempotency_key(request: &Request) -> Result<Vec<u8>, ApiError> {
+    let mut values = request.headers().get_all("idempotency-key").into_iter();
+    match (values.next(), values.next()) {
+        (None, _) => Ok(Vec::new()),
+        (Some(value), None) if !value.is_empty() => Ok(value.as_bytes().to_vec()),
+        _ => Err(ApiError::new_invalid("the Idempotency-Key header is empty or repeated")),
+    }
+}
+
+/// Append many records
+///
+/// The response has one line for each line that is not blank, in order: a receipt or an error.
+/// Records of one workload are saved in line order. An invalid or forbidden line refuses the whole
+/// request, and nothing is saved.
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/inputs", tag = "records", params(AppPath),
+    request_body(content = AppendLine, content_type = "application/x-ndjson"),
+    responses((status = 200, body = AppendReceipt, content_type = "application/x-ndjson", description = "One result per line"))
+)]
+pub(super) async fn append_lines(
+    caller: Result<Caller, ApiError>,
+    path: Result<Path<AppPath>, ApiError>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let parse_request = async {
+        let (caller, Path(path)) = (caller?, path?);
+        let app =
+            caller.authorize_prefix(Action::Append, &path.app, &caller.grant.key_prefix).await?;
+        if request.headers().contains_key("idempotency-key") {
+            let message =
+                "the Idempotency-Key header covers one record; put `idempotency_key` in each line";
+            return Err(ApiError::new_invalid(message));
+        }
+        let body = read_body(request, "the request body", MAX_LINES_BYTES).await?;
+        let batch = decode_batch(&caller, &path.app, app, &body.bytes)?;
+        Ok((caller, batch, body))
+    };
+    // The body's share of the memory budget stands for the batch until the results arrive.
+    let (caller, batch, _body) = parse_request.await.map_err(ApiError::mark_not_saved)?;
+    let mut encoder = LineEncoder::default();
+    for result in caller.gateway.client.append_batch(batch).await {
+        match result {
+            Ok(receipt) => encoder.write_receipt(&receipt),
+            Err(error) => encoder.write_object(&ApiError::from(error)),
+        }
+    }
+    Ok(create_lines_response(encoder.take_lines()))
+}
+
+fn decode_batch(
+    caller: &Caller,
+    app_name: &str,
+    app: AppId,
+    body: &[u8],
+) -> Result<RecordBatch, ApiError> {
+    let body = strip_byte_order_mark(body);
+    let mut batch = caller.gateway.client.create_batch();
+    let mut decoder = LineDecoder::default();
+    let mut line_start = 0;
+    for (line_index, line_end) in memchr::memchr_iter(b'\n', body).chain([body.len()]).enumerate() {
+        let line = body[line_start..line_end].trim_ascii();
+        line_start = line_end + 1;
+        if line.is_empty() {
+            continue;
+        }
+        let result = decoder.decode_line(app, line, |record| {
+            let scope = Scope::Workloads { app: app_name, key_prefix: record.key };
+            caller.grant.authorize_action(Action::Append, scope)?;
+            batch.push(record)
+        });
+        result.map_err(|error| ApiError::from(error).add_line_number(line_index + 1))?;
+    }
+    Ok(batch)
+}

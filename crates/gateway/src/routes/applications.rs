@@ -1,0 +1,119 @@
+//! Applications and their deployments.
+
+use axum::{Json, extract::Request};
+use bytes::Bytes;
+use serde::Deserialize;
+use tailfold_audit::{DeploymentReport, DryRunOptions, DryRunReport};
+use tailfold_protocol::{
+    access::{Action, Scope},
+    limits::MAX_MODULE_BYTES,
+};
+
+use super::openapi::Binary;
+use crate::{
+    access::Caller,
+    deploy::{DeployReport, LimitOverrides, deploy_source},
+    error::ApiError,
+    extract::{AppPath, Path, Query, read_body},
+    status::{ApplicationReport, list_application_reports},
+};
+
+/// List the applications that the token covers
+#[utoipa::path(
+    get, path = "/v1/apps", tag = "applications",
+    responses((status = 200, body = Vec<ApplicationReport>, description = "The applications"))
+)]
+pub(super) async fn list_applications(caller: Caller) -> Json<Vec<ApplicationReport>> {
+    let mut applications = list_application_reports(&caller.gateway.client.get_cluster_map());
+    applications.retain(|app| {
+        caller.grant.authorize_action(Action::Describe, Scope::Application(&app.name)).is_ok()
+    });
+    Json(applications)
+}
+
+/// Deploy a module
+///
+/// Creates or upgrades the application. The module governs every input appended after the response.
+#[utoipa::path(
+    put, path = "/v1/apps/{app}", tag = "applications", params(AppPath, LimitOverrides),
+    request_body(content = Binary, content_type = "application/wasm", description = "A module in binary or text format"),
+    responses(
+        (status = 200, body = DeployReport, description = "Installed in every shard"),
+        (status = 400, body = ApiError, description = "The message names the forbidden import or feature"),
+    )
+)]
+pub(super) async fn deploy_module(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(overrides): Query<LimitOverrides>,
+    request: Request,
+) -> Result<Json<DeployReport>, ApiError> {
+    caller.grant.authorize_action(Action::Administer, Scope::Application(&app))?;
+    let mut body = read_body(request, "the module", MAX_MODULE_BYTES).await?;
+    let source = Bytes::from(std::mem::take(&mut body.bytes));
+    let (client, runtime) = (&caller.gateway.client, caller.gateway.runtime.clone());
+    let limits = overrides.resolve_limits(client, &app).await?;
+    Ok(Json(deploy_source(client, runtime, &app, source, limits, caller.get_actor()).await?))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DeploymentParameters {
+    /// Adds the offset at which each deployment took effect in this workload.
+    key: Option<String>,
+}
+
+/// List an application's deployments, oldest first
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/deployments", tag = "applications", params(AppPath, DeploymentParameters),
+    responses((status = 200, body = Vec<Object>, description = "The deployments"))
+)]
+pub(super) async fn list_deployments(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(DeploymentParameters { key }): Query<DeploymentParameters>,
+) -> Result<Json<Vec<DeploymentReport>>, ApiError> {
+    caller
+        .authorize_prefix(Action::Describe, &app, key.as_ref().unwrap_or(&caller.grant.key_prefix))
+        .await?;
+    let gateway = &caller.gateway;
+    Ok(Json(gateway.auditor.list_deployments(&gateway.client, &app, key.as_deref()).await?))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DryRunParameters {
+    /// Replays this workload only.
+    key: Option<String>,
+    /// The number of workloads to replay (default 100).
+    workload_limit: Option<usize>,
+    /// The number of latest inputs to replay in each workload (default 1000).
+    input_limit: Option<u64>,
+}
+
+/// Replay real inputs on a candidate module, without deploying it
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/dry-run", tag = "applications", params(AppPath, DryRunParameters),
+    request_body(content = Binary, content_type = "application/wasm", description = "A module in binary or text format"),
+    responses((status = 200, body = Object, description = "The outputs that would differ and the migrations that would fail"))
+)]
+pub(super) async fn run_candidate(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(parameters): Query<DryRunParameters>,
+    request: Request,
+) -> Result<Json<DryRunReport>, ApiError> {
+    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    let mut body = read_body(request, "the module", MAX_MODULE_BYTES).await?;
+    let source = Bytes::from(std::mem::take(&mut body.bytes));
+    let (client, defaults) = (&caller.gateway.audit_client, DryRunOptions::default());
+    let options = DryRunOptions {
+        limits: LimitOverrides::default().resolve_limits(client, &app).await?,
+        keys: parameters.key.into_iter().collect(),
+        workload_limit: parameters.workload_limit.unwrap_or(defaults.workload_limit),
+        input_limit: parameters.input_limit.unwrap_or(defaults.input_limit),
+    };
+    Ok(Json(caller.gateway.auditor.run_candidate(client, &app, source, options).await?))
+}

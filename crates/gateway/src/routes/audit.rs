@@ -1,0 +1,259 @@
+//! Past states, their explanation, verification and export.
+
+use std::io::{self, BufWriter, Write};
+
+use axum::{
+    Json,
+    body::Body,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use tailfold_audit::{Explanation, Period, StatePoint, StateReport, Verification};
+use tailfold_protocol::{InputOffset, Timestamp, access::Action, text::parse_time};
+use tokio::sync::mpsc;
+
+use super::{openapi::Binary, streams::end_at_interruption};
+use crate::{
+    access::Caller,
+    error::ApiError,
+    extract::{AppPath, Path, Query, WorkloadPath},
+};
+
+const DEFAULT_EXPLAINED_INPUT_COUNT: u32 = 100;
+const MAX_EXPLAINED_INPUT_COUNT: u32 = 1000;
+const EXPORT_CHUNK_BYTES: usize = 256 << 10;
+
+fn parse_offset(text: &str) -> Option<StatePoint> {
+    match text {
+        "earliest" => Some(StatePoint::Earliest),
+        "latest" => Some(StatePoint::Latest),
+        _ => text.parse().ok().map(|offset| StatePoint::Offset(InputOffset(offset))),
+    }
+}
+
+/// Accepts an offset whose `+` was not percent-encoded, and so was decoded as a space.
+fn parse_query_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, ApiError> {
+    let timezone = timezone.map(|zone| zone.replacen(' ', "+", 1));
+    let text = match text.rsplit_once(' ') {
+        Some((local_time, offset)) if local_time.contains(':') => &format!("{local_time}+{offset}"),
+        _ => text,
+    };
+    Ok(parse_time(text, timezone.as_deref())?)
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StateParameters {
+    /// The state after this many inputs; or `earliest`, the oldest state inside the audit horizon.
+    offset: Option<String>,
+    /// The state after every input stamped at or before this time.
+    time: Option<String>,
+    /// The zone of a `time` without an offset, such as `Europe/Berlin`.
+    timezone: Option<String>,
+    /// The argument of the guest's `query`.
+    #[serde(default)]
+    argument: String,
+}
+
+/// Get the latest or a past state
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/workloads/{key}/state", tag = "audit", params(WorkloadPath, StateParameters),
+    responses(
+        (status = 200, body = Object, description = "`offset`, `digest` and the `state` that the guest's `query` emits"),
+        (status = 410, body = ApiError, description = "Before the audit horizon"),
+        (status = 416, body = ApiError, description = "Past the last processed input, or in the future"),
+    )
+)]
+pub(super) async fn get_state(
+    caller: Caller,
+    Path(path): Path<WorkloadPath>,
+    Query(parameters): Query<StateParameters>,
+) -> Result<Json<StateReport>, ApiError> {
+    caller.authorize_workload(Action::Audit, &path).await?;
+    let point = match (&parameters.offset, &parameters.time) {
+        (None, None) => StatePoint::Latest,
+        (Some(offset), None) => parse_offset(offset).ok_or_else(|| {
+            ApiError::new_invalid(format!(
+                "invalid offset {offset:?}: expected a count of inputs, earliest or latest"
+            ))
+        })?,
+        (None, Some(time)) => {
+            StatePoint::Time(parse_query_time(time, parameters.timezone.as_deref())?)
+        }
+        (Some(_), Some(_)) => {
+            return Err(ApiError::new_invalid("pass either offset or time, not both"));
+        }
+    };
+    let (gateway, argument) = (&caller.gateway, parameters.argument.as_bytes());
+    Ok(Json(
+        gateway
+            .auditor
+            .fetch_state(&gateway.audit_client, &path.app, &path.key, point, argument)
+            .await?,
+    ))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PeriodParameters {
+    /// Selects the one input at this offset.
+    offset: Option<u64>,
+    /// The state that the period starts from: an offset or a time (default `earliest`).
+    from: Option<String>,
+    /// The state that the period ends with: an offset or a time (default `latest`).
+    to: Option<String>,
+    /// The zone of times without an offset, such as `Europe/Berlin`.
+    timezone: Option<String>,
+    /// `explain` only: the most inputs to return (default 100, at most 1000).
+    limit: Option<u32>,
+}
+
+impl PeriodParameters {
+    fn parse_period(&self) -> Result<Period, ApiError> {
+        let parse_point = |text: &Option<String>, default| -> Result<StatePoint, ApiError> {
+            let Some(text) = text else { return Ok(default) };
+            let parse_as_time =
+                || parse_query_time(text, self.timezone.as_deref()).map(StatePoint::Time);
+            parse_offset(text).map_or_else(parse_as_time, Ok)
+        };
+        match self.offset {
+            None => Ok(Period {
+                from: parse_point(&self.from, StatePoint::Earliest)?,
+                to: parse_point(&self.to, StatePoint::Latest)?,
+            }),
+            Some(offset) if self.from.is_none() && self.to.is_none() => {
+                Ok(Period::from_input(InputOffset(offset)))
+            }
+            Some(_) => Err(ApiError::new_invalid("pass either offset, or from and to")),
+        }
+    }
+}
+
+/// Explain inputs: their outputs, the module that ran and the change in the state
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/workloads/{key}/explain", tag = "audit", params(WorkloadPath, PeriodParameters),
+    responses((status = 200, body = Object, description = "If `next_offset` is below `to_offset`, continue from it"))
+)]
+pub(super) async fn explain_inputs(
+    caller: Caller,
+    Path(path): Path<WorkloadPath>,
+    Query(parameters): Query<PeriodParameters>,
+) -> Result<Json<Explanation>, ApiError> {
+    caller.authorize_workload(Action::Audit, &path).await?;
+    let (gateway, period) = (&caller.gateway, parameters.parse_period()?);
+    let limit =
+        parameters.limit.unwrap_or(DEFAULT_EXPLAINED_INPUT_COUNT).min(MAX_EXPLAINED_INPUT_COUNT);
+    Ok(Json(
+        gateway
+            .auditor
+            .explain_period(&gateway.audit_client, &path.app, &path.key, period, limit)
+            .await?,
+    ))
+}
+
+/// Replay a workload and compare its outputs, chain hashes and snapshots
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/workloads/{key}/verify", tag = "audit", params(WorkloadPath),
+    responses((status = 200, body = Object, description = "The history is verified if `mismatches` is empty"))
+)]
+pub(super) async fn verify_workload(
+    caller: Caller,
+    Path(path): Path<WorkloadPath>,
+) -> Result<Json<Verification>, ApiError> {
+    verify_history(&caller, &path.app, Some(&path.key)).await
+}
+
+/// Replay and compare every workload of an application
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/verify", tag = "audit", params(AppPath),
+    responses((status = 200, body = Object, description = "The history is verified if `mismatches` is empty"))
+)]
+pub(super) async fn verify_application(
+    caller: Caller,
+    Path(path): Path<AppPath>,
+) -> Result<Json<Verification>, ApiError> {
+    verify_history(&caller, &path.app, None).await
+}
+
+async fn verify_history(
+    caller: &Caller,
+    app: &str,
+    key: Option<&str>,
+) -> Result<Json<Verification>, ApiError> {
+    caller.authorize_prefix(Action::Audit, app, key.unwrap_or_default()).await?;
+    let gateway = &caller.gateway;
+    Ok(Json(gateway.auditor.verify_history(&gateway.audit_client, app, key, |_| {}).await?))
+}
+
+/// Export a period to a file that `tailfold verify` checks with no cluster
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/workloads/{key}/export", tag = "audit", params(WorkloadPath, PeriodParameters),
+    responses((status = 200, body = Binary, content_type = "application/octet-stream", description = "The file"))
+)]
+pub(super) async fn export_period(
+    caller: Caller,
+    Path(path): Path<WorkloadPath>,
+    Query(parameters): Query<PeriodParameters>,
+) -> Result<Response, ApiError> {
+    caller.authorize_workload(Action::Audit, &path).await?;
+    let (gateway, period) = (caller.gateway.clone(), parameters.parse_period()?);
+    if parameters.limit.is_some() {
+        return Err(ApiError::new_invalid("limit does not apply to an export; pass from and to"));
+    }
+    let (sender, mut receiver) = mpsc::channel(2);
+    tokio::spawn(async move {
+        let writer = BufWriter::with_capacity(EXPORT_CHUNK_BYTES, ChannelWriter(sender.clone()));
+        let export = gateway.auditor.export_period(
+            &gateway.audit_client,
+            &path.app,
+            &path.key,
+            period,
+            writer,
+        );
+        if let Err(error) = export.await {
+            let _ = sender.send(Err(ApiError::from(error))).await;
+        }
+    });
+    // A refusal precedes the first chunk and gets its status code. A later error aborts the body.
+    let first_chunk = receiver.recv().await.transpose()?;
+    let chunks = stream::iter(first_chunk.map(Ok))
+        .chain(stream::poll_fn(move |context| receiver.poll_recv(context)));
+    let chunks =
+        end_at_interruption(caller, chunks).map_err(|error| io::Error::other(format!("{error:?}")));
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)).into_response())
+}
+
+/// Blocks while the response is not being read, and fails once it is dropped.
+struct ChannelWriter(mpsc::Sender<Result<Vec<u8>, ApiError>>);
+
+impl Write for ChannelWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(bytes.to_vec())).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_an_unencoded_plus_sign() {
+        for (text, timezone) in
+            [("2027-01-07T10:31:00 01:00", None), ("2027-01-07 10:31", Some(" 01:00"))]
+        {
+            assert_eq!(
+                parse_query_time(text, timezone).unwrap().to_string(),
+                "2027-01-07T09:31:00.000000Z"
+            );
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The status of the cluster, of one workload and of this gateway.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Json, extract::State, response::Response};
+use futures_util::{FutureExt, future::select_ok};
+use tailfold_protocol::{AppId, Error, access::Action};
+
+use crate::{
+    access::Caller,
+    error::ApiError,
+    exporter::create_metrics_response,
+    extract::{Path, WorkloadPath},
+    node::Gateway,
+    recorder::RECORDER,
+    status::{ClusterReport, WorkloadReport, fetch_workload_report, render_cluster_metrics},
+};
+
+const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Get a workload's positions, its nodes and the reason if it is stalled
+///
+/// A workload without inputs has zero positions and no owner.
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/workloads/{key}", tag = "status", params(WorkloadPath),
+    responses((status = 200, body = WorkloadReport, description = "The workload"))
+)]
+pub(super) async fn describe_workload(
+    caller: Caller,
+    Path(path): Path<WorkloadPath>,
+) -> Result<Json<WorkloadReport>, ApiError> {
+    caller.authorize_workload(Action::Describe, &path).await?;
+    Ok(Json(fetch_workload_report(&caller.gateway.client, &path.app, &path.key).await?))
+}
+
+/// Get the cluster's health, nodes, shards and lagging workloads
+#[utoipa::path(
+    get, path = "/v1/status", tag = "status",
+    responses((status = 200, body = ClusterReport, description = "Also returned while parts of the cluster are down"))
+)]
+pub(super) async fn get_status(caller: Caller) -> Result<Json<Arc<ClusterReport>>, ApiError> {
+    caller.authorize_cluster(Action::Describe)?;
+    Ok(Json(caller.gateway.fetch_report().await?))
+}
+
+/// Get the metrics of this gateway and of the cluster
+#[utoipa::path(
+    get, path = "/metrics", tag = "status",
+    responses((status = 200, body = String, description = "The Prometheus text format"))
+)]
+pub(super) async fn get_metrics(caller: Caller) -> Result<Response, ApiError> {
+    caller.authorize_cluster(Action::Describe)?;
+    render_metrics(State(caller.gateway)).await
+}
+
+pub(super) async fn render_metrics(
+    State(gateway): State<Arc<Gateway>>,
+) -> Result<Response, ApiError> {
+    let cluster_metrics = render_cluster_metrics(&*gateway.fetch_report().await?);
+    Ok(create_metrics_response(RECORDER.render_text() + &cluster_metrics))
+}
+
+/// Check that the process runs
+#[utoipa::path(get, path = "/healthz", tag = "status", security(), responses((status = 200, body = String, description = "ok")))]
+pub(super) async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the gateway can serve requests
+///
+/// It is ready when it has the tokens and at least one shard answers.
+#[utoipa::path(get, path = "/readyz", tag = "status", security(), responses((status = 200, body = String, description = "ok")))]
+pub(super) async fn check_readiness(
+    State(gateway): State<Arc<Gateway>>,
+) -> Result<&'static str, ApiError> {
+    let client = gateway.client.with_timeout(READINESS_TIMEOUT);
+    let probe_shards = async {
+        let Some(map) = client.wait_for_cluster_map(0).now_or_never() else { return false };
+        let probes = map.list_shards().map(|shard| {
+            Box::pin(client.list_deployments(shard, AppId(0))).map(|result| match result {
+                Err(Error::UnknownApplication(_)) => Ok(()),
+                result => result.map(drop),
+            })
+        });
+        select_ok(probes).await.is_ok()
+    };
+    match gateway.readiness_probe.run_shared(probe_shards).await {
+        true => Ok("ok\n"),
+        false => Err(Error::Unavailable("the gateway reaches no shard".into()).into()),
+    }
+}

@@ -1,0 +1,125 @@
+//! Accepts HTTP/1.1 connections, with or without TLS.
+//!
+//! # Invariants
+//!
+//! - At most `MAX_CONNECTION_COUNT` connections are open; further ones wait in the listen backlog.
+//! - A connection closes with a lingering close. Closing a socket with unread data sends a reset,
+//!   which would destroy an early response, such as a 413, before the client reads it.
+
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    task::JoinSet,
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+
+const MAX_CONNECTION_COUNT: usize = 16_384;
+/// Also bounds the idle time of a keep-alive connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Becomes set once, when the server starts to stop.
+#[derive(Clone)]
+pub(crate) struct ShutdownSignal(watch::Receiver<bool>);
+
+impl ShutdownSignal {
+    /// Sending `true`, or dropping the sender, sets the signal.
+    pub(crate) fn create_pair() -> (watch::Sender<bool>, Self) {
+        let (sender, receiver) = watch::channel(false);
+        (sender, Self(receiver))
+    }
+
+    pub(crate) async fn wait_until_set(mut self) {
+        let _ = self.0.wait_for(|is_set| *is_set).await;
+    }
+}
+
+/// Serves `router` until `shutdown`, then waits up to `SHUTDOWN_TIMEOUT` for requests in progress.
+///
+/// `get_acceptor` runs for each connection, so that a rotated certificate takes effect at once.
+pub(crate) async fn serve_router(
+    listener: TcpListener,
+    get_acceptor: impl Fn() -> Option<TlsAcceptor>,
+    router: Router,
+    shutdown: ShutdownSignal,
+) {
+    let mut connections = JoinSet::new();
+    let mut stopping = std::pin::pin!(shutdown.clone().wait_until_set());
+    loop {
+        tokio::select! {
+            () = &mut stopping => break,
+            Some(_) = connections.join_next() => {}
+            result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
+                Ok((socket, _)) => {
+                    connections.spawn(serve_socket(socket, get_acceptor(), router.clone(), shutdown.clone()));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    let _ =
+        timeout(SHUTDOWN_TIMEOUT, async { while connections.join_next().await.is_some() {} }).await;
+}
+
+async fn serve_socket(
+    socket: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: ShutdownSignal,
+) {
+    // This fails only if the peer has already closed the socket.
+    let _ = socket.set_nodelay(true);
+    let Some(acceptor) = acceptor else {
+        return serve_connection(socket, router, shutdown).await;
+    };
+    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
+        Ok(Ok(stream)) => serve_connection(stream, router, shutdown).await,
+        Ok(Err(error)) => tracing::debug!(%error, "the TLS handshake failed"),
+        Err(_) => tracing::debug!("the TLS handshake timed out"),
+    }
+}
+
+async fn serve_connection(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    shutdown: ShutdownSignal,
+) {
+    let mut connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+    let result = tokio::select! {
+        result = &mut connection => result,
+        () = shutdown.wait_until_set() => {
+            std::pin::Pin::new(&mut connection).graceful_shutdown();
+            let _ = connection.await;
+            return;
+        }
+    };
+    drop(connection);
+    if let Err(error) = result {
+        tracing::debug!(%error, "the HTTP connection failed");
+    }
+    let discard_input = async {
+        let _ = stream.shutdown().await;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let _ = timeout(LINGER_TIMEOUT, discard_input).await;
+}

@@ -1,0 +1,255 @@
+//! The cluster report, assembled from the answers of every shard leader and log node.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use serde::Serialize;
+use tailfold_client::{Client, ClusterStatus};
+use tailfold_protocol::{
+    Error, GroupId, NodeId, Role,
+    cluster::{ClusterMap, NodeInfo},
+    shard::{LATENCY_BUCKET_COUNT, ShardStatus, get_latency_bucket_bound},
+};
+use utoipa::ToSchema;
+
+use super::{
+    Problem, WorkloadReport,
+    diagnosis::{diagnose_cluster, list_replicas},
+};
+
+const MAX_LAGGING_WORKLOAD_COUNT: usize = 10;
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ClusterReport {
+    /// When the report was requested, by the reporter's clock.
+    pub time: String,
+    pub is_healthy: bool,
+    pub problems: Vec<Problem>,
+    /// Sums over the shards that answered.
+    pub totals: Counts,
+    pub applications: Vec<ApplicationReport>,
+    pub log_nodes: Vec<LogNodeReport>,
+    pub agents: Vec<AgentReport>,
+    pub shards: Vec<ShardReport>,
+    /// Up to ten workloads with waiting inputs, longest without progress first.
+    pub lagging_workloads: Vec<WorkloadReport>,
+    /// The upper bound of each of a shard's `latency_counts`.
+    pub latency_bounds_ms: Vec<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, ToSchema)]
+pub struct Counts {
+    pub workload_count: u64,
+    pub input_count: u64,
+    pub waiting_input_count: u64,
+    pub output_count: u64,
+    pub rejection_count: u64,
+    pub refused_step_count: u64,
+    pub divergence_count: u64,
+    pub failed_migration_count: u64,
+}
+
+impl Counts {
+    fn add_shard(mut self, shard: &ShardStatus) -> Self {
+        self.workload_count += shard.workload_count;
+        self.input_count += shard.input_count;
+        self.waiting_input_count += shard.input_count - shard.processed_input_count;
+        self.output_count += shard.output_count;
+        self.rejection_count += shard.rejection_count;
+        self.refused_step_count += shard.refused_step_count;
+        self.divergence_count += shard.divergence_count;
+        self.failed_migration_count += shard.failed_migration_count;
+        self
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ApplicationReport {
+    pub name: String,
+    /// The latest deployment.
+    pub deployment: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    Draining,
+    /// A log node that does not answer.
+    Unreachable,
+    /// An agent that serves no shard: it is down, or no shard has recruited it.
+    NoLease,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct LogNodeReport {
+    #[schema(value_type = String)]
+    pub id: NodeId,
+    pub state: NodeState,
+    pub zone: String,
+    pub address: String,
+    /// The number of shards placed on the node.
+    pub replica_count: usize,
+    pub led_shard_count: usize,
+    pub available_disk_bytes: Option<u64>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct AgentReport {
+    #[schema(value_type = String)]
+    pub id: NodeId,
+    pub state: NodeState,
+    pub zone: String,
+    pub address: String,
+    pub leased_shard_count: usize,
+}
+
+#[derive(Debug, Default, Serialize, ToSchema)]
+pub struct ShardReport {
+    pub id: u32,
+    #[schema(value_type = Option<String>)]
+    pub leader: Option<NodeId>,
+    #[schema(value_type = Vec<String>)]
+    pub replicas: Vec<NodeId>,
+    /// Why the shard did not answer. If it is set, `counts` is null.
+    pub error: Option<String>,
+    pub counts: Option<Counts>,
+    pub agent_count: usize,
+    /// The longest time for which a workload has had waiting inputs and no progress.
+    pub max_stall_ms: u64,
+    /// The most processed inputs after any workload's latest snapshot.
+    pub max_snapshot_lag: u64,
+    pub oldest_snapshot_age_ms: u64,
+    /// Inputs by the time from their timestamp to the commit of their outputs, under this leader.
+    pub latency_counts: Vec<u64>,
+}
+
+/// Returns within about two seconds, also if no node answers. Fails if the token is refused.
+pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Error> {
+    let time = tailfold_transport::Clock::from_environment().read_time().wall.to_string();
+    let status = client.fetch_cluster_status().await;
+    let node_errors = status.log_nodes.values().filter_map(|answer| answer.as_ref().err());
+    let mut errors =
+        status.shards.iter().filter_map(|answer| answer.as_ref().err()).chain(node_errors);
+    if let Some(refusal) =
+        errors.find(|error| matches!(error, Error::Unauthenticated | Error::PermissionDenied(_)))
+    {
+        return Err(refusal.clone());
+    }
+    let map = &status.cluster_map;
+    let answered_shards = || status.shards.iter().flatten();
+    let shards: Vec<_> = map.list_shards().map(|shard| describe_shard(&status, shard)).collect();
+    let log_nodes: Vec<_> = map
+        .list_nodes(Role::Log)
+        .map(|(id, info)| describe_log_node(&status, &shards, id, info))
+        .collect();
+    let mut lagging_workloads: Vec<_> = answered_shards()
+        .flat_map(|shard| &shard.lagging_workloads)
+        .map(|info| WorkloadReport::from_info(map, info))
+        .collect();
+    lagging_workloads.sort_by_key(|workload| Reverse(workload.stall_ms));
+    lagging_workloads.truncate(MAX_LAGGING_WORKLOAD_COUNT);
+    let totals = answered_shards().fold(Counts::default(), Counts::add_shard);
+    let problems = diagnose_cluster(&status, &totals, &lagging_workloads);
+    let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
+    Ok(ClusterReport {
+        time,
+        is_healthy: problems.is_empty(),
+        problems,
+        totals,
+        applications: list_application_reports(map),
+        log_nodes,
+        agents: describe_agents(&status),
+        shards,
+        lagging_workloads,
+        latency_bounds_ms: (0..LATENCY_BUCKET_COUNT).map(compute_bound_ms).collect(),
+    })
+}
+
+pub fn list_application_reports(map: &ClusterMap) -> Vec<ApplicationReport> {
+    let applications = map.applications.iter();
+    applications
+        .map(|app| ApplicationReport {
+            name: app.name.clone(),
+            deployment: app.latest_deployment.0,
+        })
+        .collect()
+}
+
+fn describe_shard(status: &ClusterStatus, shard: GroupId) -> ShardReport {
+    let (id, map) = (shard.0, &status.cluster_map);
+    let replicas = map.shards[id as usize].replicas.clone();
+    let answer = match &status.shards[id as usize] {
+        Ok(answer) => answer,
+        Err(error) => {
+            return ShardReport {
+                id,
+                replicas,
+                error: Some(error.to_string()),
+                ..Default::default()
+            };
+        }
+    };
+    let newest_replica = list_replicas(status)
+        .filter(|(_, replica)| replica.group == shard && replica.leader.is_some())
+        .max_by_key(|(_, replica)| replica.term);
+    let lagging_workload =
+        answer.lagging_workloads.first().map(|info| WorkloadReport::from_info(map, info));
+    ShardReport {
+        id,
+        leader: newest_replica.and_then(|(_, replica)| replica.leader),
+        replicas,
+        error: None,
+        counts: Some(Counts::default().add_shard(answer)),
+        agent_count: answer.agents.len(),
+        max_stall_ms: lagging_workload.map_or(0, |workload| workload.stall_ms),
+        max_snapshot_lag: answer.max_snapshot_lag,
+        oldest_snapshot_age_ms: answer.oldest_snapshot_age.as_millis() as u64,
+        latency_counts: answer.latency_counts.clone(),
+    }
+}
+
+fn describe_log_node(
+    status: &ClusterStatus,
+    shards: &[ShardReport],
+    id: NodeId,
+    info: &NodeInfo,
+) -> LogNodeReport {
+    let answer = status.log_nodes.get(&id).and_then(|answer| answer.as_ref().ok());
+    LogNodeReport {
+        id,
+        state: match (answer, info.is_draining) {
+            (None, _) => NodeState::Unreachable,
+            (Some(_), true) => NodeState::Draining,
+            (Some(_), false) => NodeState::Up,
+        },
+        zone: info.zone.clone(),
+        address: info.address.clone(),
+        replica_count: shards.iter().filter(|shard| shard.replicas.contains(&id)).count(),
+        led_shard_count: shards.iter().filter(|shard| shard.leader == Some(id)).count(),
+        available_disk_bytes: answer
+            .and_then(|answer| answer.lanes.iter().map(|lane| lane.available_disk_bytes).min()),
+    }
+}
+
+fn describe_agents(status: &ClusterStatus) -> Vec<AgentReport> {
+    let mut lease_counts = BTreeMap::<NodeId, usize>::new();
+    for agent in status.shards.iter().flatten().flat_map(|shard| &shard.agents) {
+        *lease_counts.entry(*agent).or_default() += 1;
+    }
+    let describe_agent = |(id, info): (NodeId, &NodeInfo)| {
+        let leased_shard_count = lease_counts.get(&id).copied().unwrap_or(0);
+        let state = match (info.is_draining, leased_shard_count) {
+            (true, _) => NodeState::Draining,
+            (false, 0) => NodeState::NoLease,
+            (false, _) => NodeState::Up,
+        };
+        AgentReport {
+            id,
+            state,
+            zone: info.zone.clone(),
+            address: info.address.clone(),
+            leased_shard_count,
+        }
+    };
+    status.cluster_map.list_nodes(Role::Agent).map(describe_agent).collect()
+}

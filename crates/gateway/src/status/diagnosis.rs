@@ -1,0 +1,201 @@
+//! Turns observations into causes and actions. The runbook in docs/operations.md has the details.
+
+use std::{collections::BTreeMap, fmt::Display, time::Duration};
+
+use serde::Serialize;
+use tailfold_client::ClusterStatus;
+use tailfold_protocol::{
+    GroupId, NodeId, deployment::MigrationVerdict, replication::ReplicaStatus, shard::WorkloadInfo,
+};
+
+use super::{Counts, WorkloadReport};
+
+/// Longer than a takeover or an election.
+const STALL_THRESHOLD: Duration = Duration::from_secs(2);
+const LOW_DISK_BYTES: u64 = 2 << 30;
+const MAX_LISTED_ITEM_COUNT: usize = 8;
+const START_AGENT_ACTION: &str = "Start an agent, or check that the log nodes can connect to the \
+     agents' addresses. Saved inputs are processed as soon as one agent answers.";
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, utoipa::ToSchema)]
+pub struct Problem {
+    pub cause: String,
+    pub action: String,
+}
+
+impl Problem {
+    fn new(cause: impl Into<String>, action: impl Into<String>) -> Self {
+        Self { cause: cause.into(), action: action.into() }
+    }
+}
+
+pub(super) fn diagnose_workload(info: &WorkloadInfo, stall: Duration) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    let waiting_count = info.input_tail.0 - info.position.next_input_offset.0;
+    match info.owner {
+        None if waiting_count > 0 => {
+            problems.push(Problem::new("No agent holds a lease on the workload's shard.", START_AGENT_ACTION));
+        }
+        Some(owner) if stall >= STALL_THRESHOLD => problems.push(Problem::new(
+            format!("The owner {owner} has committed no step for {} s.", stall.as_secs()),
+            format!(
+                "Read the log of {owner}. It may be down, overloaded, or restoring the workload, which replays {} \
+                 inputs after the snapshot. Restarting it is safe, and so is adding agents.",
+                info.position.next_input_offset.0 - info.snapshot_offset.0
+            ),
+        )),
+        _ => {}
+    }
+    let last_verdict = info
+        .boundaries
+        .iter()
+        .rev()
+        .find_map(|boundary| Some((boundary.deployment, boundary.verdict.as_ref()?)));
+    if let Some((deployment, MigrationVerdict::Failed { reason })) = last_verdict {
+        problems.push(Problem::new(
+            format!("The migration to deployment {deployment} failed, so an older module runs: {reason}"),
+            "Fix export_state or import_state, check the module with `tailfold deploy --dry-run`, and deploy it.",
+        ));
+    }
+    problems
+}
+
+/// Explains why `shard` does not answer.
+pub(super) fn diagnose_shard(status: &ClusterStatus, shard: GroupId) -> Problem {
+    let placement = &status.cluster_map.shards[shard.0 as usize].replicas;
+    let mut replicas = placement.clone();
+    replicas.sort();
+    let is_reachable = |node: &NodeId| status.log_nodes.get(node).is_some_and(Result::is_ok);
+    let unreachable: Vec<_> = replicas.iter().filter(|node| !is_reachable(node)).collect();
+    let unconfirmed: Vec<_> = list_replicas(status)
+        .filter(|(_, replica)| replica.group == shard && replica.unconfirmed_reason.is_some())
+        .map(|(node, _)| node)
+        .collect();
+    let usable_count = replicas.len().saturating_sub(unreachable.len() + unconfirmed.len());
+    if usable_count > replicas.len() / 2 {
+        return Problem::new(
+            "A majority of the replicas is up, but no leader answers.",
+            "Retry, because an election takes about a second. If it persists, check the network between the log nodes.",
+        );
+    }
+    let mut cause = format!("Only {usable_count} of {} replicas can vote.", replicas.len());
+    if !unreachable.is_empty() {
+        cause += &format!(" Unreachable: {}.", format_list(&unreachable));
+    }
+    if !unconfirmed.is_empty() {
+        cause +=
+            &format!(" Not yet proven current after a restart: {}.", format_list(&unconfirmed));
+    }
+    if unreachable.is_empty() {
+        return Problem::new(
+            cause,
+            "Wait for the replicas to compare their logs, and check the network between them.",
+        );
+    }
+    let action = format!(
+        "Restart {} or restore the network; no saved input is lost. If that is impossible, follow \"Lost majority\" \
+         in docs/operations.md.",
+        format_list(&unreachable)
+    );
+    Problem::new(cause, action)
+}
+
+/// Returns the cluster's problems, most severe first.
+pub(super) fn diagnose_cluster(
+    status: &ClusterStatus,
+    totals: &Counts,
+    lagging_workloads: &[WorkloadReport],
+) -> Vec<Problem> {
+    let mut shards_by_problem = BTreeMap::<Problem, Vec<GroupId>>::new();
+    for (shard, answer) in status.cluster_map.list_shards().zip(&status.shards) {
+        let problem = match answer {
+            Err(_) => diagnose_shard(status, shard),
+            Ok(answer)
+                if answer.agents.is_empty()
+                    && answer.input_count > answer.processed_input_count =>
+            {
+                Problem::new("Inputs are waiting, and no agent holds a lease.", START_AGENT_ACTION)
+            }
+            Ok(_) => continue,
+        };
+        shards_by_problem.entry(problem).or_default().push(shard);
+    }
+    let mut problems: Vec<_> = shards_by_problem
+        .into_iter()
+        .map(|(problem, shards)| {
+            Problem::new(
+                format!("Stalled shards: {}. {}", format_list(&shards), problem.cause),
+                problem.action,
+            )
+        })
+        .collect();
+    if totals.divergence_count > 0 {
+        problems.push(Problem::new(
+            format!("Agents disagreed with the committed history {} times.", totals.divergence_count),
+            "Run `tailfold verify` on each application, and find the faulty machine in the agents' logs.",
+        ));
+    }
+    let is_stalled = |workload: &&WorkloadReport| {
+        workload.owner.is_some() && u128::from(workload.stall_ms) >= STALL_THRESHOLD.as_millis()
+    };
+    if let Some(workload) = lagging_workloads.iter().find(is_stalled) {
+        problems.push(Problem::new(
+            format!(
+                "Workload {:?} of {} has made no progress for {} s.",
+                workload.key,
+                workload.app,
+                workload.stall_ms / 1000
+            ),
+            "Run `tailfold status APP KEY` for each lagging workload.",
+        ));
+    }
+    problems.extend(status.log_nodes.keys().flat_map(|node| diagnose_log_node(status, *node)));
+    problems
+}
+
+fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
+    let Ok(answer) = &status.log_nodes[&node] else {
+        let action =
+            "Restart it. If its machine is gone, follow \"Dead node\" in docs/operations.md.";
+        return vec![Problem::new(format!("{node} does not answer."), action)];
+    };
+    let mut problems = Vec::new();
+    let available_bytes = answer.lanes.iter().map(|lane| lane.available_disk_bytes).min();
+    if let Some(available_bytes) = available_bytes.filter(|bytes| *bytes < LOW_DISK_BYTES) {
+        problems.push(Problem::new(
+            format!(
+                "{node} has {} MiB of free disk. A full disk refuses new inputs.",
+                available_bytes >> 20
+            ),
+            "Free or add space; follow \"Full disk\" in docs/operations.md.",
+        ));
+    }
+    let replicas = answer.lanes.iter().flat_map(|lane| &lane.replicas);
+    let reasons: Vec<_> =
+        replicas.filter_map(|replica| replica.unconfirmed_reason.as_ref()).collect();
+    if let Some(reason) = reasons.first() {
+        problems.push(Problem::new(
+            format!("{} replicas on {node} do not vote yet.", reasons.len()),
+            *reason,
+        ));
+    }
+    problems
+}
+
+/// Returns every replica on the log nodes that answered.
+pub(super) fn list_replicas(
+    status: &ClusterStatus,
+) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
+    status.log_nodes.iter().flat_map(|(node, answer)| {
+        let lanes = answer.iter().flat_map(|answer| &answer.lanes);
+        lanes.flat_map(|lane| &lane.replicas).map(|replica| (*node, replica))
+    })
+}
+
+fn format_list(items: &[impl Display]) -> String {
+    let names: Vec<_> = items.iter().take(MAX_LISTED_ITEM_COUNT).map(ToString::to_string).collect();
+    match items.len() - names.len() {
+        0 => names.join(", "),
+        omitted_count => format!("{} and {omitted_count} more", names.join(", ")),
+    }
+}

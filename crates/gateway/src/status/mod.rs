@@ -1,0 +1,14 @@
+//! Reports on the cluster and its workloads, with the cause of each problem and what to do.
+
+mod cluster;
+mod diagnosis;
+mod series;
+mod workload;
+
+pub use cluster::{
+    AgentReport, ApplicationReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport,
+    fetch_cluster_report, list_application_reports,
+};
+pub use diagnosis::Problem;
+pub(crate) use series::render_cluster_metrics;
+pub use workload::{WorkloadReport, fetch_workload_report, list_workload_reports};

@@ -1,0 +1,121 @@
+//! The cluster report as Prometheus series.
+//!
+//! The counters come from replicated state, so they survive restarts and leader changes. A shard
+//! that does not answer has only `tailfold_shard_up`. Labels are shard ids and log node ids.
+
+use std::fmt::{Display, Write};
+
+use super::{ClusterReport, Counts, NodeState, ShardReport};
+
+type GetValue = fn(&ShardReport, &Counts) -> f64;
+
+/// The name, the help text and the value of each per-shard family. A `_total` is a counter.
+const SHARD_FAMILIES: [(&str, &str, GetValue); 12] = [
+    ("inputs_total", "Saved inputs.", |_, counts| counts.input_count as f64),
+    ("outputs_total", "Committed outputs.", |_, counts| counts.output_count as f64),
+    ("rejections_total", "Rejected inputs.", |_, counts| counts.rejection_count as f64),
+    ("refused_steps_total", "Steps whose condition failed.", |_, counts| {
+        counts.refused_step_count as f64
+    }),
+    ("divergences_total", "Steps with another chain hash.", |_, counts| {
+        counts.divergence_count as f64
+    }),
+    ("failed_migrations_total", "Failed state migrations.", |_, counts| {
+        counts.failed_migration_count as f64
+    }),
+    ("workloads", "Workloads.", |_, counts| counts.workload_count as f64),
+    ("waiting_inputs", "Saved inputs not yet processed.", |_, counts| {
+        counts.waiting_input_count as f64
+    }),
+    ("agents", "Agents that hold a lease.", |shard, _| shard.agent_count as f64),
+    ("stall_seconds", "The longest current stall of a workload.", |shard, _| {
+        shard.max_stall_ms as f64 / 1000.0
+    }),
+    ("snapshot_lag_inputs", "The most inputs after a latest snapshot.", |shard, _| {
+        shard.max_snapshot_lag as f64
+    }),
+    ("snapshot_age_seconds", "The age of the oldest outdated snapshot.", |shard, _| {
+        shard.oldest_snapshot_age_ms as f64 / 1000.0
+    }),
+];
+
+#[derive(Default)]
+struct Exposition {
+    text: String,
+    family: String,
+}
+
+impl Exposition {
+    fn start_family(&mut self, name: &str, kind: &str, help: &str) {
+        self.family = format!("tailfold_{name}");
+        let _ = writeln!(self.text, "# HELP {0} {help}\n# TYPE {0} {kind}", self.family);
+    }
+
+    fn write_sample(&mut self, suffix: &str, labels: impl Display, value: impl Display) {
+        let _ = writeln!(self.text, "{}{suffix}{{{labels}}} {value}", self.family);
+    }
+}
+
+pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
+    let mut exposition = Exposition::default();
+    let shards: Vec<_> =
+        report.shards.iter().map(|shard| (format!("shard=\"{}\"", shard.id), shard)).collect();
+    exposition.start_family("shard_up", "gauge", "Whether the shard's leader answers.");
+    for (labels, shard) in &shards {
+        exposition.write_sample("", labels, u8::from(shard.counts.is_some()));
+    }
+    for (name, help, get_value) in SHARD_FAMILIES {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        exposition.start_family(&format!("shard_{name}"), kind, help);
+        for (labels, shard) in &shards {
+            if let Some(counts) = &shard.counts {
+                exposition.write_sample("", labels, get_value(shard, counts));
+            }
+        }
+    }
+    exposition.start_family(
+        "shard_latency_seconds",
+        "histogram",
+        "From an input's timestamp to the commit of its outputs.",
+    );
+    for (labels, shard) in shards.iter().filter(|(_, shard)| shard.counts.is_some()) {
+        write_latency(&mut exposition, labels, &shard.latency_counts, &report.latency_bounds_ms);
+    }
+    exposition.start_family("log_node_up", "gauge", "Whether the log node answers.");
+    for node in &report.log_nodes {
+        exposition.write_sample(
+            "",
+            format_args!("node=\"{}\"", node.id),
+            u8::from(node.state != NodeState::Unreachable),
+        );
+    }
+    exposition.start_family(
+        "log_node_disk_available_bytes",
+        "gauge",
+        "The free space of the data directory.",
+    );
+    for node in &report.log_nodes {
+        if let Some(bytes) = node.available_disk_bytes {
+            exposition.write_sample("", format_args!("node=\"{}\"", node.id), bytes);
+        }
+    }
+    exposition.text
+}
+
+/// Writes every second bucket, so bounds double. The last input bucket has no upper bound. The
+/// shards keep no sum, so there is no `_sum` series.
+fn write_latency(exposition: &mut Exposition, labels: &str, counts: &[u64], bounds_ms: &[f64]) {
+    let mut total_count = 0;
+    for (index, (count, bound_ms)) in counts.iter().zip(bounds_ms).enumerate() {
+        total_count += count;
+        if index % 2 == 0 {
+            exposition.write_sample(
+                "_bucket",
+                format_args!("{labels},le=\"{:.4}\"", bound_ms / 1000.0),
+                total_count,
+            );
+        }
+    }
+    exposition.write_sample("_bucket", format_args!("{labels},le=\"+Inf\""), total_count);
+    exposition.write_sample("_count", labels, total_count);
+}
