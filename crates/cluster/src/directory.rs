@@ -183,7 +183,7 @@ impl ClusterDirectory {
 }
 
 fn prepare_data_directory(config: &NodeConfig) -> Result<(), ClusterError> {
-    Ok::<(), String>(()) // TODO tailfold_log::prepare_data_directory(config)
+    tailfold_log::prepare_data_directory(config)
         .map_err(|error| ClusterError::Bootstrap { node: config.id, cause: error.to_string() })
 }
 

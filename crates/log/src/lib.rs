@@ -1,7 +1,21 @@
 //! The replicated log node.
+//!
+//! A node runs several [`Lane`]s. A lane hosts one replica of each of its groups; a replica pairs
+//! Raft with a [`service::Service`], which is a shard or the metadata group.
 
+mod consensus;
+mod controller;
 pub mod dispatch;
+mod lane;
 pub mod metadata;
+mod replica;
 mod request;
+mod server;
 pub mod service;
 pub mod shard;
+
+pub use lane::Lane;
+pub use server::{
+    LogConfig, NodeError, REPLICATION_FORMAT_VERSION, ReplicationConfig, Resources,
+    get_group_directory, open_lanes, prepare_data_directory, run_node, write_bootstrap_marker,
+};

@@ -72,7 +72,7 @@ impl Context<'_> {
 }
 
 /// The replicated state of one group and the handling of its requests.
-pub trait Service {
+pub trait Service: Send {
     /// Applies a committed entry that a service proposed. Entries arrive in index order. After an
     /// error the lane drops the service and restores it from a checkpoint.
     fn apply_entry(
@@ -84,6 +84,9 @@ pub trait Service {
 
     /// Returns the group's store. The lane seals and polls it.
     fn get_store(&mut self) -> &mut GroupStore;
+
+    /// Discards the service's state, so that a checkpoint can replace it.
+    fn into_store(self: Box<Self>) -> GroupStore;
 
     /// Returns the applied cluster map if this is the metadata group.
     fn get_cluster_map(&self) -> Option<&Arc<ClusterMap>> {

@@ -54,6 +54,8 @@ pub enum Request {
     GetLaneStatus,
     /// Makes this node's unconfirmed replica of the group trust its disk. Can lose data.
     ForceConfirm,
+    /// Makes this node's replica the only voter of a group whose majority is lost. Can lose data.
+    ForceSoleVoter,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,11 +1,236 @@
 //! Messages between the replicas of a group, and their status.
 
+use std::{fmt, time::Duration};
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, LogIndex, NodeId, Term};
+use crate::{GroupId, LogIndex, NodeId, Role, Term, Timestamp};
+
+/// A member of a Raft group. A node that lost a group's data rejoins with a new incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId {
+    pub node_index: u32,
+    /// Never 0.
+    pub incarnation: u32,
+}
+
+impl ReplicaId {
+    /// The incarnation of the replicas that a cluster is created with. Later ones are random.
+    pub const INITIAL_INCARNATION: u32 = 1;
+
+    pub fn get_node(self) -> NodeId {
+        NodeId::new(Role::Log, self.node_index)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{:x}", self.get_node(), self.incarnation)
+    }
+}
+
+/// The position of an entry. Of two logs, the one with the greater last position is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+/// Orders the memberships of one group. The default precedes every real membership.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MembershipVersion {
+    /// The number of times that an operator replaced the membership after a lost majority.
+    pub override_count: u32,
+    /// The index of the entry that set the membership.
+    pub index: LogIndex,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub version: MembershipVersion,
+    pub voters: Vec<ReplicaId>,
+    pub learners: Vec<ReplicaId>,
+}
+
+impl Membership {
+    pub fn list_members(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn has_member(&self, replica: ReplicaId) -> bool {
+        self.list_members().any(|member| member == replica)
+    }
+
+    pub fn get_majority_count(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ReplicationMessage {}
+pub enum ReplicationMessage {
+    /// Everything that one lane has for the same lane of one peer.
+    Batch {
+        health: NodeHealth,
+        /// Whether the sender needs the connection, so that the receiver must keep it alive.
+        is_link_needed: bool,
+        messages: Vec<(GroupId, GroupMessage)>,
+    },
+    /// On a connection of its own.
+    Transfer(TransferMessage),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NodeHealth {
+    pub wall_time: Timestamp,
+    pub map_version: u64,
+    /// The recent latency of the lane's WAL writes.
+    pub write_latency: Duration,
+    pub is_disk_full: bool,
+    pub is_stopping: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Raft {
+        /// The sender's generation, which increases with each comparison.
+        generation: u64,
+        message: RaftMessage,
+    },
+    /// From an unconfirmed replica, which proposes `generation` as its next one.
+    Compare { replica: ReplicaId, generation: u64, nonce: u64 },
+    /// The reply to `Compare`.
+    Summary { nonce: u64, summary: ReplicaSummary },
+    /// Refuses a `Compare` or a Raft message, because `replica` has already used `generation`.
+    Fenced { replica: ReplicaId, generation: u64 },
+    /// From a replica that has no contact with a leader. Asks to be added as a learner.
+    Join { replica: ReplicaId, version: MembershipVersion },
+    /// A leader's reply to a `Join` from a node that should delete its replica.
+    Removed { membership: Membership },
+    /// Asks the leader for a seal entry at or after `index`.
+    RequestSeal { index: LogIndex },
+    /// From the leader of a group to the metadata group's replicas.
+    Report { subject: GroupId, report: GroupReport },
+}
+
+/// What a node knows about a group. The default stands for a node without data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub term: Term,
+    pub last_position: LogPosition,
+    /// The version of the applied membership.
+    pub version: MembershipVersion,
+    /// The voters of the applied membership and of every later one in the log.
+    pub voters: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupReport {
+    pub voters: Vec<NodeId>,
+    /// The size of the applied entries, averaged over about ten seconds.
+    pub bytes_per_second: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: Term,
+    pub body: RaftBody,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RaftBody {
+    Append {
+        previous: LogPosition,
+        entries: Vec<LogEntry>,
+        commit_index: LogIndex,
+    },
+    /// `rejection_hint` is the follower's last position that can match, if `index` did not.
+    AppendResponse {
+        index: LogIndex,
+        rejection_hint: Option<LogPosition>,
+    },
+    Heartbeat {
+        commit_index: LogIndex,
+        barrier_id: Option<u64>,
+    },
+    HeartbeatResponse {
+        barrier_id: Option<u64>,
+        status: FollowerStatus,
+    },
+    Vote {
+        kind: VoteKind,
+        last_position: LogPosition,
+        committed: LogPosition,
+    },
+    VoteResponse {
+        is_pre_vote: bool,
+        is_granted: bool,
+        committed: LogPosition,
+    },
+    /// The leader no longer holds the entries up to `position`, so a follower that lacks them
+    /// must fetch a checkpoint.
+    Compacted {
+        position: LogPosition,
+    },
+    TimeoutNow,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VoteKind {
+    PreVote,
+    Election,
+    /// An election that the leader requested, so that voters ignore their leader's lease.
+    Transfer,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    /// The follower could serve requests at once if it became the leader.
+    pub can_lead: bool,
+    /// The follower holds too many unapplied entries and discards further ones.
+    pub is_backlogged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub term: Term,
+    pub kind: EntryKind,
+    pub data: Bytes,
+}
+
+/// The discriminants are stored in the WAL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// A command of the group's service, or a new leader's empty entry.
+    Command = 0,
+    /// An encoded [`Membership`].
+    Membership = 1,
+    /// Makes every replica write a checkpoint at this index.
+    Seal = 2,
+}
+
+/// A replica fetches a peer's checkpoint, one request at a time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TransferMessage {
+    /// Requests the manifest of a checkpoint at or after `min_index`.
+    Begin {
+        group: GroupId,
+        min_index: LogIndex,
+    },
+    Manifest(Bytes),
+    /// The peer has no such checkpoint yet, and has asked for one.
+    NotReady,
+    ReadPiece {
+        file_index: u32,
+        piece_index: u32,
+    },
+    Piece(Bytes),
+    Refused {
+        reason: String,
+    },
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LaneStatus {
@@ -22,4 +247,6 @@ pub struct ReplicaStatus {
     pub applied_index: LogIndex,
     /// Why the replica neither votes nor answers, and what resolves it. `None` when confirmed.
     pub unconfirmed_reason: Option<String>,
+    /// A damaged file that the replica is fetching from a peer.
+    pub corruption: Option<String>,
 }

@@ -31,7 +31,7 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
         tailfold_gateway::install_exporter(&config)?;
     }
     match role {
-        Role::Log => drop(config), // TODO tailfold_log::run_node(config)?,
+        Role::Log => tailfold_log::run_node(config)?,
         Role::Agent => tailfold_agent::run_node(config)?,
         Role::Gateway => tailfold_gateway::run_node(config)?,
         Role::Client => bail!("{id} is a client and cannot be run"),

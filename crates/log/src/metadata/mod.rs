@@ -242,6 +242,10 @@ impl Service for Metadata {
         Ok(())
     }
 
+    fn into_store(self: Box<Self>) -> GroupStore {
+        self.store
+    }
+
     fn get_store(&mut self) -> &mut GroupStore {
         &mut self.store
     }

@@ -73,6 +73,10 @@ impl Service for Shard {
         result
     }
 
+    fn into_store(self: Box<Self>) -> GroupStore {
+        self.store
+    }
+
     fn get_store(&mut self) -> &mut GroupStore {
         &mut self.store
     }

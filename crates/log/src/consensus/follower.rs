@@ -1,0 +1,104 @@
+//! The election timer, and the changes of identity that the restart rule requires.
+
+use raft::{StateRole, eraftpb::MessageType};
+use rand::{RngExt, rngs::Xoshiro256PlusPlus};
+use tailfold_protocol::{
+    NodeId, Term,
+    replication::{Membership, MembershipVersion, ReplicaId},
+};
+
+use super::{LEASE_TICKS, RaftNode, wire::encode_replica_id};
+
+/// With 50 ms ticks, an election starts 300 to 500 ms after the leader's last message.
+const MAX_ELECTION_TIMEOUT_TICKS: usize = 10;
+
+/// Whether a replica that is not the leader may start an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Candidacy {
+    Barred,
+    Normal,
+    /// The preferred leader campaigns without a timeout until it first sees a leader. Pre-vote
+    /// makes that harmless if one exists.
+    Preferred,
+}
+
+impl RaftNode {
+    /// Advances the timers by one tick.
+    pub fn tick(&mut self, candidacy: Candidacy, random: &mut Xoshiro256PlusPlus) {
+        if self.is_leader() {
+            (self.leaderless_ticks, self.has_seen_leader) = (0, true);
+            return self.tick_leader();
+        }
+        self.leaderless_ticks += 1;
+        self.raft.election_elapsed += 1;
+        // Each leader message and each campaign resets the timer, so each wait has a new timeout.
+        if self.raft.election_elapsed == 1 || self.election_timeout_ticks == 0 {
+            self.election_timeout_ticks =
+                random.random_range(LEASE_TICKS + 1..=MAX_ELECTION_TIMEOUT_TICKS);
+        }
+        let is_eager = candidacy == Candidacy::Preferred
+            && !self.has_seen_leader
+            && self.raft.state != StateRole::Candidate;
+        if !is_eager && self.raft.election_elapsed < self.election_timeout_ticks {
+            return;
+        }
+        // A sole voter wins at once, and a new leader's log must be durable.
+        let is_log_durable = self.raft.raft_log.persisted == self.raft.raft_log.last_index();
+        if candidacy != Candidacy::Barred && self.is_voter() && is_log_durable {
+            self.raft.election_elapsed = 0;
+            self.step_local_message(MessageType::MsgHup, self.raft.id);
+        } else if !is_eager {
+            self.raft.leader_id = raft::INVALID_ID;
+        }
+    }
+
+    /// Returns the ticks since the last contact with a leader, or `None` if there was none yet.
+    pub fn get_leaderless_ticks(&self) -> Option<usize> {
+        self.has_seen_leader.then_some(self.leaderless_ticks)
+    }
+
+    /// Reports that messages to and from `node` were lost with their connection.
+    pub fn handle_disconnection(&mut self, node: NodeId) {
+        let followers = self.followers.keys().filter(|follower| follower.get_node() == node);
+        for follower in followers.copied().collect::<Vec<_>>() {
+            self.step_local_message(MessageType::MsgUnreachable, encode_replica_id(follower));
+        }
+        // The leader's process has probably exited. If not, the other voters refuse the pre-vote.
+        if self.get_leader() == Some(node) {
+            self.raft.election_elapsed = self.raft.election_elapsed.max(LEASE_TICKS);
+        }
+    }
+
+    pub fn step_down(&mut self) {
+        if self.raft.state != StateRole::Follower {
+            self.raft.become_follower(self.raft.r.term, raft::INVALID_ID);
+            self.reconcile_followers();
+        }
+    }
+
+    /// Treats every term up to `term` as one in which this replica has already voted.
+    pub fn forfeit_votes(&mut self, term: Term) {
+        self.raft.become_follower(self.raft.r.term.max(term.0), raft::INVALID_ID);
+        self.raft.vote = self.raft.id;
+    }
+
+    /// Continues as another replica. The log is kept: any state of a follower is a valid state for
+    /// a new learner, which has made no promises.
+    pub fn change_replica_id(&mut self, replica: ReplicaId) {
+        self.step_down();
+        self.raft.id = encode_replica_id(replica);
+        self.raft.vote = raft::INVALID_ID;
+        self.raft.post_conf_change();
+    }
+
+    /// Makes this replica the only voter, in memory. Once it leads, it replicates that membership.
+    pub fn override_membership(&mut self) {
+        self.step_down();
+        let version = MembershipVersion {
+            override_count: self.membership.version.override_count + 1,
+            index: self.get_log().get_last_position().index,
+        };
+        let voters = vec![self.get_replica_id()];
+        self.set_membership(Membership { version, voters, learners: Vec::new() });
+    }
+}

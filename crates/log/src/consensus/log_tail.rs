@@ -1,0 +1,209 @@
+//! The suffix of a Raft log that is held in memory.
+//!
+//! It holds every unapplied entry and a bounded number of applied ones. A follower that needs older
+//! entries fetches a checkpoint, so a leader never reads its WAL while it runs.
+
+use std::collections::VecDeque;
+
+use raft::{
+    GetEntriesContext, RaftState, StorageError,
+    eraftpb::{Entry, Snapshot},
+};
+use tailfold_protocol::{
+    LogIndex, Term,
+    replication::{LogEntry, LogPosition},
+};
+
+use super::wire::decode_entry;
+
+/// The memory that an entry occupies apart from its data.
+const ENTRY_OVERHEAD_BYTES: u64 = 96;
+
+#[derive(Default)]
+pub struct LogTail {
+    /// The position before the first entry.
+    base: LogPosition,
+    /// Each entry with the total size of the log through it, from an arbitrary origin.
+    entries: VecDeque<(LogEntry, u64)>,
+    base_offset: u64,
+}
+
+impl LogTail {
+    pub fn new(base: LogPosition) -> Self {
+        Self { base, ..Self::default() }
+    }
+
+    pub fn get_base(&self) -> LogPosition {
+        self.base
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        let term = self.entries.back().map_or(self.base.term, |(entry, _)| entry.term);
+        LogPosition { term, index: self.base.index + self.entries.len() as u64 }
+    }
+
+    pub fn get_entry(&self, index: LogIndex) -> Option<&LogEntry> {
+        let position = index.0.checked_sub(self.base.index.0 + 1)?;
+        self.entries.get(position as usize).map(|(entry, _)| entry)
+    }
+
+    pub fn get_term(&self, index: LogIndex) -> Option<Term> {
+        if index == self.base.index {
+            return Some(self.base.term);
+        }
+        self.get_entry(index).map(|entry| entry.term)
+    }
+
+    /// Returns the number of held entries up to `index`.
+    fn count_entries_through(&self, index: LogIndex) -> usize {
+        (index.0.saturating_sub(self.base.index.0) as usize).min(self.entries.len())
+    }
+
+    pub fn list_entries_after(&self, index: LogIndex) -> impl Iterator<Item = &LogEntry> {
+        self.entries.range(self.count_entries_through(index)..).map(|(entry, _)| entry)
+    }
+
+    fn get_end_offset(&self, entry_count: usize) -> u64 {
+        entry_count.checked_sub(1).map_or(self.base_offset, |last| self.entries[last].1)
+    }
+
+    /// Returns the size of the held entries after `index`.
+    pub fn count_bytes_after(&self, index: LogIndex) -> u64 {
+        self.get_end_offset(self.entries.len())
+            - self.get_end_offset(self.count_entries_through(index))
+    }
+
+    /// Replaces the entries from `first_index` on, which must not leave a gap.
+    pub fn replace_suffix(
+        &mut self,
+        first_index: LogIndex,
+        entries: impl Iterator<Item = LogEntry>,
+    ) {
+        let valid_range = self.base.index + 1..=self.get_last_position().index + 1;
+        assert!(valid_range.contains(&first_index), "{first_index} is outside {valid_range:?}");
+        self.entries.truncate((first_index.0 - self.base.index.0 - 1) as usize);
+        let mut offset = self.get_end_offset(self.entries.len());
+        for entry in entries {
+            offset += entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+            self.entries.push_back((entry, offset));
+        }
+    }
+
+    /// Drops the oldest entry while the size of the entries from it through `through_index` exceeds
+    /// `get_limit_bytes` of its index.
+    pub fn compact(&mut self, through_index: LogIndex, get_limit_bytes: impl Fn(LogIndex) -> u64) {
+        let end_offset = self.get_end_offset(self.count_entries_through(through_index));
+        while end_offset - self.base_offset > get_limit_bytes(self.base.index + 1) {
+            self.drop_first_entry();
+        }
+    }
+
+    fn drop_first_entry(&mut self) {
+        let (entry, end_offset) = self.entries.pop_front().expect("the log holds an entry");
+        self.base = LogPosition { term: entry.term, index: self.base.index + 1 };
+        self.base_offset = end_offset;
+    }
+
+    /// Makes `position` the base. Keeps the entries after it, and returns true, if the log
+    /// contains it. Otherwise drops every entry.
+    pub fn move_base(&mut self, position: LogPosition) -> bool {
+        if self.get_term(position.index) != Some(position.term) {
+            *self = Self::new(position);
+            return false;
+        }
+        while self.base != position {
+            self.drop_first_entry();
+        }
+        true
+    }
+}
+
+impl raft::Storage for LogTail {
+    /// `RaftNode` sets the hard state and the membership after construction.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::default())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base.index.0 {
+            return Err(StorageError::Compacted.into());
+        }
+        let limit_bytes = max_size.into().unwrap_or(u64::MAX);
+        let mut size_bytes = 0;
+        let entries = (low..high).zip(self.list_entries_after(LogIndex(low - 1)));
+        let entries = entries.take_while(|(index, entry)| {
+            size_bytes += entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+            *index == low || size_bytes <= limit_bytes
+        });
+        Ok(entries.map(|(index, entry)| decode_entry(index, entry.clone())).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let term = self.get_term(LogIndex(index)).ok_or(StorageError::Unavailable)?;
+        Ok(term.0)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_position().index.0)
+    }
+
+    /// Only the position is sent, as `RaftBody::Compacted`.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        let mut snapshot = Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.index, metadata.term) = (self.base.index.0, self.base.term.0);
+        Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::replication::EntryKind;
+
+    use super::*;
+
+    fn create_position(term: u64, index: u64) -> LogPosition {
+        LogPosition { term: Term(term), index: LogIndex(index) }
+    }
+
+    /// Returns a log with base (1, 1) and one entry of 100 bytes for each term.
+    fn create_log(terms: &[u64]) -> LogTail {
+        let mut log = LogTail::new(create_position(1, 1));
+        let create_entry = |term: &u64| LogEntry {
+            term: Term(*term),
+            kind: EntryKind::Command,
+            data: vec![0; 100 - ENTRY_OVERHEAD_BYTES as usize].into(),
+        };
+        log.replace_suffix(LogIndex(2), terms.iter().map(create_entry));
+        log
+    }
+
+    #[test]
+    fn compaction_keeps_unapplied_entries_and_the_limit() {
+        let mut log = create_log(&[2; 10]);
+        log.compact(LogIndex(8), |_| 250);
+        assert_eq!(log.get_base(), create_position(2, 6));
+        log.compact(LogIndex(8), |_| 0);
+        assert_eq!(log.get_base(), create_position(2, 8));
+        assert_eq!(log.count_bytes_after(LogIndex(0)), 300);
+    }
+
+    #[test]
+    fn moving_the_base_keeps_only_a_matching_suffix() {
+        let mut log = create_log(&[2, 2, 3, 3]);
+        assert!(log.move_base(create_position(2, 3)));
+        assert_eq!(log.get_last_position(), create_position(3, 5));
+        assert!(!log.move_base(create_position(4, 4)));
+        assert_eq!(log.get_last_position(), create_position(4, 4));
+    }
+}

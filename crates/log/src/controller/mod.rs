@@ -1,0 +1,72 @@
+//! Decides where groups should run. It acts only on the node that leads the metadata group.
+//!
+//! The controller only edits placements in the cluster map; each group's leader then moves its own
+//! membership. It keeps no durable state, and a wrong decision costs data movement, never data.
+
+mod planner;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_protocol::{
+    GroupId, MonotonicTime, NodeId, Role, metadata::Change, replication::GroupReport,
+};
+
+use self::planner::{NodeCondition, Observation, plan_placement};
+use crate::lane::LaneState;
+
+/// The controller makes one change per interval at most.
+const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
+/// Reports arrive every second. A group without a recent one has no leader.
+const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Controller {
+    reports: BTreeMap<GroupId, (GroupReport, MonotonicTime)>,
+    /// When each log node was last heard, or first missed. Empty unless this node leads.
+    last_contacts: BTreeMap<NodeId, MonotonicTime>,
+    next_planning_at: MonotonicTime,
+}
+
+impl Controller {
+    pub fn handle_report(&mut self, now: MonotonicTime, group: GroupId, report: GroupReport) {
+        self.reports.insert(group, (report, now));
+    }
+
+    /// Returns the next change to propose, if one is due.
+    pub fn tick(&mut self, lane: &LaneState, is_leading: bool) -> Option<Change> {
+        let now = lane.now.monotonic;
+        if !is_leading {
+            self.last_contacts.clear();
+            self.next_planning_at = now + REPORT_LIFETIME;
+        }
+        if now < self.next_planning_at {
+            return None;
+        }
+        self.next_planning_at = now + PLANNING_INTERVAL;
+        self.reports.retain(|_, (_, at)| now.duration_since(*at) < REPORT_LIFETIME);
+        self.last_contacts.retain(|node, _| lane.map.nodes.contains_key(node));
+        let conditions = lane.map.list_nodes(Role::Log).map(|(node, info)| {
+            let health = lane.peers.get_health(node);
+            let last_contact = self.last_contacts.entry(node).or_insert(now);
+            if health.is_some() {
+                *last_contact = now;
+            }
+            let is_dead = now.duration_since(*last_contact) >= lane.get_config().dead_node_timeout;
+            let condition = match health {
+                _ if is_dead || info.is_draining => NodeCondition::Leaving,
+                Some(it) if !it.is_disk_full && !it.is_stopping => NodeCondition::Healthy,
+                _ => NodeCondition::Impaired,
+            };
+            (node, condition)
+        });
+        let observation = Observation {
+            map: &lane.map,
+            conditions: conditions.collect(),
+            reports: self.reports.iter().map(|(group, (report, _))| (*group, report)).collect(),
+        };
+        let (group, placement) = plan_placement(&observation)?;
+        let replicas: Vec<_> = placement.replicas.iter().map(NodeId::to_string).collect();
+        tracing::info!(%group, ?replicas, "changing a placement");
+        Some(Change::SetPlacements(vec![(group, placement)]))
+    }
+}

@@ -1,0 +1,214 @@
+//! The choice of the next placement change, as a pure function of an observation.
+//!
+//! In order of priority: give each group its replica count on nodes that stay, spread each group
+//! over zones, balance replicas, and balance leaders. A group weighs one, plus its load relative
+//! to the mean. A balancing move must shrink an imbalance that exceeds a tolerance, so planning
+//! converges and does not follow noise.
+
+use std::collections::BTreeMap;
+
+use tailfold_protocol::{
+    GroupId, NodeId,
+    cluster::{ClusterMap, GroupPlacement},
+    replication::GroupReport,
+};
+
+/// The number of groups that may be copying data at once.
+const MAX_REPAIR_MOVES: usize = 4;
+const MAX_BALANCING_MOVES: usize = 2;
+/// Differences in load are ignored in a cluster whose groups are far below this rate.
+const MIN_MEAN_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+/// The tolerated differences between two nodes, relative to the mean.
+const REPLICA_TOLERANCE: f64 = 0.15;
+const LEADER_TOLERANCE: f64 = 0.35;
+/// A move needs a difference of this many times the group's weight.
+const MIN_GAIN_FACTOR: f64 = 1.25;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeCondition {
+    Healthy,
+    /// Silent, stopping or out of space: it keeps its replicas and receives no more.
+    Impaired,
+    /// Draining or dead.
+    Leaving,
+}
+
+pub struct Observation<'a> {
+    pub map: &'a ClusterMap,
+    pub conditions: BTreeMap<NodeId, NodeCondition>,
+    /// The groups that have a leader.
+    pub reports: BTreeMap<GroupId, &'a GroupReport>,
+}
+
+struct Group<'a> {
+    id: GroupId,
+    replicas: &'a [NodeId],
+    weight: f64,
+    /// The voters differ from the placement.
+    is_moving: bool,
+}
+
+struct Planner<'a> {
+    observation: &'a Observation<'a>,
+    groups: Vec<Group<'a>>,
+    healthy_nodes: Vec<NodeId>,
+    replica_loads: BTreeMap<NodeId, f64>,
+    leader_loads: BTreeMap<NodeId, f64>,
+}
+
+type Move = (GroupId, Vec<NodeId>);
+
+pub fn plan_placement(observation: &Observation<'_>) -> Option<(GroupId, GroupPlacement)> {
+    let planner = Planner::new(observation);
+    let moving_count = planner.groups.iter().filter(|group| group.is_moving).count();
+    let is_stable = observation.reports.len() > observation.map.shards.len()
+        && !observation.conditions.values().any(|it| *it == NodeCondition::Impaired);
+    let can_balance = is_stable && moving_count < MAX_BALANCING_MOVES;
+    let (group, replicas) = (planner.plan_repair(moving_count))
+        .or_else(|| can_balance.then(|| planner.plan_replica_move())?)
+        .or_else(|| (is_stable && moving_count == 0).then(|| planner.plan_leader_move())?)?;
+    Some((group, GroupPlacement { replicas }))
+}
+
+/// Returns the move with the highest gain.
+fn select_best_move(moves: impl Iterator<Item = (f64, Move)>) -> Option<Move> {
+    moves.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, best)| best)
+}
+
+impl<'a> Planner<'a> {
+    fn new(observation: &'a Observation<'a>) -> Self {
+        let Observation { map, conditions, reports } = observation;
+        let total_load: u64 = reports.values().map(|report| report.bytes_per_second).sum();
+        let mean_load =
+            (total_load as f64 / map.shards.len() as f64).max(MIN_MEAN_BYTES_PER_SECOND);
+        let describe_group = |(id, report): (&GroupId, &&GroupReport)| {
+            let replicas = &map.get_placement(*id)?.replicas;
+            let is_settled = replicas.len() == report.voters.len()
+                && replicas.iter().all(|node| report.voters.contains(node));
+            let weight = 1.0 + report.bytes_per_second as f64 / mean_load;
+            Some(Group { id: *id, replicas, weight, is_moving: !is_settled })
+        };
+        let groups: Vec<_> = reports.iter().filter_map(describe_group).collect();
+        let mut replica_loads: BTreeMap<_, _> =
+            conditions.keys().map(|node| (*node, 0.0)).collect();
+        let mut leader_loads = replica_loads.clone();
+        for group in &groups {
+            for (index, node) in group.replicas.iter().enumerate() {
+                *replica_loads.entry(*node).or_default() += group.weight;
+                let is_leader = index == 0 && group.id != GroupId::METADATA;
+                *leader_loads.entry(*node).or_default() +=
+                    if is_leader { group.weight } else { 0.0 };
+            }
+        }
+        let healthy = conditions.iter().filter(|(_, it)| **it == NodeCondition::Healthy);
+        let healthy_nodes = healthy.map(|(node, _)| *node).collect();
+        Self { observation, groups, healthy_nodes, replica_loads, leader_loads }
+    }
+
+    fn is_leaving(&self, node: NodeId) -> bool {
+        self.observation.conditions.get(&node).is_none_or(|it| *it == NodeCondition::Leaving)
+    }
+
+    /// Returns how many of `replicas`, other than `node` and `excluded`, share the zone of `node`.
+    fn count_zone_peers(&self, replicas: &[NodeId], node: NodeId, excluded: NodeId) -> usize {
+        let get_zone = |node: &NodeId| self.observation.map.nodes.get(node).map(|info| &info.zone);
+        let others = replicas.iter().filter(|other| ![node, excluded].contains(other));
+        others.filter(|other| get_zone(other) == get_zone(&node)).count()
+    }
+
+    /// Orders nodes from the most to the least suitable for holding one of `replicas`.
+    fn rank_node(&self, replicas: &[NodeId], node: NodeId, excluded: NodeId) -> impl Ord + use<> {
+        let is_unhealthy = !self.healthy_nodes.contains(&node);
+        // The bits of non-negative floats have the order of their values.
+        let load = self.replica_loads[&node].to_bits();
+        (self.is_leaving(node), self.count_zone_peers(replicas, node, excluded), is_unhealthy, load)
+    }
+
+    /// Returns the best node to add to `replicas`, in place of `replaced` if that is given.
+    fn select_target(&self, replicas: &[NodeId], replaced: Option<NodeId>) -> Option<NodeId> {
+        let candidates = self.healthy_nodes.iter().copied().filter(|node| !replicas.contains(node));
+        candidates.min_by_key(|node| self.rank_node(replicas, *node, replaced.unwrap_or(*node)))
+    }
+
+    fn plan_repair(&self, moving_count: usize) -> Option<Move> {
+        let replica_count = usize::from(self.observation.map.replica_count).max(1);
+        let repair_group = |group: &Group<'_>| {
+            let mut replicas = group.replicas.to_vec();
+            let leaving = replicas.iter().position(|node| self.is_leaving(*node));
+            // A move that is under way may be redirected at any time.
+            if !group.is_moving && moving_count >= MAX_REPAIR_MOVES {
+                return None;
+            } else if replicas.len() > replica_count {
+                let rank = |node: &&NodeId| self.rank_node(group.replicas, **node, **node);
+                let worst = group.replicas.iter().max_by_key(rank)?;
+                replicas.retain(|node| node != worst);
+            } else if let Some(target) =
+                self.select_target(&replicas, leaving.map(|it| replicas[it]))
+            {
+                match leaving {
+                    Some(index) => replicas[index] = target,
+                    None if replicas.len() < replica_count => replicas.push(target),
+                    None => return None,
+                }
+            } else {
+                // Without a spare node, a leaving node at least gives up its leadership.
+                let staying = replicas.iter().position(|node| !self.is_leaving(*node))?;
+                replicas.swap(0, staying);
+            }
+            (replicas != group.replicas).then_some((group.id, replicas))
+        };
+        self.groups.iter().find_map(repair_group)
+    }
+
+    /// Returns the reduction of the loads' variance, if moving `weight` is worthwhile.
+    fn compute_gain(
+        &self,
+        loads: &BTreeMap<NodeId, f64>,
+        tolerance: f64,
+        (source, target): (NodeId, NodeId),
+        weight: f64,
+    ) -> Option<f64> {
+        let mean = loads.values().sum::<f64>() / self.healthy_nodes.len() as f64;
+        let difference = loads[&source] - loads[&target];
+        let threshold = (MIN_GAIN_FACTOR * weight).max(tolerance * mean);
+        (difference > threshold).then_some(weight * (difference - weight))
+    }
+
+    fn plan_replica_move(&self) -> Option<Move> {
+        let settled = self.groups.iter().filter(|group| !group.is_moving);
+        let moves = settled.flat_map(|group| {
+            group.replicas.iter().enumerate().filter_map(move |(index, &source)| {
+                let target = self.select_target(group.replicas, Some(source))?;
+                let count_peers = |node| self.count_zone_peers(group.replicas, node, source);
+                let gain = match count_peers(target).cmp(&count_peers(source)) {
+                    std::cmp::Ordering::Less => f64::MAX,
+                    std::cmp::Ordering::Equal => {
+                        let loads = &self.replica_loads;
+                        self.compute_gain(loads, REPLICA_TOLERANCE, (source, target), group.weight)?
+                    }
+                    std::cmp::Ordering::Greater => return None,
+                };
+                let mut replicas = group.replicas.to_vec();
+                replicas[index] = target;
+                Some((gain, (group.id, replicas)))
+            })
+        });
+        select_best_move(moves)
+    }
+
+    fn plan_leader_move(&self) -> Option<Move> {
+        let shards = self.groups.iter().filter(|group| group.id != GroupId::METADATA);
+        let moves = shards.flat_map(|group| {
+            let followers = group.replicas.iter().enumerate().skip(1);
+            followers.filter(|(_, node)| !self.is_leaving(**node)).filter_map(|(index, &target)| {
+                let nodes = (group.replicas[0], target);
+                let gain =
+                    self.compute_gain(&self.leader_loads, LEADER_TOLERANCE, nodes, group.weight)?;
+                let mut replicas = group.replicas.to_vec();
+                replicas.swap(0, index);
+                Some((gain, (group.id, replicas)))
+            })
+        });
+        select_best_move(moves)
+    }
+}

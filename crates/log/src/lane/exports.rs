@@ -1,0 +1,90 @@
+//! The sending side of checkpoint transfers. A peer has one request outstanding per connection.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    ConnectionId, GroupId, MonotonicTime,
+    machine::{JobClass, Network},
+    message::Message,
+    replication::{ReplicationMessage, TransferMessage},
+};
+use tailfold_storage::{CheckpointExport, PieceId, StorageError};
+
+use super::{LaneState, pending_job::PendingJob};
+use crate::replica::Replica;
+
+/// An export pins files, so it is dropped when its peer stops asking.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub fn send_transfer_message(
+    network: &mut dyn Network,
+    connection: ConnectionId,
+    message: TransferMessage,
+) {
+    network.send(connection, &Message::Replication(ReplicationMessage::Transfer(message)));
+}
+
+struct Export {
+    checkpoint: CheckpointExport,
+    read: Option<PendingJob<Result<Bytes, StorageError>>>,
+    expires_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub struct Exports {
+    exports: BTreeMap<ConnectionId, Export>,
+}
+
+impl Exports {
+    pub fn handle_request(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+        replicas: &mut BTreeMap<GroupId, Replica>,
+        connection: ConnectionId,
+        request: TransferMessage,
+    ) {
+        let expires_at = lane.now.monotonic + IDLE_TIMEOUT;
+        let reply = match (request, self.exports.get_mut(&connection)) {
+            (TransferMessage::Begin { group, min_index }, _) => {
+                let replica = replicas.get_mut(&group);
+                match replica.and_then(|replica| replica.export_checkpoint(lane, min_index)) {
+                    Some(checkpoint) => {
+                        let manifest = checkpoint.encode_manifest().into();
+                        self.exports
+                            .insert(connection, Export { checkpoint, read: None, expires_at });
+                        TransferMessage::Manifest(manifest)
+                    }
+                    None => TransferMessage::NotReady,
+                }
+            }
+            (TransferMessage::ReadPiece { file_index, piece_index }, Some(export)) => {
+                let checkpoint = export.checkpoint.clone();
+                let read = move || checkpoint.read_piece(PieceId { file_index, piece_index });
+                export.read = Some(PendingJob::spawn(&*lane.executor, JobClass::Background, read));
+                export.expires_at = expires_at;
+                return;
+            }
+            _ => TransferMessage::Refused { reason: "no transfer is in progress".into() },
+        };
+        send_transfer_message(network, connection, reply);
+    }
+
+    pub fn remove_export(&mut self, connection: ConnectionId) {
+        self.exports.remove(&connection);
+    }
+
+    pub fn poll(&mut self, now: MonotonicTime, network: &mut dyn Network) {
+        self.exports.retain(|connection, export| {
+            if let Some(result) = PendingJob::take_finished(&mut export.read) {
+                let reply = result.map_or_else(
+                    |error| TransferMessage::Refused { reason: error.to_string() },
+                    TransferMessage::Piece,
+                );
+                send_transfer_message(network, *connection, reply);
+            }
+            now < export.expires_at
+        });
+    }
+}

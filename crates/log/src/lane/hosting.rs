@@ -1,0 +1,106 @@
+//! Creates the replicas that the placement assigns to this node, and deletes removed ones.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tailfold_protocol::{
+    GroupId,
+    machine::{JobClass, Network},
+    replication::{Membership, ReplicaSummary},
+};
+use tailfold_storage::{GroupStore, StorageError, wal::Record};
+
+use super::{Lane, LaneState, pending_job::PendingJob};
+use crate::{
+    replica::{OpenedStore, Replica, StoredGroup, open_store},
+    server::NodeError,
+};
+
+/// The store that a job opened, or `None` if it deleted one.
+type StoreJob = PendingJob<Result<Option<OpenedStore>, StorageError>>;
+
+#[derive(Default)]
+pub struct Hosting {
+    /// The membership that removed this node from a group.
+    tombstones: BTreeMap<GroupId, Membership>,
+    jobs: BTreeMap<GroupId, StoreJob>,
+}
+
+impl Hosting {
+    pub fn summarize_absent_replica(&self, group: GroupId) -> ReplicaSummary {
+        let membership = self.tombstones.get(&group).cloned().unwrap_or_default();
+        ReplicaSummary {
+            version: membership.version,
+            voters: membership.voters.iter().map(|voter| voter.get_node()).collect(),
+            ..ReplicaSummary::default()
+        }
+    }
+
+    /// Remembers the removal and deletes the group's files.
+    pub fn add_tombstone(&mut self, lane: &LaneState, group: GroupId, membership: Membership) {
+        self.tombstones.insert(group, membership);
+        let node = lane.node.clone();
+        let remove_files = move || {
+            let directory = node.directory.get_group_path(group);
+            GroupStore::remove_files(&node.storage, &directory).map(|()| None)
+        };
+        self.jobs
+            .insert(group, PendingJob::spawn(&*lane.executor, JobClass::Background, remove_files));
+    }
+}
+
+impl Lane {
+    /// Starts to create each replica that the placement assigns to this lane and that is absent.
+    pub(super) fn create_placed_replicas(&mut self) {
+        let lane = &mut self.state;
+        for group in lane.map.list_shards().chain([GroupId::METADATA]) {
+            if lane.is_assigned(group)
+                && lane.get_placement(group).contains(&lane.get_node_id())
+                && !self.replicas.contains_key(&group)
+                && !self.hosting.jobs.contains_key(&group)
+            {
+                let (node, executor) = (lane.node.clone(), lane.executor.clone());
+                let seed = lane.random.random();
+                let open = move || open_store(&node, group, executor, seed).map(Some);
+                let job = PendingJob::spawn(&*lane.executor, JobClass::Background, open);
+                self.hosting.jobs.insert(group, job);
+            }
+        }
+    }
+
+    pub(super) fn collect_store_jobs(&mut self) -> Result<(), NodeError> {
+        let jobs = self.hosting.jobs.iter();
+        let results: Vec<_> =
+            jobs.filter_map(|(id, job)| Some((*id, job.take_result()?))).collect();
+        for (group, result) in results {
+            self.hosting.jobs.remove(&group);
+            match result {
+                Ok(Some(opened)) => {
+                    let replica = Replica::restore(&mut self.state, group, opened, None, None)?;
+                    self.replicas.insert(group, replica);
+                }
+                Ok(None) => {}
+                Err(error) if error.is_fatal() => return Err(error.into()),
+                Err(error) => tracing::warn!(%group, %error, "cannot create or delete a replica"),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_replica(
+        &mut self,
+        network: &mut dyn Network,
+        group: GroupId,
+        membership: Membership,
+    ) {
+        let Some(mut replica) = self.replicas.remove(&group) else { return };
+        tracing::info!(%group, "deleting a replica that was removed from its group");
+        let lane = &mut self.state;
+        replica.close_service(lane, network);
+        self.fetcher.cancel_fetch(network, group);
+        drop(replica);
+        lane.writes.push_record(Record::DiscardEntries { group });
+        lane.writes.push_record(StoredGroup::Removed(membership.clone()).build_record(group));
+        self.hosting.add_tombstone(lane, group, membership);
+    }
+}

@@ -1,0 +1,254 @@
+//! A lane: the state machine of one event loop, which hosts many replicas.
+//!
+//! One poll runs these phases, ordered so that nothing on the commit path waits for other work:
+//!
+//! 1. Durable writes are marked, and the acknowledgements that waited for them are sent.
+//! 2. Timers advance, once per tick.
+//! 3. Leaders apply committed entries, and their services propose new ones.
+//! 4. The entries of all replicas go to the WAL in one batch, and to each peer in one frame. A
+//!    leader sends in parallel with its own write.
+//! 5. Followers apply committed entries.
+//!
+//! A lane that fails stops at once and sends nothing more.
+
+mod exports;
+mod fetcher;
+mod hosting;
+mod marks;
+mod node_duties;
+mod peers;
+mod pending_job;
+mod routing;
+mod sessions;
+mod startup;
+mod state;
+mod write_queue;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_protocol::{
+    GroupId, MonotonicTime, Now,
+    machine::{Event, Network, StateMachine},
+    replication::NodeHealth,
+    time::select_earliest,
+};
+
+use self::{
+    exports::Exports, fetcher::Fetcher, hosting::Hosting, marks::MarkFile, node_duties::NodeDuties,
+};
+pub(crate) use self::{marks::Mark, peers::Peers, state::LaneState, write_queue::DurableWrite};
+use crate::{controller::Controller, replica::Replica, server::NodeError};
+
+/// The heartbeat interval, and the unit of every replication timeout. Ticks that a stalled process
+/// missed are skipped, so it does not blame its peers for its own pause.
+const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND);
+pub(crate) const TICKS_PER_SECOND: u64 = 20;
+/// The longest wait for other replicas to take over at a graceful stop.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Lane {
+    state: LaneState,
+    replicas: BTreeMap<GroupId, Replica>,
+    marks: MarkFile,
+    hosting: Hosting,
+    fetcher: Fetcher,
+    exports: Exports,
+    duties: NodeDuties,
+    controller: Controller,
+    next_tick_at: MonotonicTime,
+    tick_count: u64,
+    is_stopped: bool,
+    failure: Option<NodeError>,
+}
+
+impl Lane {
+    /// Returns the error that stopped the lane. The whole node must stop after one.
+    pub fn take_failure(&mut self) -> Option<NodeError> {
+        self.failure.take()
+    }
+
+    fn run_phases(
+        &mut self,
+        network: &mut dyn Network,
+    ) -> Result<Option<MonotonicTime>, NodeError> {
+        let now = self.state.now.monotonic;
+        self.refresh_node_state(network);
+        self.complete_writes(network)?;
+        self.collect_store_jobs()?;
+        if now >= self.next_tick_at {
+            self.next_tick_at = now + TICK;
+            self.tick(network)?;
+        }
+        self.exports.poll(now, network);
+        let fetch_deadline = self.fetcher.poll(&mut self.state, network, &mut self.replicas)?;
+        let leader_deadline = self.poll_services(network, true)?;
+        self.flush_output(network);
+        let follower_deadline = self.poll_services(network, false)?;
+        let deadlines = [fetch_deadline, leader_deadline, follower_deadline];
+        Ok(deadlines.into_iter().fold(Some(self.next_tick_at), select_earliest))
+    }
+
+    fn refresh_node_state(&mut self, network: &mut dyn Network) {
+        let lane = &mut self.state;
+        if let Some(map) = lane.node.get_map_after(lane.map.version) {
+            lane.sessions.publish_map(network, &map);
+            lane.map = map;
+        }
+        let health = NodeHealth {
+            wall_time: lane.now.wall,
+            map_version: lane.map.version,
+            write_latency: lane.writes.get_latency(lane.now.monotonic),
+            is_disk_full: lane.node.is_disk_full(),
+            is_stopping: lane.is_stopping(),
+        };
+        lane.peers.set_own_health(lane.now.monotonic, health);
+    }
+
+    fn complete_writes(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
+        let lane = &mut self.state;
+        let completion = lane.writes.take_completion(lane.now.monotonic)?;
+        for write in &completion.writes {
+            if let Some(replica) = self.replicas.get_mut(&write.group) {
+                replica.handle_durable_write(write);
+            }
+        }
+        self.store_marks()?;
+        if !completion.messages.is_empty() {
+            let lane = &mut self.state;
+            for (peer, group, message) in completion.messages {
+                lane.peers.queue_message(peer, group, message);
+            }
+            lane.peers.send_batches(network, &lane.map);
+            network.flush();
+        }
+        Ok(())
+    }
+
+    fn store_marks(&mut self) -> Result<(), NodeError> {
+        for (group, replica) in &self.replicas {
+            if let Some(mark) = replica.get_mark() {
+                self.marks.set_mark(*group, mark);
+            }
+        }
+        self.marks.store_marks()
+    }
+
+    fn tick(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
+        let lane = &mut self.state;
+        lane.writes.tick();
+        let disconnected_peers = lane.peers.tick(network);
+        for replica in self.replicas.values_mut() {
+            disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
+            replica.tick(lane);
+        }
+        self.fetcher.start_fetch(lane, network, &mut self.replicas);
+        if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
+            self.run_periodic_checks();
+        }
+        if self.state.is_assigned(GroupId::METADATA) {
+            self.tick_node_duties(network)?;
+        }
+        self.tick_count += 1;
+        Ok(())
+    }
+
+    fn run_periodic_checks(&mut self) {
+        self.create_placed_replicas();
+        for (group, index) in self.state.node.wal.list_groups_to_checkpoint() {
+            if let Some(replica) = self.replicas.get_mut(&group) {
+                replica.request_seal(&mut self.state, index);
+            }
+        }
+        let set_gauge = |name: &'static str, is_counted: fn(&&Replica) -> bool| {
+            let count = self.replicas.values().filter(is_counted).count();
+            metrics::gauge!(name, "lane" => self.state.id.to_string()).set(count as f64);
+        };
+        set_gauge("tailfold_led_groups", |replica| replica.get_raft().is_leader());
+        set_gauge("tailfold_unconfirmed_replicas", |replica| {
+            !replica.is_confirmed() || !replica.get_raft().is_voter()
+        });
+    }
+
+    fn poll_services(
+        &mut self,
+        network: &mut dyn Network,
+        is_leader: bool,
+    ) -> Result<Option<MonotonicTime>, NodeError> {
+        let mut deadline = None;
+        for replica in self.replicas.values_mut() {
+            if replica.get_raft().is_leader() == is_leader {
+                deadline =
+                    select_earliest(deadline, replica.poll_service(&mut self.state, network)?);
+            }
+        }
+        Ok(deadline)
+    }
+
+    fn flush_output(&mut self, network: &mut dyn Network) {
+        let lane = &mut self.state;
+        self.replicas.values_mut().for_each(|replica| replica.flush_output(lane));
+        for (peer, group, message) in lane.writes.submit_batch(lane.now.monotonic) {
+            lane.peers.queue_message(peer, group, message);
+        }
+        lane.peers.send_batches(network, &lane.map);
+        let has_follower_work = |replica: &Replica| {
+            !replica.get_raft().is_leader()
+                && replica.get_raft().get_next_committed_entry().is_some()
+        };
+        if self.replicas.values().any(has_follower_work) {
+            network.flush();
+        }
+    }
+
+    /// Returns whether every group that can have another leader has one.
+    fn has_handed_over(&self) -> bool {
+        self.replicas.values().map(Replica::get_raft).all(|raft| {
+            raft.get_membership().voters.len() <= 1
+                || (!raft.is_leader() && raft.get_leader().is_some())
+        })
+    }
+}
+
+impl StateMachine for Lane {
+    fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
+        self.state.now = now;
+        match event {
+            _ if self.is_stopped => {}
+            Event::Connected { is_inbound: false, .. } => {}
+            Event::Connected { connection, peer, .. } => {
+                self.handle_inbound_connection(network, connection, peer);
+            }
+            Event::Message { connection, peer, message } => {
+                self.route_message(network, connection, peer, message);
+            }
+            Event::Disconnected { connection, .. } => {
+                self.handle_disconnection(network, connection)
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
+        if self.is_stopped {
+            return None;
+        }
+        self.state.now = now;
+        let deadline = self.run_phases(network).unwrap_or_else(|error| {
+            tracing::error!(%error, "stopping the node");
+            (self.failure, self.is_stopped) = (Some(error), true);
+            None
+        });
+        if let Some(stop_deadline) = self.state.stop_deadline {
+            self.is_stopped |= now.monotonic >= stop_deadline || self.has_handed_over();
+        }
+        deadline
+    }
+
+    fn begin_shutdown(&mut self, now: Now) {
+        self.state.stop_deadline.get_or_insert(now.monotonic + HANDOVER_TIMEOUT);
+        self.next_tick_at = now.monotonic;
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+}

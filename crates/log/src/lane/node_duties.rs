@@ -1,0 +1,90 @@
+//! Work for the whole node, which the metadata lane does: it measures free space, stores the
+//! cluster map, forwards reports to the metadata group and runs the controller.
+
+use rand::RngExt;
+use tailfold_protocol::{
+    ConnectionId, GroupId, RequestId,
+    machine::{JobClass, Network},
+    message::{Message, Request},
+    metadata::MetadataRequest,
+    replication::GroupMessage,
+};
+
+use super::{Lane, pending_job::PendingJob};
+use crate::{server::NodeError, service::Session};
+
+const DISK_CHECK_TICKS: u64 = 4;
+/// The controller's requests use a connection that does not exist, so responses are discarded. It
+/// sees their effect in the cluster map.
+const LOCAL_CONNECTION: ConnectionId = ConnectionId(u64::MAX);
+
+#[derive(Default)]
+pub struct NodeDuties {
+    /// Returns the version of the map that it stored, if any.
+    job: Option<PendingJob<Result<Option<u64>, NodeError>>>,
+    stored_map_version: u64,
+    has_removed_marker: bool,
+}
+
+impl Lane {
+    pub(super) fn tick_node_duties(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
+        self.maintain_data_directory()?;
+        let lane = &mut self.state;
+        let metadata_nodes = lane.get_placement(GroupId::METADATA).to_vec();
+        metadata_nodes.iter().for_each(|node| lane.peers.require_link(*node));
+        for (subject, report) in lane.node.take_reports() {
+            for node in &metadata_nodes {
+                let message = GroupMessage::Report { subject, report: report.clone() };
+                lane.peers.queue_message(*node, GroupId::METADATA, message);
+            }
+            self.controller.handle_report(lane.now.monotonic, subject, report);
+        }
+        let replica = self.replicas.get(&GroupId::METADATA);
+        let is_leading = replica.is_some_and(|replica| replica.get_raft().can_propose());
+        if let Some(change) = self.controller.tick(lane, is_leading) {
+            let request =
+                MetadataRequest::Change { change_id: lane.random.random(), actor: None, change };
+            let (id, group, request) =
+                (RequestId(0), GroupId::METADATA, Request::Metadata(request));
+            let peer = lane.get_node_id();
+            let session = Session { connection: LOCAL_CONNECTION, peer, token_hash: None };
+            self.deliver_to_service(
+                network,
+                group,
+                session,
+                Message::Request { id, group, request },
+            );
+        }
+        Ok(())
+    }
+
+    fn maintain_data_directory(&mut self) -> Result<(), NodeError> {
+        let (duties, lane) = (&mut self.duties, &self.state);
+        match PendingJob::take_finished(&mut duties.job) {
+            Some(Ok(version)) => {
+                duties.stored_map_version = version.unwrap_or(duties.stored_map_version)
+            }
+            Some(Err(error @ NodeError::SyncFailed { .. })) => return Err(error),
+            Some(Err(error)) => tracing::debug!(%error, "cannot maintain the data directory"),
+            None => {}
+        }
+        let map = Some(lane.map.clone()).filter(|map| map.version > duties.stored_map_version);
+        if duties.job.is_some() || !self.tick_count.is_multiple_of(DISK_CHECK_TICKS) {
+            return Ok(());
+        }
+
+        let should_remove_marker =
+            !duties.has_removed_marker && lane.writes.are_initial_records_durable();
+        duties.has_removed_marker |= should_remove_marker;
+        let node = lane.node.clone();
+        let maintain = move || {
+            if should_remove_marker {
+                node.directory.remove_bootstrap_marker()?;
+            }
+            node.measure_disk_space()?;
+            map.map(|map| node.directory.write_map(&map).map(|()| map.version)).transpose()
+        };
+        duties.job = Some(PendingJob::spawn(&*lane.executor, JobClass::Foreground, maintain));
+        Ok(())
+    }
+}

@@ -1,0 +1,222 @@
+//! Routes each event to a replica, a transfer or the lane itself, after checking the peer's role.
+//!
+//! Only log nodes replicate, and only agents send steps. Any other use closes the connection.
+
+use tailfold_protocol::{
+    ConnectionId, Error, GroupId, NodeId, RequestId, Role,
+    access::{Action, Scope},
+    machine::Network,
+    message::{Message, Request, Response},
+    replication::{GroupMessage, LaneStatus, ReplicationMessage},
+};
+
+use super::Lane;
+use crate::{replica::Replica, service::Session};
+
+/// A peer that sends requests and leaves this much of their responses unread is disconnected.
+const MAX_UNREAD_RESPONSE_BYTES: usize = 128 << 20;
+
+impl Lane {
+    pub(super) fn handle_inbound_connection(
+        &mut self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+        peer: NodeId,
+    ) {
+        self.state.sessions.insert_connection(connection, peer, None);
+        if peer.role != Role::Log {
+            let leaders = self.replicas.iter().filter_map(|(group, replica)| {
+                let raft = replica.get_raft();
+                Some((*group, raft.get_term(), raft.get_leader()?))
+            });
+            network.send(connection, &Message::Leaders(leaders.collect()));
+        }
+    }
+
+    pub(super) fn handle_disconnection(
+        &mut self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+    ) {
+        self.state.sessions.remove_connection(connection);
+        self.exports.remove_export(connection);
+        self.fetcher.handle_disconnection(connection);
+        let peer = self.state.peers.handle_disconnection(connection);
+        for replica in self.replicas.values_mut() {
+            match peer {
+                Some(peer) => replica.handle_peer_disconnection(peer),
+                None => replica.handle_service_disconnection(&mut self.state, network, connection),
+            }
+        }
+    }
+
+    fn close_connection(&mut self, network: &mut dyn Network, session: Session, reason: &str) {
+        tracing::warn!(peer = %session.peer, reason, "closing a connection");
+        network.close(session.connection);
+        self.handle_disconnection(network, session.connection);
+    }
+
+    pub(super) fn route_message(
+        &mut self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+        peer: NodeId,
+        message: Message,
+    ) {
+        let sessions = &mut self.state.sessions;
+        let session = sessions.get_session(connection);
+        let session = session.unwrap_or(Session { connection, peer, token_hash: None });
+        match (message, peer.role) {
+            (Message::Replication(message), Role::Log) => {
+                self.route_replication_message(network, session, message);
+            }
+            (message @ Message::Agent { shard, .. }, Role::Agent) => {
+                self.deliver_to_service(network, shard, session, message);
+            }
+            (Message::Request { id, group, request }, _) => {
+                self.route_request(network, session, id, group, request);
+            }
+            (message @ Message::Response { .. }, _) => {
+                if let Some(group) = sessions.get_owner(connection) {
+                    self.deliver_to_service(network, group, session, message);
+                }
+            }
+            (Message::Authenticate(token), _) => {
+                sessions.set_token_hash(connection, token.compute_hash());
+            }
+            (Message::WatchClusterMap { known_version }, _) => {
+                sessions.watch_map(network, connection, known_version, &self.state.map);
+            }
+            (Message::ClusterMap(map), Role::Log) => self.state.node.publish_map(&map),
+            _ => self.close_connection(network, session, "its role does not permit the message"),
+        }
+    }
+
+    pub(super) fn deliver_to_service(
+        &mut self,
+        network: &mut dyn Network,
+        group: GroupId,
+        session: Session,
+        message: Message,
+    ) {
+        if let Some(replica) = self.replicas.get_mut(&group) {
+            replica.handle_service_message(&mut self.state, network, session, message);
+        }
+    }
+
+    fn route_replication_message(
+        &mut self,
+        network: &mut dyn Network,
+        Session { connection, peer, .. }: Session,
+        message: ReplicationMessage,
+    ) {
+        let lane = &mut self.state;
+        match message {
+            ReplicationMessage::Batch { health, is_link_needed, messages } => {
+                let (source, now) = ((peer, connection), lane.now.monotonic);
+                if lane.peers.handle_batch(network, source, now, health, is_link_needed) {
+                    lane.sessions.remove_connection(connection);
+                }
+                for (group, message) in messages {
+                    self.route_group_message(network, peer, group, message);
+                }
+            }
+            ReplicationMessage::Transfer(message) if self.fetcher.owns_connection(connection) => {
+                self.fetcher.handle_reply(lane, &mut self.replicas, message);
+            }
+            ReplicationMessage::Transfer(message) => {
+                self.exports.handle_request(lane, network, &mut self.replicas, connection, message);
+            }
+        }
+    }
+
+    fn route_group_message(
+        &mut self,
+        network: &mut dyn Network,
+        peer: NodeId,
+        group: GroupId,
+        message: GroupMessage,
+    ) {
+        let lane = &mut self.state;
+        match (self.replicas.get_mut(&group), message) {
+            (_, GroupMessage::Report { subject, report }) => {
+                self.controller.handle_report(lane.now.monotonic, subject, report);
+            }
+            (Some(replica), GroupMessage::Removed { membership }) => {
+                if replica.should_accept_removal(lane, &membership) {
+                    self.remove_replica(network, group, membership);
+                }
+            }
+            (replica, GroupMessage::Compare { nonce, .. })
+                if replica.as_ref().is_none_or(|replica| !replica.has_membership()) =>
+            {
+                let summary = self.hosting.summarize_absent_replica(group);
+                lane.peers.queue_message(peer, group, GroupMessage::Summary { nonce, summary });
+            }
+            (Some(replica), message) => replica.handle_peer_message(lane, peer, message),
+            (None, _) => {}
+        }
+    }
+
+    fn route_request(
+        &mut self,
+        network: &mut dyn Network,
+        session: Session,
+        id: RequestId,
+        group: GroupId,
+        request: Request,
+    ) {
+        if network.get_queued_bytes(session.connection) > MAX_UNREAD_RESPONSE_BYTES {
+            return self.close_connection(network, session, "it does not read its responses");
+        }
+        let result = match request {
+            Request::GetLaneStatus => {
+                let authorization = session.find_grant(&self.state.map).map(drop);
+                authorization.map(|()| Response::LaneStatus(self.build_lane_status()))
+            }
+            Request::ForceConfirm => self.find_replica_to_override(session, group).map(|replica| {
+                replica.force_confirmation();
+                Response::Done
+            }),
+            Request::ForceSoleVoter => {
+                self.find_replica_to_override(session, group).and_then(|it| {
+                    it.force_sole_voter().map_err(|reason| Error::InvalidRequest(reason.into()))?;
+                    Ok(Response::Done)
+                })
+            }
+            request if self.replicas.contains_key(&group) => {
+                let message = Message::Request { id, group, request };
+                return self.deliver_to_service(network, group, session, message);
+            }
+            _ => Err(self.explain_absent_replica(group)),
+        };
+        network.send(session.connection, &Message::Response { id, result });
+    }
+
+    fn explain_absent_replica(&self, group: GroupId) -> Error {
+        let lane = &self.state;
+        if !lane.is_assigned(group) {
+            return Error::InvalidRequest(format!("lane {} does not serve group {group}", lane.id));
+        }
+        let mut nodes = lane.get_placement(group).iter().copied();
+        Error::NotLeader { group, leader: nodes.find(|it| *it != lane.get_node_id()) }
+    }
+
+    fn find_replica_to_override(
+        &mut self,
+        session: Session,
+        group: GroupId,
+    ) -> Result<&mut Replica, Error> {
+        session.authorize_action(&self.state.map, Action::Administer, Scope::Cluster)?;
+        let name = || format!("a replica of group {group} on {}", self.state.get_node_id());
+        self.replicas.get_mut(&group).ok_or_else(|| Error::NotFound(name()))
+    }
+
+    /// Describes this lane's replicas without consulting any peer.
+    pub fn build_lane_status(&mut self) -> LaneStatus {
+        LaneStatus {
+            available_disk_bytes: self.state.node.get_available_bytes(),
+            replicas: self.replicas.values_mut().map(Replica::build_status).collect(),
+        }
+    }
+}

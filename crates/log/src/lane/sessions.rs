@@ -1,0 +1,134 @@
+//! The lane's connections other than links: their credentials, owners and map subscriptions.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tailfold_protocol::{
+    ConnectionId, Digest, GroupId, NodeId, Role, Term,
+    cluster::ClusterMap,
+    machine::{Network, Target},
+    message::Message,
+};
+
+use crate::service::Session;
+
+struct Connection {
+    session: Session,
+    /// The group whose service dialed the connection, or `None` if it is inbound.
+    owner: Option<GroupId>,
+    /// The version of the map that a watching peer has.
+    watched_version: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Sessions {
+    connections: BTreeMap<ConnectionId, Connection>,
+}
+
+impl Sessions {
+    pub fn insert_connection(
+        &mut self,
+        connection: ConnectionId,
+        peer: NodeId,
+        owner: Option<GroupId>,
+    ) {
+        let session = Session { connection, peer, token_hash: None };
+        self.connections.insert(connection, Connection { session, owner, watched_version: None });
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
+    }
+
+    pub fn get_session(&self, connection: ConnectionId) -> Option<Session> {
+        Some(self.connections.get(&connection)?.session)
+    }
+
+    pub fn get_owner(&self, connection: ConnectionId) -> Option<GroupId> {
+        self.connections.get(&connection)?.owner
+    }
+
+    pub fn set_token_hash(&mut self, connection: ConnectionId, token_hash: Digest) {
+        if let Some(entry) = self.connections.get_mut(&connection) {
+            entry.session.token_hash = Some(token_hash);
+        }
+    }
+
+    pub fn watch_map(
+        &mut self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+        known_version: u64,
+        map: &Arc<ClusterMap>,
+    ) {
+        if let Some(entry) = self.connections.get_mut(&connection) {
+            entry.watched_version = Some(known_version);
+            entry.send_map(network, map);
+        }
+    }
+
+    pub fn publish_map(&mut self, network: &mut dyn Network, map: &Arc<ClusterMap>) {
+        self.connections.values_mut().for_each(|connection| connection.send_map(network, map));
+    }
+
+    pub fn announce_leader(&self, network: &mut dyn Network, leader: (GroupId, Term, NodeId)) {
+        let message = Message::Leaders(vec![leader]);
+        for (id, connection) in &self.connections {
+            if connection.owner.is_none() && connection.session.peer.role != Role::Log {
+                network.send(*id, &message);
+            }
+        }
+    }
+
+    /// Returns a network that attributes new connections to the service of `group`.
+    pub fn wrap_network<'a>(
+        &'a mut self,
+        network: &'a mut dyn Network,
+        group: GroupId,
+    ) -> impl Network + 'a {
+        ServiceNetwork { network, sessions: self, group }
+    }
+}
+
+impl Connection {
+    /// A client's token may be newer than the map, so a refused watch stays in place.
+    fn send_map(&mut self, network: &mut dyn Network, map: &Arc<ClusterMap>) {
+        if self.watched_version.is_some_and(|version| version < map.version)
+            && self.session.find_grant(map).is_ok()
+        {
+            self.watched_version = Some(map.version);
+            network
+                .send(self.session.connection, &Message::ClusterMap(self.session.filter_map(map)));
+        }
+    }
+}
+
+struct ServiceNetwork<'a> {
+    network: &'a mut dyn Network,
+    sessions: &'a mut Sessions,
+    group: GroupId,
+}
+
+impl Network for ServiceNetwork<'_> {
+    fn connect(&mut self, target: &Target) -> ConnectionId {
+        let connection = self.network.connect(target);
+        self.sessions.insert_connection(connection, target.node, Some(self.group));
+        connection
+    }
+
+    fn send(&mut self, connection: ConnectionId, message: &Message) {
+        self.network.send(connection, message);
+    }
+
+    fn flush(&mut self) {
+        self.network.flush();
+    }
+
+    fn close(&mut self, connection: ConnectionId) {
+        self.sessions.remove_connection(connection);
+        self.network.close(connection);
+    }
+
+    fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
+        self.network.get_queued_bytes(connection)
+    }
+}

@@ -1,0 +1,90 @@
+//! Construction of a lane from the node's recovered state.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_protocol::{GroupId, LaneId, Now, machine::Executor};
+use tailfold_storage::wal::{Entry, Record};
+
+use super::{Lane, LaneState, MarkFile, Peers, write_queue::WriteQueue};
+use crate::{
+    replica::{Replica, StoredGroup, open_store},
+    server::{NodeError, NodeState},
+};
+
+impl Lane {
+    /// `groups` holds each of this lane's groups that has WAL records or a directory. Blocks.
+    pub(crate) fn open(
+        id: LaneId,
+        node: Arc<NodeState>,
+        executor: Arc<dyn Executor>,
+        groups: BTreeMap<GroupId, Option<(StoredGroup, Vec<Entry>)>>,
+        seed: u64,
+    ) -> Result<Self, NodeError> {
+        let write_sequences = groups.values().flatten().map(|(stored, _)| match stored {
+            StoredGroup::Active(state) => state.write_sequence,
+            StoredGroup::Removed(_) => 0,
+        });
+        let last_write_sequence = write_sequences.max().unwrap_or(0);
+        let mark_directory = &node.config.mark_directory;
+        let marks =
+            MarkFile::open(&*node.mark_file_system, mark_directory, id, last_write_sequence)?;
+        let writer = node.wal.create_writer(executor.clone());
+        let state = LaneState {
+            id,
+            now: Now::default(),
+            map: node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone()),
+            executor,
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            peers: Peers::new(node.config.node, id),
+            sessions: Default::default(),
+            writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
+            stop_deadline: None,
+            node,
+        };
+        let mut lane = Self {
+            state,
+            replicas: BTreeMap::new(),
+            marks,
+            hosting: Default::default(),
+            fetcher: Default::default(),
+            exports: Default::default(),
+            duties: Default::default(),
+            controller: Default::default(),
+            next_tick_at: Default::default(),
+            tick_count: 0,
+            is_stopped: false,
+            failure: None,
+        };
+        for (group, stored) in groups {
+            lane.restore_group(group, stored)?;
+        }
+        lane.store_marks()?;
+        Ok(lane)
+    }
+
+    fn restore_group(
+        &mut self,
+        group: GroupId,
+        stored: Option<(StoredGroup, Vec<Entry>)>,
+    ) -> Result<(), NodeError> {
+        let lane = &mut self.state;
+        let stored = match stored {
+            Some((StoredGroup::Removed(membership), _)) => {
+                self.hosting.add_tombstone(lane, group, membership);
+                return Ok(());
+            }
+            Some((StoredGroup::Active(state), entries)) => Some((state, entries)),
+            None => None,
+        };
+        let opened = open_store(&lane.node, group, lane.executor.clone(), lane.random.random())?;
+        let replica = Replica::restore(lane, group, opened, stored, self.marks.get_mark(group))?;
+        self.replicas.insert(group, replica);
+        Ok(())
+    }
+
+    /// Submits `records` as one batch, ahead of any that a replica writes.
+    pub(crate) fn submit_initial_records(&mut self, records: Vec<Record>) {
+        self.state.writes.submit_initial_records(records);
+    }
+}

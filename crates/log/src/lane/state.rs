@@ -1,0 +1,50 @@
+//! What the replicas of one lane share.
+
+use std::sync::Arc;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use tailfold_protocol::{
+    GroupId, LaneId, MonotonicTime, NodeId, Now, cluster::ClusterMap, machine::Executor,
+};
+
+use super::{peers::Peers, sessions::Sessions, write_queue::WriteQueue};
+use crate::server::{NodeState, ReplicationConfig};
+
+pub struct LaneState {
+    pub id: LaneId,
+    pub node: Arc<NodeState>,
+    /// The time of the current event or poll.
+    pub now: Now,
+    pub map: Arc<ClusterMap>,
+    pub executor: Arc<dyn Executor>,
+    pub random: Xoshiro256PlusPlus,
+    pub peers: Peers,
+    pub sessions: Sessions,
+    pub writes: WriteQueue,
+    /// Set during a graceful stop.
+    pub stop_deadline: Option<MonotonicTime>,
+}
+
+impl LaneState {
+    pub fn get_node_id(&self) -> NodeId {
+        self.node.config.node
+    }
+
+    pub fn get_config(&self) -> &ReplicationConfig {
+        &self.node.config.replication
+    }
+
+    /// Returns the nodes that should hold `group`, the preferred leader first.
+    pub fn get_placement(&self, group: GroupId) -> &[NodeId] {
+        self.map.get_placement(group).map_or(&[], |placement| &placement.replicas)
+    }
+
+    /// Returns whether `group` exists and belongs to this lane on every node.
+    pub fn is_assigned(&self, group: GroupId) -> bool {
+        self.map.get_placement(group).is_some() && self.map.get_lane(group) == self.id
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop_deadline.is_some()
+    }
+}

@@ -1,0 +1,245 @@
+//! Drives the service: committed entries, read barriers, leadership changes and requests.
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    ConnectionId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
+    codec::decode_value,
+    machine::Network,
+    message::Message,
+    replication::{EntryKind, LogEntry},
+    time::select_earliest,
+};
+use tailfold_storage::StorageError;
+
+use super::Replica;
+use crate::{
+    consensus::RaftNode,
+    lane::{LaneState, Peers},
+    server::NodeError,
+    service::{Consensus, Context, Service, Session},
+};
+
+/// Bounds the time for which one replica keeps its lane from handling events.
+const MAX_APPLY_BYTES_PER_POLL: usize = 1 << 20;
+
+struct ConsensusView<'a> {
+    raft: &'a mut RaftNode,
+    peers: &'a Peers,
+    max_unapplied_bytes: u64,
+}
+
+impl Consensus for ConsensusView<'_> {
+    fn get_leading_term(&self) -> Option<Term> {
+        self.raft.get_leading_term()
+    }
+
+    fn get_leader(&self) -> Option<NodeId> {
+        self.raft.get_leader()
+    }
+
+    fn list_voters(&self) -> Vec<NodeId> {
+        self.raft.list_voter_nodes()
+    }
+
+    fn can_propose(&self) -> bool {
+        self.raft.can_propose() && self.raft.get_unapplied_bytes() < self.max_unapplied_bytes
+    }
+
+    fn propose_entry(&mut self, data: Bytes) -> LogIndex {
+        self.raft.propose_entry(EntryKind::Command, data)
+    }
+
+    fn request_read_barrier(&mut self, barrier_id: u64) {
+        self.raft.request_read_barrier(barrier_id);
+    }
+
+    fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
+        let membership = self.raft.get_membership();
+        let list_times = || {
+            let voters = membership.voters.iter();
+            voters.filter_map(|voter| self.peers.estimate_wall_time(voter.get_node(), now))
+        };
+        let is_reached_by_majority = |time: &Timestamp| {
+            list_times().filter(|other| other >= time).count() >= membership.get_majority_count()
+        };
+        list_times().filter(is_reached_by_majority).max()
+    }
+
+    fn find_full_disk(&self) -> Option<NodeId> {
+        let membership = self.raft.get_membership();
+        let list_nodes = |is_full: bool| {
+            let nodes = membership.voters.iter().map(|voter| voter.get_node());
+            nodes.filter(move |node| {
+                self.peers.get_health(*node).is_some_and(|health| health.is_disk_full == is_full)
+            })
+        };
+        // A leader applies only what it has written, so its own disk is indispensable.
+        let leader = list_nodes(true).find(|node| Some(*node) == self.raft.get_leader());
+        let has_majority = list_nodes(false).count() >= membership.get_majority_count();
+        leader.or_else(|| list_nodes(true).next().filter(|_| !has_majority))
+    }
+}
+
+impl Replica {
+    /// Calls the service, after reporting any change of leadership to it.
+    fn call_service<T>(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+        call: impl FnOnce(&mut dyn Service, &mut Context<'_>) -> T,
+    ) -> T {
+        let leading_term = self.raft.get_leading_term();
+        let has_changed = std::mem::replace(&mut self.service_term, leading_term) != leading_term;
+        let (node, max_unapplied_bytes) =
+            (lane.get_node_id(), lane.get_config().max_unapplied_bytes);
+        if has_changed && let Some(term) = leading_term {
+            tracing::debug!(group = %self.group, %term, "leading");
+            metrics::counter!("tailfold_elections_total").increment(1);
+            lane.sessions.announce_leader(network, (self.group, term, node));
+        }
+        let service = self.service.as_deref_mut().expect("a replica has a service between calls");
+        let mut context = Context {
+            now: lane.now,
+            node,
+            group: self.group,
+            network: &mut lane.sessions.wrap_network(network, self.group),
+            consensus: &mut ConsensusView {
+                raft: &mut self.raft,
+                peers: &lane.peers,
+                max_unapplied_bytes,
+            },
+            executor: &lane.executor,
+            cluster_map: &lane.map,
+        };
+        if has_changed {
+            service.handle_leadership_change(&mut context);
+        }
+        call(service, &mut context)
+    }
+
+    /// Steps down, so that the service fails its pending requests and closes its connections.
+    pub fn close_service(&mut self, lane: &mut LaneState, network: &mut dyn Network) {
+        self.raft.step_down();
+        self.call_service(lane, network, |_, _| {});
+    }
+
+    pub fn handle_service_message(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+        session: Session,
+        message: Message,
+    ) {
+        self.call_service(lane, network, |service, context| {
+            service.handle_message(context, session, message);
+        });
+    }
+
+    pub fn handle_service_disconnection(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+    ) {
+        self.call_service(lane, network, |service, context| {
+            service.handle_disconnection(context, connection);
+        });
+    }
+
+    /// Applies committed entries, and polls the service and the store. Returns the next deadline.
+    pub fn poll_service(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+    ) -> Result<Option<MonotonicTime>, NodeError> {
+        let mut deadline = self.poll_store(lane)?;
+        let mut has_more_work = self.apply_entries(lane, network)?;
+        self.complete_read_barriers(lane, network);
+        let service_deadline =
+            self.call_service(lane, network, |service, context| service.poll(context));
+        deadline = select_earliest(deadline, service_deadline);
+        // A sole voter completes a barrier as soon as the service requests it.
+        has_more_work |= self.complete_read_barriers(lane, network);
+        if let Some(map) = self.get_service().get_cluster_map() {
+            lane.node.publish_map(map);
+        }
+        Ok(if has_more_work { Some(lane.now.monotonic) } else { deadline })
+    }
+
+    fn complete_read_barriers(&mut self, lane: &mut LaneState, network: &mut dyn Network) -> bool {
+        let Some(barrier_id) = self.raft.take_completed_barrier() else { return false };
+        self.call_service(lane, network, |service, context| {
+            service.handle_read_barrier(context, barrier_id);
+        });
+        true
+    }
+
+    /// Returns whether it stopped at the limit of one poll.
+    fn apply_entries(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+    ) -> Result<bool, NodeError> {
+        let mut applied_bytes = 0;
+        while applied_bytes < MAX_APPLY_BYTES_PER_POLL
+            && self.checkpoints.can_apply()
+            && let Some((index, entry)) = self.raft.get_next_committed_entry()
+        {
+            let entry = entry.clone();
+            // A leader refuses inputs instead, so that steps and reads continue.
+            if !self.raft.is_leader() && self.get_service().get_store().is_backlogged() {
+                break;
+            }
+            match self.apply_entry(lane, network, index, &entry) {
+                Ok(()) => {}
+                Err(NodeError::Storage(error @ StorageError::Corrupt { .. })) => {
+                    tracing::error!(group = %self.group, %error, "fetching a peer's checkpoint");
+                    self.checkpoints.abandon_state(error.to_string());
+                    self.close_service(lane, network);
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+            applied_bytes += entry.data.len() + size_of::<LogEntry>();
+            self.raft.advance_applied_index(index);
+            if entry.kind == EntryKind::Seal || self.get_service().get_store().should_seal() {
+                self.seal_checkpoint(lane.now.monotonic, index, entry.term);
+            }
+        }
+        if applied_bytes > 0 {
+            self.leadership.count_applied_bytes(applied_bytes);
+            let config = lane.get_config();
+            self.raft.compact_log(config.min_log_tail_bytes, config.max_log_tail_bytes);
+        }
+        Ok(applied_bytes >= MAX_APPLY_BYTES_PER_POLL)
+    }
+
+    fn apply_entry(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+        index: LogIndex,
+        entry: &LogEntry,
+    ) -> Result<(), NodeError> {
+        match entry.kind {
+            EntryKind::Command if !entry.data.is_empty() => {
+                self.call_service(lane, network, |service, context| {
+                    service.apply_entry(context, index, &entry.data)
+                })?;
+            }
+            EntryKind::Membership => {
+                let membership = decode_value(&entry.data).map_err(|source| {
+                    let name = format!("entry {index} of group {}", self.group);
+                    NodeError::Undecodable { name, source }
+                })?;
+                tracing::debug!(group = %self.group, ?membership, "applying a membership");
+                self.raft.set_membership(membership);
+                self.leadership.membership_tick = self.tick_count;
+                // A restart must not return to the previous membership.
+                self.is_dirty = true;
+            }
+            EntryKind::Command | EntryKind::Seal => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! Sealing of checkpoints, release of the WAL behind them, and installation of a peer's.
+//!
+//! # Invariants
+//!
+//! - Every replica seals at the same indexes: where the store asks for it, and at seal entries.
+//! - Raft learns of a peer's checkpoint only once it is durable. Until then the old log stays.
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    LogIndex, MonotonicTime, NodeId, Term,
+    machine::Network,
+    replication::{EntryKind, GroupMessage, LogPosition, Membership},
+};
+use tailfold_storage::{Checkpoint, CheckpointExport, CheckpointImport};
+
+use super::{
+    Replica,
+    recovery::{decode_checkpoint, restore_service},
+};
+use crate::{
+    lane::LaneState,
+    server::{NodeError, encode_versioned},
+};
+
+pub struct CheckpointState {
+    sealed_index: LogIndex,
+    sealed_at: MonotonicTime,
+    /// The term and index of the last seal entry that this replica proposed.
+    proposed_seal: LogPosition,
+    released_index: LogIndex,
+    /// The leader no longer holds the entries up to this index.
+    required_index: LogIndex,
+    /// Why an entry failed to apply. The service's state is unusable while this is set.
+    apply_failure: Option<String>,
+    /// A peer's checkpoint that the service has adopted and that is not durable yet.
+    installing: Option<(LogPosition, Membership)>,
+}
+
+impl CheckpointState {
+    pub fn new(sealed_index: LogIndex, now: MonotonicTime) -> Self {
+        Self {
+            sealed_index,
+            sealed_at: now,
+            proposed_seal: LogPosition::default(),
+            released_index: LogIndex(0),
+            required_index: LogIndex(0),
+            apply_failure: None,
+            installing: None,
+        }
+    }
+
+    pub fn can_apply(&self) -> bool {
+        self.apply_failure.is_none() && self.installing.is_none()
+    }
+
+    pub fn require_checkpoint(&mut self, index: LogIndex) {
+        // An earlier index is kept: it converges even if the leader's log keeps moving.
+        if self.required_index <= self.sealed_index {
+            self.required_index = index;
+        }
+    }
+
+    pub fn abandon_state(&mut self, reason: String) {
+        self.apply_failure = Some(reason);
+    }
+}
+
+impl Replica {
+    pub(super) fn seal_checkpoint(&mut self, now: MonotonicTime, index: LogIndex, term: Term) {
+        let consensus_state = encode_versioned(self.raft.get_membership()).into();
+        let service = self.get_service();
+        let service_state = service.encode_state().into();
+        service.get_store().seal(Checkpoint { index, term, consensus_state, service_state });
+        (self.checkpoints.sealed_index, self.checkpoints.sealed_at) = (index, now);
+    }
+
+    /// Arranges for a checkpoint at or after `index`, unless one is on its way.
+    pub fn request_seal(&mut self, lane: &mut LaneState, index: LogIndex) {
+        match self.raft.get_leader() {
+            Some(_) if self.raft.is_leader() => self.propose_seal(index),
+            Some(leader) if index > self.checkpoints.sealed_index => {
+                lane.peers.queue_message(leader, self.group, GroupMessage::RequestSeal { index });
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn propose_seal(&mut self, index: LogIndex) {
+        let term = self.raft.get_term();
+        let is_covered = self.checkpoints.sealed_index >= index
+            || self.checkpoints.proposed_seal >= LogPosition { term, index };
+        if !is_covered && self.raft.can_propose() {
+            let index = self.raft.propose_entry(EntryKind::Seal, Bytes::new());
+            self.checkpoints.proposed_seal = LogPosition { term, index };
+        }
+    }
+
+    /// Seals a group with little traffic, so that its store trims and archives.
+    pub(super) fn tick_checkpoints(&mut self, lane: &LaneState) {
+        let age = lane.now.monotonic.duration_since(self.checkpoints.sealed_at);
+        if age >= lane.get_config().seal_interval
+            && self.raft.get_applied_index() > self.checkpoints.sealed_index
+        {
+            self.propose_seal(self.checkpoints.sealed_index + 1);
+        }
+    }
+
+    pub(super) fn poll_store(
+        &mut self,
+        lane: &mut LaneState,
+    ) -> Result<Option<MonotonicTime>, NodeError> {
+        let store = self.get_service().get_store();
+        let deadline = store.poll(lane.now.monotonic)?;
+        let durable_index = store.get_durable_index();
+        let installing = &mut self.checkpoints.installing;
+        if let Some((position, membership)) = installing.take_if(|it| it.0.index <= durable_index) {
+            tracing::info!(group = %self.group, index = %position.index, "installed a checkpoint");
+            self.must_discard_entries |= !self.raft.install_checkpoint(position, membership);
+            self.is_dirty = true;
+            return Ok(Some(lane.now.monotonic));
+        }
+        // Entries that conflict with the checkpoint are discarded, not released.
+        if durable_index > self.checkpoints.released_index && !self.must_discard_entries {
+            self.checkpoints.released_index = durable_index;
+            lane.node.wal.release(self.group, durable_index);
+        }
+        Ok(deadline)
+    }
+
+    pub(super) fn describe_corruption(&mut self) -> Option<String> {
+        let apply_failure = self.checkpoints.apply_failure.clone();
+        apply_failure.or_else(|| self.get_service().get_store().get_corruption())
+    }
+
+    /// Returns the lowest index of a checkpoint that can replace the service's state, if the
+    /// replica cannot continue without one.
+    fn get_replacement_index(&self) -> Option<LogIndex> {
+        let state = &self.checkpoints;
+        let is_behind =
+            state.required_index > self.raft.get_commit_index() && !self.raft.is_leader();
+        let next_index = self.raft.get_applied_index() + 1;
+        (is_behind.then_some(state.required_index))
+            .or_else(|| state.apply_failure.as_ref().map(|_| next_index))
+    }
+
+    /// Returns the lowest index of a useful checkpoint, if the replica needs one from a peer.
+    pub fn get_needed_checkpoint_index(&mut self) -> Option<LogIndex> {
+        if self.checkpoints.installing.is_some() {
+            return None;
+        }
+        self.get_replacement_index().or_else(|| {
+            let store = self.get_service().get_store();
+            store.get_corruption().map(|_| store.get_durable_index())
+        })
+    }
+
+    /// Returns the peers that can supply a checkpoint, the leader first.
+    pub fn list_checkpoint_sources(&self) -> Vec<NodeId> {
+        let leader = self.raft.get_leader();
+        let voters = self.raft.list_voter_nodes().into_iter().filter(|node| Some(*node) != leader);
+        let own_node = self.raft.get_replica_id().get_node();
+        leader.into_iter().chain(voters).filter(|node| *node != own_node).collect()
+    }
+
+    /// Returns a checkpoint at or after `min_index` for a peer, or arranges for one.
+    pub fn export_checkpoint(
+        &mut self,
+        lane: &mut LaneState,
+        min_index: LogIndex,
+    ) -> Option<CheckpointExport> {
+        let export = self.get_service().get_store().export_checkpoint();
+        let export = export.filter(|export| export.get_checkpoint().index >= min_index);
+        if export.is_none() {
+            // An initial replica counts its start as sealed, although it has no checkpoint there.
+            self.request_seal(lane, min_index.max(super::hard_state::INITIAL_POSITION.index + 1));
+        }
+        export
+    }
+
+    /// Uses a complete import to catch up or to repair files. Returns false if it fits neither.
+    pub fn complete_import(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+        import: CheckpointImport,
+    ) -> Result<bool, NodeError> {
+        if self.get_replacement_index().is_none() {
+            let store = self.get_service().get_store();
+            return Ok(store.get_corruption().is_some() && store.repair_files(import));
+        } else if import.get_checkpoint().index <= self.raft.get_applied_index() {
+            return Ok(false);
+        }
+        self.close_service(lane, network);
+        let mut store = self.service.take().expect("a replica has a service").into_store();
+        let checkpoint = store.install_checkpoint(import);
+        self.service = Some(restore_service(lane, self.group, store, Some(&checkpoint))?);
+        self.checkpoints = CheckpointState {
+            installing: Some(decode_checkpoint(self.group, &checkpoint)?),
+            ..CheckpointState::new(checkpoint.index, lane.now.monotonic)
+        };
+        Ok(true)
+    }
+}

@@ -1,0 +1,317 @@
+//! The restart rule: a replica does not trust its disk until something proves it current.
+//!
+//! An old disk image looks like a normal restart, and a replica that has forgotten an
+//! acknowledgement or a vote can form a majority that loses committed entries. A starting replica
+//! is confirmed in one of three ways.
+//!
+//! 1. Its [`Mark`] shows that the disk holds the last write that it vouched for.
+//! 2. It compares with every other voter. It then treats the highest term as already voted, and
+//!    the highest log position as a floor: it votes only for logs that reach the floor, and is
+//!    confirmed when its own does.
+//! 3. A leader adds it as a learner under a new replica id, which has made no promises.
+//!
+//! Each comparison starts a new generation of the replica, which every peer records durably. Peers
+//! refuse messages of earlier generations, so a mark left on another host cannot confirm an image
+//! from before the replica ran elsewhere.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    NodeId, Term,
+    replication::{
+        GroupMessage, LogPosition, MembershipVersion, RaftBody, RaftMessage, ReplicaId,
+        ReplicaSummary,
+    },
+};
+
+use super::{Replica, generate_replica_id};
+use crate::lane::{LaneState, Mark};
+
+/// A comparison that takes longer also asks to rejoin under a new id.
+const REJOIN_DELAY_TICKS: u64 = 40;
+const MAX_RECORDED_PEERS: usize = 16;
+
+pub enum Confirmation {
+    Comparing(Box<Comparison>),
+    CatchingUp { floor: LogPosition },
+    Confirmed,
+}
+
+pub struct Comparison {
+    nonce: u64,
+    generation: u64,
+    /// The newest membership that any summary names, and its voters other than this node.
+    version: MembershipVersion,
+    required: BTreeSet<NodeId>,
+    replied: BTreeSet<NodeId>,
+    highest_term: Term,
+    floor: LogPosition,
+    start_tick: u64,
+    rejoin_id: ReplicaId,
+}
+
+impl Comparison {
+    fn merge_summary(&mut self, node: NodeId, summary: ReplicaSummary) {
+        self.replied.insert(node);
+        self.highest_term = self.highest_term.max(summary.term);
+        self.floor = self.floor.max(summary.last_position);
+        if summary.version > self.version {
+            self.version = summary.version;
+            self.required.clear();
+        }
+        if summary.version == self.version {
+            self.required.extend(summary.voters);
+        }
+    }
+
+    fn list_missing_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.required.difference(&self.replied).copied()
+    }
+}
+
+/// The latest generation of each peer, and the nonce of the comparison that proposed it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PeerGenerations(Vec<(ReplicaId, u64, Option<u64>)>);
+
+impl PeerGenerations {
+    fn get_record(&self, replica: ReplicaId) -> (u64, Option<u64>) {
+        let record = self.0.iter().find(|(peer, ..)| *peer == replica);
+        record.map_or((0, None), |&(_, generation, nonce)| (generation, nonce))
+    }
+}
+
+impl Replica {
+    pub fn is_confirmed(&self) -> bool {
+        matches!(self.confirmation, Confirmation::Confirmed)
+    }
+
+    pub(super) fn is_comparing(&self) -> bool {
+        matches!(self.confirmation, Confirmation::Comparing(_))
+    }
+
+    /// Returns the mark that must be stored before this replica's next acknowledgement or vote.
+    pub fn get_mark(&self) -> Option<Mark> {
+        self.durable_mark.filter(|_| self.is_confirmed())
+    }
+
+    /// Decides at startup whether the disk, whose last write was `write_sequence`, is current.
+    pub(super) fn check_mark(
+        &mut self,
+        lane: &mut LaneState,
+        write_sequence: u64,
+        mark: Option<Mark>,
+    ) {
+        let disk = self.build_mark(write_sequence);
+        let mark = mark.filter(|mark| mark.replica == disk.replica);
+        if mark.is_some_and(|mark| {
+            mark.generation == disk.generation && mark.write_sequence <= disk.write_sequence
+        }) {
+            self.durable_mark = Some(disk);
+        } else if !self.has_membership() {
+            // Without a membership there is nobody to compare with, and no data to keep.
+            self.rejoin_as(generate_replica_id(lane));
+        } else {
+            let floor = mark.map(|mark| mark.last_position).unwrap_or_default();
+            self.start_comparison(lane, self.generation + 1, floor);
+        }
+    }
+
+    fn start_comparison(&mut self, lane: &mut LaneState, generation: u64, floor: LogPosition) {
+        self.raft.step_down();
+        let mut comparison = Box::new(Comparison {
+            nonce: lane.random.random(),
+            generation,
+            version: MembershipVersion::default(),
+            required: BTreeSet::new(),
+            replied: BTreeSet::new(),
+            highest_term: Term(0),
+            floor,
+            start_tick: self.tick_count,
+            rejoin_id: generate_replica_id(lane),
+        });
+        comparison.merge_summary(lane.get_node_id(), self.build_summary());
+        self.confirmation = Confirmation::Comparing(comparison);
+    }
+
+    pub(super) fn tick_confirmation(&mut self, lane: &mut LaneState) {
+        self.complete_comparison();
+        let Confirmation::Comparing(comparison) = &self.confirmation else { return };
+        let Comparison { nonce, generation, .. } = **comparison;
+        for node in comparison.list_missing_nodes() {
+            let replica = self.raft.get_replica_id();
+            let message = GroupMessage::Compare { replica, generation, nonce };
+            lane.peers.queue_message(node, self.group, message);
+        }
+    }
+
+    /// Returns the id under which this replica may ask to join, if any.
+    pub(super) fn get_joining_id(&self) -> Option<ReplicaId> {
+        let Confirmation::Comparing(comparison) = &self.confirmation else {
+            return Some(self.raft.get_replica_id());
+        };
+        let is_overdue = self.tick_count - comparison.start_tick >= REJOIN_DELAY_TICKS;
+        is_overdue.then_some(comparison.rejoin_id)
+    }
+
+    fn record_generation(&mut self, replica: ReplicaId, generation: u64, nonce: Option<u64>) {
+        let records = &mut self.peer_generations.0;
+        records.retain(|(peer, ..)| *peer != replica);
+        if records.len() == MAX_RECORDED_PEERS {
+            let membership = self.raft.get_membership();
+            let unused = records.iter().position(|(peer, ..)| !membership.has_member(*peer));
+            records.remove(unused.unwrap_or(0));
+        }
+        records.push((replica, generation, nonce));
+        self.raft.reset_progress(replica);
+        self.is_dirty = true;
+    }
+
+    pub(super) fn handle_compare(
+        &mut self,
+        lane: &mut LaneState,
+        replica: ReplicaId,
+        generation: u64,
+        nonce: u64,
+    ) {
+        if generation > self.peer_generations.get_record(replica).0 {
+            self.record_generation(replica, generation, Some(nonce));
+        }
+        let reply = match self.peer_generations.get_record(replica) {
+            record if record == (generation, Some(nonce)) => {
+                GroupMessage::Summary { nonce, summary: self.build_summary() }
+            }
+            (generation, _) => GroupMessage::Fenced { replica, generation },
+        };
+        lane.writes.defer_message(replica.get_node(), self.group, reply);
+    }
+
+    pub(super) fn handle_summary(&mut self, peer: NodeId, nonce: u64, summary: ReplicaSummary) {
+        if let Confirmation::Comparing(comparison) = &mut self.confirmation
+            && comparison.nonce == nonce
+        {
+            comparison.merge_summary(peer, summary);
+            self.complete_comparison();
+        }
+    }
+
+    pub(super) fn handle_fence(
+        &mut self,
+        lane: &mut LaneState,
+        replica: ReplicaId,
+        generation: u64,
+    ) {
+        let (is_superseded, floor) = match &self.confirmation {
+            Confirmation::Comparing(it) => (generation >= it.generation, it.floor),
+            Confirmation::CatchingUp { floor } => (generation > self.generation, *floor),
+            Confirmation::Confirmed => (generation > self.generation, LogPosition::default()),
+        };
+        if is_superseded && replica == self.raft.get_replica_id() {
+            tracing::info!(group = %self.group, generation, "a peer knows a later generation");
+            self.start_comparison(lane, generation + 1, floor);
+        }
+    }
+
+    fn complete_comparison(&mut self) {
+        if let Confirmation::Comparing(comparison) = &self.confirmation
+            && comparison.list_missing_nodes().next().is_none()
+        {
+            self.generation = comparison.generation;
+            self.raft.forfeit_votes(comparison.highest_term);
+            self.confirmation = Confirmation::CatchingUp { floor: comparison.floor };
+            self.is_dirty = true;
+        }
+    }
+
+    pub(super) fn complete_catch_up(&mut self) {
+        if let Confirmation::CatchingUp { floor } = self.confirmation
+            && let Some(mark) = self.durable_mark
+            && mark.generation == self.generation
+            && mark.last_position >= floor
+        {
+            tracing::debug!(group = %self.group, generation = self.generation, "replica confirmed");
+            self.confirmation = Confirmation::Confirmed;
+        }
+    }
+
+    fn rejoin_as(&mut self, replica: ReplicaId) {
+        tracing::info!(group = %self.group, %replica, "rejoining under a new replica id");
+        self.raft.change_replica_id(replica);
+        (self.generation, self.durable_mark) = (0, None);
+        self.confirmation = Confirmation::Confirmed;
+    }
+
+    /// Returns whether the restart rule lets this replica handle `message`.
+    pub(super) fn admit_raft_message(
+        &mut self,
+        lane: &mut LaneState,
+        generation: u64,
+        message: &RaftMessage,
+    ) -> bool {
+        let (recorded_generation, _) = self.peer_generations.get_record(message.from);
+        if generation < recorded_generation {
+            let reply =
+                GroupMessage::Fenced { replica: message.from, generation: recorded_generation };
+            lane.peers.queue_message(message.from.get_node(), self.group, reply);
+            return false;
+        } else if generation > recorded_generation {
+            self.record_generation(message.from, generation, None);
+        }
+        match (&self.confirmation, &message.body) {
+            // Only a leader that has added the new id sends to it.
+            (Confirmation::Comparing(it), _) if message.to == it.rejoin_id => {
+                self.rejoin_as(message.to);
+                true
+            }
+            (Confirmation::Comparing(_), _) => false,
+            _ if message.to != self.raft.get_replica_id() => false,
+            (Confirmation::CatchingUp { floor }, RaftBody::Vote { last_position, .. }) => {
+                last_position >= floor
+            }
+            _ => true,
+        }
+    }
+
+    /// Trusts the disk on an operator's word.
+    pub fn force_confirmation(&mut self) {
+        if let Confirmation::Comparing(comparison) = &mut self.confirmation {
+            comparison.required.clear();
+            self.complete_comparison();
+        }
+        if let Confirmation::CatchingUp { floor } = &mut self.confirmation {
+            tracing::warn!(group = %self.group, "an operator confirmed the replica");
+            *floor = LogPosition::default();
+            self.complete_catch_up();
+        }
+    }
+
+    pub fn explain_unconfirmed_state(&self) -> Option<String> {
+        const OVERRIDE: &str = "`tailfold node force-confirm` trusts this disk, and loses acknowledged \
+                                inputs if the disk is an old image";
+        match &self.confirmation {
+            Confirmation::Comparing(comparison) => {
+                let nodes: Vec<_> =
+                    comparison.list_missing_nodes().map(|it| it.to_string()).collect();
+                Some(format!(
+                    "nothing proves that the disk is current, and {} did not answer the \
+                     comparison; start or reconnect them. If they are lost, {OVERRIDE}",
+                    nodes.join(", ")
+                ))
+            }
+            Confirmation::CatchingUp { floor } => Some(format!(
+                "the log ends at index {} and must reach term {}, index {} from a leader. If no \
+                 replica holds that entry, {OVERRIDE}",
+                self.raft.get_log().get_last_position().index,
+                floor.term,
+                floor.index
+            )),
+            Confirmation::Confirmed if self.raft.is_voter() => None,
+            Confirmation::Confirmed => Some(
+                "the replica is not a voter; it is promoted or deleted once a majority of the \
+                 group's voters is running"
+                    .into(),
+            ),
+        }
+    }
+}

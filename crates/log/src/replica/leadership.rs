@@ -1,0 +1,96 @@
+//! When a leader hands its group to another replica, and what it reports to the controller.
+
+use tailfold_protocol::replication::{GroupReport, ReplicaId};
+
+use super::Replica;
+use crate::lane::{LaneState, TICKS_PER_SECOND};
+
+/// A leader hands over after its disk has been slower than a peer's for this many ticks.
+const SLOW_DISK_TICKS: u64 = 8;
+/// The minimum interval between transfers that are not urgent. A failed one blocks proposals.
+const TRANSFER_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
+/// The time constant of the reported load.
+const LOAD_AVERAGE_SECONDS: u64 = 10;
+
+#[derive(Default)]
+pub struct LeadershipState {
+    /// The tick at which the membership last changed or the leadership began.
+    pub membership_tick: u64,
+    /// An operator's membership is in effect and not yet in the log.
+    pub has_unreplicated_membership: bool,
+    next_transfer_tick: u64,
+    slow_disk_ticks: u64,
+    applied_bytes: u64,
+    bytes_per_second: u64,
+}
+
+impl LeadershipState {
+    pub fn count_applied_bytes(&mut self, size_bytes: usize) {
+        self.applied_bytes += size_bytes as u64;
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_leadership(&mut self, lane: &mut LaneState) {
+        if self.tick_count.is_multiple_of(TICKS_PER_SECOND) {
+            self.report_load(lane);
+        }
+        if !self.raft.can_propose() {
+            self.leadership.slow_disk_ticks = 0;
+        } else if let Some((successor, reason)) = self.select_successor(lane) {
+            tracing::info!(group = %self.group, %successor, reason, "transferring leadership");
+            self.leadership.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
+            self.raft.transfer_leadership(successor);
+        }
+    }
+
+    fn report_load(&mut self, lane: &LaneState) {
+        let state = &mut self.leadership;
+        let history = state.bytes_per_second * (LOAD_AVERAGE_SECONDS - 1);
+        let bytes_per_second = (history + state.applied_bytes) / LOAD_AVERAGE_SECONDS;
+        (state.bytes_per_second, state.applied_bytes) = (bytes_per_second, 0);
+        if self.raft.get_leading_term().is_some() {
+            let voters = self.raft.list_voter_nodes();
+            lane.node.publish_report(self.group, GroupReport { voters, bytes_per_second });
+        }
+    }
+
+    /// Returns the followers that could lead now, in the order of the placement.
+    fn list_successors(&self, lane: &LaneState) -> Vec<ReplicaId> {
+        let placement = lane.get_placement(self.group);
+        let is_usable = |replica: &ReplicaId| {
+            let health = lane.peers.get_health(replica.get_node());
+            health.is_some_and(|health| !health.is_stopping && !health.is_disk_full)
+        };
+        let followers = self.raft.list_followers().filter(|follower| follower.can_lead);
+        let mut successors: Vec<_> = followers.map(|it| it.replica).filter(is_usable).collect();
+        successors.sort_by_key(|replica| {
+            placement.iter().position(|node| *node == replica.get_node()).unwrap_or(usize::MAX)
+        });
+        successors
+    }
+
+    fn select_successor(&mut self, lane: &LaneState) -> Option<(ReplicaId, &'static str)> {
+        let successors = self.list_successors(lane);
+        let faster = successors.iter().find(|it| lane.peers.has_faster_disk(it.get_node()));
+        let state = &mut self.leadership;
+        state.slow_disk_ticks = if faster.is_some() { state.slow_disk_ticks + 1 } else { 0 };
+        let first = *successors.first()?;
+        if lane.is_stopping() {
+            return Some((first, "the node is stopping"));
+        } else if self.tick_count < state.next_transfer_tick {
+            return None;
+        } else if lane.node.is_disk_full() {
+            return Some((first, "the disk is full"));
+        } else if state.slow_disk_ticks >= SLOW_DISK_TICKS {
+            return Some((*faster?, "the disk is slow"));
+        }
+        let placement = lane.get_placement(self.group);
+        let is_leaving = !placement.contains(&lane.get_node_id());
+        let eligible_nodes = if is_leaving { placement } else { placement.get(..1)? };
+        let is_eligible = |replica: &&ReplicaId| {
+            eligible_nodes.contains(&replica.get_node()) && lane.peers.is_stable(replica.get_node())
+        };
+        Some((*successors.iter().find(is_eligible)?, "the placement prefers another node"))
+    }
+}

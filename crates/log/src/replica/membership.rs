@@ -1,0 +1,238 @@
+//! Moves a group's membership toward its placement in the cluster map.
+//!
+//! A node that should hold a replica asks to join. The leader adds it as a learner, promotes it
+//! once it has caught up, and then removes a voter that the placement omits. A replica without a
+//! leader also asks to join, and learns from the reply that it was removed.
+//!
+//! # Invariants
+//!
+//! - A change adds or removes one voter at most, and a node has one voter at most.
+//! - A voter is removed only if a majority of the remaining voters is caught up.
+//! - A leader never removes itself. It transfers its leadership first.
+
+use tailfold_protocol::{
+    NodeId,
+    replication::{GroupMessage, Membership, MembershipVersion, ReplicaId},
+};
+
+use super::Replica;
+use crate::{
+    consensus::FollowerView,
+    lane::{LaneState, TICKS_PER_SECOND},
+};
+
+const JOIN_INTERVAL_TICKS: u64 = 4;
+const JOIN_AFTER_LEADERLESS_TICKS: usize = 12;
+const LEARNER_TIMEOUT_TICKS: usize = 10 * TICKS_PER_SECOND as usize;
+/// A removed replica keeps its data until the remaining voters have had this long to learn of the
+/// removal. Until they do, they may need its vote.
+const REMOVAL_DELAY_TICKS: u64 = TICKS_PER_SECOND;
+
+/// Returns the next membership on the way to `placement`, apart from new learners.
+fn plan_membership(
+    current: &Membership,
+    placement: &[NodeId],
+    followers: &[FollowerView],
+) -> Option<Membership> {
+    let is_placed = |replica: ReplicaId| placement.contains(&replica.get_node());
+    let find_follower = |replica: ReplicaId| followers.iter().find(|it| it.replica == replica);
+    // The only member that is not a follower is the leader.
+    let is_caught_up = |replica: ReplicaId| find_follower(replica).is_none_or(|it| it.is_caught_up);
+    let remove_member = |replica: ReplicaId| {
+        let mut next = current.clone();
+        next.voters.retain(|voter| *voter != replica);
+        next.learners.retain(|learner| *learner != replica);
+        next
+    };
+    let remove_voter = |replica: ReplicaId| {
+        let next = remove_member(replica);
+        let caught_up_count = next.voters.iter().filter(|voter| is_caught_up(**voter)).count();
+        (find_follower(replica).is_some() && caught_up_count >= next.get_majority_count())
+            .then_some(next)
+    };
+    for learner in current.learners.iter().filter_map(|learner| find_follower(*learner)) {
+        let replica = learner.replica;
+        if !is_placed(replica) || learner.silent_ticks > LEARNER_TIMEOUT_TICKS {
+            return Some(remove_member(replica));
+        } else if !learner.is_caught_up {
+            continue;
+        }
+        if let Some(predecessor) =
+            current.voters.iter().find(|it| it.node_index == replica.node_index)
+        {
+            return remove_voter(*predecessor);
+        }
+        let mut next = remove_member(replica);
+        next.voters.push(replica);
+        return Some(next);
+    }
+    let mut surplus: Vec<_> = current.voters.iter().copied().filter(|it| !is_placed(*it)).collect();
+    surplus.sort_by_key(|voter| is_caught_up(*voter));
+    surplus.into_iter().filter(|_| current.voters.len() > placement.len()).find_map(remove_voter)
+}
+
+impl Replica {
+    /// Returns false for a new learner until it has a checkpoint.
+    pub fn has_membership(&self) -> bool {
+        self.raft.get_membership().version != MembershipVersion::default()
+    }
+
+    fn is_leaderless(&self) -> bool {
+        !self.raft.is_leader()
+            && self.raft.get_leaderless_ticks().is_none_or(|it| it >= JOIN_AFTER_LEADERLESS_TICKS)
+    }
+
+    pub(super) fn tick_membership(&mut self, lane: &mut LaneState) {
+        if self.raft.can_change_membership() {
+            let current = self.raft.get_membership();
+            let next = if std::mem::take(&mut self.leadership.has_unreplicated_membership) {
+                Some(current.clone())
+            } else {
+                let followers: Vec<_> = self.raft.list_followers().collect();
+                plan_membership(current, lane.get_placement(self.group), &followers)
+            };
+            if let Some(next) = next {
+                self.propose_membership(next);
+            }
+        } else if !self.raft.is_leader() {
+            self.leadership.membership_tick = self.tick_count;
+        }
+        if self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS) && self.is_leaderless() {
+            self.request_join(lane);
+        }
+        for member in self.raft.get_membership().list_members() {
+            lane.peers.require_link(member.get_node());
+        }
+    }
+
+    fn propose_membership(&mut self, membership: Membership) {
+        let format_ids =
+            |ids: &[ReplicaId]| ids.iter().map(ReplicaId::to_string).collect::<Vec<_>>();
+        let (voters, learners) = (format_ids(&membership.voters), format_ids(&membership.learners));
+        tracing::info!(group = %self.group, ?voters, ?learners, "changing the membership");
+        self.raft.propose_membership(membership);
+    }
+
+    fn request_join(&self, lane: &mut LaneState) {
+        let Some(replica) = self.get_joining_id() else { return };
+        let mut nodes = self.raft.list_voter_nodes();
+        nodes.extend(lane.get_placement(self.group));
+        // A placement that replaces every voter names no node that can answer.
+        if self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS * TICKS_PER_SECOND) {
+            nodes.extend(lane.map.list_nodes(replica.get_node().role).map(|(node, _)| node));
+        }
+        nodes.sort();
+        nodes.dedup();
+        let version = self.raft.get_membership().version;
+        for node in nodes.into_iter().filter(|node| *node != replica.get_node()) {
+            lane.peers.queue_message(node, self.group, GroupMessage::Join { replica, version });
+        }
+    }
+
+    pub(super) fn handle_join(
+        &mut self,
+        lane: &mut LaneState,
+        replica: ReplicaId,
+        version: MembershipVersion,
+    ) {
+        let current = self.raft.get_membership();
+        if !self.raft.can_change_membership() || current.has_member(replica) {
+            return;
+        }
+        let node = replica.get_node();
+        let is_abandoned = is_abandoned(version, current.version);
+        if lane.get_placement(self.group).contains(&node) && !is_abandoned {
+            let mut next = current.clone();
+            next.learners.retain(|learner| learner.get_node() != node);
+            next.learners.push(replica);
+            self.propose_membership(next);
+        } else if current.list_members().all(|member| member.get_node() != node)
+            && self.tick_count >= self.leadership.membership_tick + REMOVAL_DELAY_TICKS
+        {
+            let message = GroupMessage::Removed { membership: current.clone() };
+            lane.peers.queue_message(node, self.group, message);
+        }
+    }
+
+    /// Returns whether a leader's notice that this node is not in `membership` justifies deleting
+    /// the replica.
+    pub fn should_accept_removal(&self, lane: &LaneState, membership: &Membership) -> bool {
+        let version = self.raft.get_membership().version;
+        let is_placed = lane.get_placement(self.group).contains(&lane.get_node_id());
+        self.is_leaderless()
+            && membership.version >= version
+            && (!is_placed || is_abandoned(version, membership.version))
+    }
+
+    /// Continues the group from this replica alone, on an operator's word that the majority is
+    /// lost. Returns why it cannot.
+    pub fn force_sole_voter(&mut self) -> Result<(), &'static str> {
+        if !self.is_leaderless() {
+            return Err("the group has a leader, so its majority is not lost");
+        } else if !self.has_membership() {
+            return Err("this replica holds no data");
+        }
+        tracing::warn!(group = %self.group, "an operator made this replica the only voter");
+        self.force_confirmation();
+        self.raft.override_membership();
+        self.leadership.has_unreplicated_membership = true;
+        Ok(())
+    }
+}
+
+/// Returns whether a replica at `version` belongs to a history that an operator has overridden.
+/// Its log can conflict with committed entries, so it must be deleted before it joins.
+fn is_abandoned(version: MembershipVersion, current: MembershipVersion) -> bool {
+    version != MembershipVersion::default() && version.override_count < current.override_count
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::{LogIndex, Role};
+
+    use super::*;
+
+    /// Parses `31` as incarnation 1 on node 3.
+    fn parse_id(id: &u32) -> ReplicaId {
+        ReplicaId { node_index: id / 10, incarnation: id % 10 }
+    }
+
+    /// Plans for leader 11. Returns the next voters.
+    fn plan(voters: &[u32], learners: &[u32], nodes: &[u32], lagging: &[u32]) -> Option<Vec<u32>> {
+        let current = Membership {
+            version: MembershipVersion::default(),
+            voters: voters.iter().map(parse_id).collect(),
+            learners: learners.iter().map(parse_id).collect(),
+        };
+        let create_view = |id: &u32| FollowerView {
+            replica: parse_id(id),
+            matched_index: LogIndex(0),
+            silent_ticks: 0,
+            is_caught_up: !lagging.contains(id),
+            can_lead: false,
+        };
+        let followers: Vec<_> = voters[1..].iter().chain(learners).map(create_view).collect();
+        let placement: Vec<_> = nodes.iter().map(|index| NodeId::new(Role::Log, *index)).collect();
+        let next = plan_membership(&current, &placement, &followers)?;
+        Some(next.voters.iter().map(|id| id.node_index * 10 + id.incarnation).collect())
+    }
+
+    #[test]
+    fn promotes_a_replacement_before_removing_a_voter() {
+        assert_eq!(plan(&[11, 21, 31], &[42], &[1, 2, 4], &[42]), None);
+        assert_eq!(plan(&[11, 21, 31], &[42], &[1, 2, 4], &[]), Some(vec![11, 21, 31, 42]));
+        assert_eq!(plan(&[11, 21, 31, 42], &[], &[1, 2, 4], &[]), Some(vec![11, 21, 42]));
+    }
+
+    #[test]
+    fn removes_a_previous_incarnation_before_promoting_its_successor() {
+        assert_eq!(plan(&[11, 21, 31], &[32], &[1, 2, 3], &[31]), Some(vec![11, 21]));
+        assert_eq!(plan(&[11, 21], &[32], &[1, 2, 3], &[]), Some(vec![11, 21, 32]));
+    }
+
+    #[test]
+    fn keeps_the_leader_and_a_voter_that_the_majority_needs() {
+        assert_eq!(plan(&[11, 21, 31, 42], &[], &[2, 3, 4], &[]), None);
+        assert_eq!(plan(&[11, 21, 31, 42], &[], &[1, 2, 4], &[21, 42]), None);
+    }
+}

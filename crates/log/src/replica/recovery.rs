@@ -1,0 +1,210 @@
+//! Construction of a replica from its checkpoint, its WAL records and its mark.
+//!
+//! Local state that is missing or inconsistent is never repaired by guessing. The replica takes a
+//! new id and joins as a learner, from its checkpoint if that is intact.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use tailfold_protocol::{
+    GroupId, LogIndex,
+    machine::Executor,
+    replication::{EntryKind, LogEntry, LogPosition, Membership, MembershipVersion, ReplicaId},
+};
+use tailfold_storage::{Checkpoint, GroupStore, StorageError, wal::Entry};
+
+use super::{
+    HardState, Replica, checkpoints::CheckpointState, confirmation::Confirmation,
+    generate_replica_id, hard_state::INITIAL_POSITION,
+};
+use crate::{
+    consensus::{LogTail, RaftNode},
+    lane::{LaneState, Mark},
+    metadata::Metadata,
+    server::{NodeError, NodeState, decode_versioned},
+    service::Service,
+    shard::Shard,
+};
+
+pub struct OpenedStore {
+    store: GroupStore,
+    checkpoint: Option<Checkpoint>,
+    /// The manifest was unreadable, so the store is empty.
+    is_damaged: bool,
+}
+
+/// Opens or creates a group's store. Blocks.
+pub fn open_store(
+    node: &NodeState,
+    group: GroupId,
+    executor: Arc<dyn Executor>,
+    seed: u64,
+) -> Result<OpenedStore, StorageError> {
+    let directory = node.directory.get_group_path(group);
+    match GroupStore::open(&node.storage, &directory, group, executor.clone(), seed) {
+        Ok((store, checkpoint)) => Ok(OpenedStore { store, checkpoint, is_damaged: false }),
+        Err(error @ StorageError::Corrupt { .. }) => {
+            tracing::error!(%group, %error, "the replica will be fetched from a peer");
+            let store = GroupStore::open_empty(&node.storage, &directory, group, executor, seed)?;
+            Ok(OpenedStore { store, checkpoint: None, is_damaged: true })
+        }
+        Err(error) => Err(error),
+    }
+}
+
+pub(super) fn restore_service(
+    lane: &mut LaneState,
+    group: GroupId,
+    store: GroupStore,
+    checkpoint: Option<&Checkpoint>,
+) -> Result<Box<dyn Service>, NodeError> {
+    let state = checkpoint.map(|checkpoint| &checkpoint.service_state[..]);
+    let service = if group == GroupId::METADATA {
+        let initial_map = lane.node.config.initial_map.clone();
+        Metadata::restore(store, state, initial_map).map(|it| Box::new(it) as Box<dyn Service>)
+    } else {
+        Shard::restore(store, state, lane.node.config.dispatch, lane.random.random())
+            .map(|it| Box::new(it) as Box<_>)
+    };
+    let name = format!("the checkpoint of group {group}");
+    service.map_err(|source| NodeError::Undecodable { name, source })
+}
+
+pub(super) fn decode_checkpoint(
+    group: GroupId,
+    checkpoint: &Checkpoint,
+) -> Result<(LogPosition, Membership), NodeError> {
+    let describe = || format!("the checkpoint of group {group}");
+    let position = LogPosition { term: checkpoint.term, index: checkpoint.index };
+    Ok((position, decode_versioned(&checkpoint.consensus_state, describe)?))
+}
+
+fn build_initial_membership(node: &NodeState, group: GroupId) -> Membership {
+    let placement = node.config.initial_map.get_placement(group);
+    let nodes = placement.into_iter().flat_map(|placement| &placement.replicas);
+    let incarnation = ReplicaId::INITIAL_INCARNATION;
+    Membership {
+        version: MembershipVersion { override_count: 0, index: INITIAL_POSITION.index },
+        voters: nodes.map(|node| ReplicaId { node_index: node.index, incarnation }).collect(),
+        learners: Vec::new(),
+    }
+}
+
+/// Returns the log after `base` and whether the WAL's entries conflict with `base`, or `None` if
+/// entries are missing.
+fn recover_log(
+    base: LogPosition,
+    entries: Vec<Entry>,
+    expected_last_index: LogIndex,
+) -> Option<(LogTail, bool)> {
+    let mut log = LogTail::new(base);
+    // A crash between the installation of a peer's checkpoint and the next write leaves these.
+    if entries.iter().any(|entry| entry.index == base.index && entry.term != base.term) {
+        return Some((log, true));
+    }
+    let first_index = entries.first().map(|entry| entry.index);
+    if first_index.is_some_and(|first_index| first_index > base.index + 1) {
+        return None;
+    }
+    let convert_entry = |entry: Entry| {
+        let kinds = [EntryKind::Command, EntryKind::Membership, EntryKind::Seal];
+        let kind = kinds.into_iter().find(|kind| *kind as u8 == entry.kind)?;
+        Some(LogEntry { term: entry.term, kind, data: entry.data })
+    };
+    let suffix = entries.into_iter().filter(|entry| entry.index > base.index).map(convert_entry);
+    log.replace_suffix(base.index + 1, suffix.collect::<Option<Vec<_>>>()?.into_iter());
+    (log.get_last_position().index >= expected_last_index).then_some((log, false))
+}
+
+impl Replica {
+    /// `stored` is the group's state in the WAL, and `mark` its mark from an earlier process.
+    pub fn restore(
+        lane: &mut LaneState,
+        group: GroupId,
+        opened: OpenedStore,
+        stored: Option<(HardState, Vec<Entry>)>,
+        mark: Option<Mark>,
+    ) -> Result<Self, NodeError> {
+        let OpenedStore { store, checkpoint, is_damaged } = opened;
+        let start = checkpoint.as_ref().map(|it| decode_checkpoint(group, it)).transpose()?;
+        let recovered = stored.filter(|_| !is_damaged).and_then(|(state, entries)| {
+            let is_initial = state.voting.replica.incarnation == ReplicaId::INITIAL_INCARNATION;
+            let (base, membership) = match start.clone() {
+                None if is_initial => {
+                    (INITIAL_POSITION, build_initial_membership(&lane.node, group))
+                }
+                start => start.unwrap_or_default(),
+            };
+            let recovered_log = recover_log(base, entries, state.last_index);
+            if recovered_log.is_none() {
+                tracing::error!(%group, "entries are missing; the replica rejoins as a learner");
+            }
+            Some((state, membership, recovered_log?))
+        });
+        let is_new = recovered.is_none();
+        let (state, membership, (log, must_discard_entries)) = recovered.unwrap_or_else(|| {
+            let (base, membership) = start.unwrap_or_default();
+            (HardState::new(generate_replica_id(lane)), membership, (LogTail::new(base), true))
+        });
+        let raft = RaftNode::new(state.voting, state.commit_index, log, membership);
+        let mut replica = Self {
+            group,
+            service: Some(restore_service(lane, group, store, checkpoint.as_ref())?),
+            service_term: None,
+            confirmation: Confirmation::Confirmed,
+            generation: state.generation,
+            peer_generations: state.peer_generations,
+            durable_mark: None,
+            written_state: Some(raft.get_voting_state()),
+            is_dirty: false,
+            must_discard_entries,
+            checkpoints: CheckpointState::new(raft.get_applied_index(), lane.now.monotonic),
+            leadership: Default::default(),
+            tick_count: 0,
+            raft,
+        };
+        if !is_new {
+            replica.check_mark(lane, state.write_sequence, mark);
+        }
+        Ok(replica)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::Term;
+
+    use super::*;
+
+    const BASE: LogPosition = LogPosition { term: Term(2), index: LogIndex(5) };
+
+    fn recover(indexes: std::ops::Range<u64>, term: u64, last_index: u64) -> Option<(u64, bool)> {
+        let create_entry = |index| Entry {
+            index: LogIndex(index),
+            term: Term(term),
+            kind: 0,
+            data: Default::default(),
+        };
+        let (log, has_conflict) =
+            recover_log(BASE, indexes.map(create_entry).collect(), LogIndex(last_index))?;
+        Some((log.get_last_position().index.0, has_conflict))
+    }
+
+    #[test]
+    fn continues_after_the_checkpoint() {
+        assert_eq!(recover(3..9, 2, 8), Some((8, false)));
+        assert_eq!(recover(6..9, 3, 8), Some((8, false)));
+        assert_eq!(recover(2..4, 1, 3), Some((5, false)));
+    }
+
+    #[test]
+    fn discards_entries_that_conflict_with_the_checkpoint() {
+        assert_eq!(recover(3..9, 1, 8), Some((5, true)));
+    }
+
+    #[test]
+    fn detects_a_checkpoint_that_is_older_than_the_wal() {
+        assert_eq!(recover(7..9, 2, 8), None);
+        assert_eq!(recover(0..0, 2, 8), None);
+    }
+}

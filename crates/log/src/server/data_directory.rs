@@ -1,0 +1,146 @@
+//! The layout of a log node's data directory.
+//!
+//! ```text
+//! identity      the node and cluster that the directory belongs to
+//! bootstrap     present from `init` until the initial replicas are durable
+//! cluster-map   the newest map that the node has seen
+//! wal/          the write-ahead log of all groups
+//! groups/ID/    the store of one shard, or of `metadata`
+//! ```
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use serde::Serialize;
+use tailfold_protocol::{GroupId, cluster::ClusterMap};
+use tailfold_storage::fs::{FileSystem, WriteMode};
+
+use super::{NodeError, encode_checksummed, read_checksummed};
+
+const IDENTITY_FILE: &str = "identity";
+const BOOTSTRAP_FILE: &str = "bootstrap";
+const MAP_FILE: &str = "cluster-map";
+const GROUPS_DIRECTORY: &str = "groups";
+const METADATA_DIRECTORY: &str = "metadata";
+pub const WAL_DIRECTORY: &str = "wal";
+
+pub struct DataDirectory {
+    file_system: Arc<dyn FileSystem>,
+    path: PathBuf,
+}
+
+/// Returns the directory of a group's store.
+pub fn get_group_directory(data_directory: &Path, group: GroupId) -> PathBuf {
+    let name =
+        if group == GroupId::METADATA { METADATA_DIRECTORY.into() } else { group.to_string() };
+    data_directory.join(GROUPS_DIRECTORY).join(name)
+}
+
+fn sync_directory(file_system: &dyn FileSystem, path: &Path) -> Result<(), NodeError> {
+    file_system
+        .sync_directory(path)
+        .map_err(|cause| NodeError::SyncFailed { path: path.into(), cause })
+}
+
+/// Atomically and durably replaces the file `name` in `directory`.
+fn replace_file(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    name: &str,
+    value: &impl Serialize,
+) -> Result<(), NodeError> {
+    let path = directory.join(format!("{name}.tmp"));
+    let file = (file_system.create_file(&path, WriteMode::Buffered))
+        .and_then(|file| file.write_all_at(&encode_checksummed(value), 0).map(|()| file))
+        .map_err(NodeError::map_io("write", &path))?;
+    file.sync().map_err(|cause| match cause.kind() {
+        io::ErrorKind::StorageFull => NodeError::map_io("write", &path)(cause),
+        _ => NodeError::SyncFailed { path: path.clone(), cause },
+    })?;
+    file_system
+        .rename_file(&path, &directory.join(name))
+        .map_err(NodeError::map_io("rename", &path))?;
+    sync_directory(file_system, directory)
+}
+
+/// Marks the data directory of one of a new cluster's initial nodes. A node without the marker and
+/// without data joins its groups as a learner, and never creates them.
+pub fn write_bootstrap_marker(file_system: &dyn FileSystem, path: &Path) -> Result<(), NodeError> {
+    file_system.create_directory(path).map_err(NodeError::map_io("create", path))?;
+    let names = file_system.list_directory(path).map_err(NodeError::map_io("list", path))?;
+    if names.iter().any(|name| [WAL_DIRECTORY, GROUPS_DIRECTORY].contains(&name.as_str())) {
+        return Err(NodeError::DirectoryNotEmpty { path: path.into() });
+    }
+    replace_file(file_system, path, BOOTSTRAP_FILE, &())
+}
+
+impl DataDirectory {
+    /// Creates the directory if necessary, and checks that it belongs to `owner`.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        path: &Path,
+        owner: String,
+    ) -> Result<Self, NodeError> {
+        let groups_path = path.join(GROUPS_DIRECTORY);
+        file_system
+            .create_directory(&groups_path)
+            .map_err(NodeError::map_io("create", &groups_path))?;
+        match read_checksummed::<String>(&*file_system, &path.join(IDENTITY_FILE))? {
+            Some(actual) if actual != owner => {
+                return Err(NodeError::ForeignDirectory {
+                    path: path.into(),
+                    expected: owner,
+                    actual,
+                });
+            }
+            Some(_) => {}
+            None => replace_file(&*file_system, path, IDENTITY_FILE, &owner)?,
+        }
+        Ok(Self { file_system, path: path.into() })
+    }
+
+    pub fn get_group_path(&self, group: GroupId) -> PathBuf {
+        get_group_directory(&self.path, group)
+    }
+
+    pub fn list_groups(&self) -> Result<Vec<GroupId>, NodeError> {
+        let path = self.path.join(GROUPS_DIRECTORY);
+        let names =
+            self.file_system.list_directory(&path).map_err(NodeError::map_io("list", &path))?;
+        let parse_name = |name: &String| match name.as_str() {
+            METADATA_DIRECTORY => Some(GroupId::METADATA),
+            shard => shard.parse().ok().map(GroupId),
+        };
+        Ok(names.iter().filter_map(parse_name).collect())
+    }
+
+    pub fn has_bootstrap_marker(&self) -> Result<bool, NodeError> {
+        Ok(read_checksummed::<()>(&*self.file_system, &self.path.join(BOOTSTRAP_FILE))?.is_some())
+    }
+
+    pub fn remove_bootstrap_marker(&self) -> Result<(), NodeError> {
+        let path = self.path.join(BOOTSTRAP_FILE);
+        match self.file_system.remove_file(&path) {
+            Ok(()) => sync_directory(&*self.file_system, &self.path),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(NodeError::map_io("remove", &path)(error)),
+        }
+    }
+
+    pub fn read_map(&self) -> Result<Option<Arc<ClusterMap>>, NodeError> {
+        read_checksummed(&*self.file_system, &self.path.join(MAP_FILE))
+    }
+
+    pub fn write_map(&self, map: &ClusterMap) -> Result<(), NodeError> {
+        replace_file(&*self.file_system, &self.path, MAP_FILE, map)
+    }
+
+    pub fn get_available_bytes(&self) -> Result<u64, NodeError> {
+        self.file_system
+            .get_available_bytes(&self.path)
+            .map_err(NodeError::map_io("measure", &self.path))
+    }
+}

@@ -1,0 +1,69 @@
+//! The encoding of hard states, memberships and the node's small files.
+//!
+//! ```text
+//! versioned:    version u8, postcard value
+//! checksummed:  length u64, XXH3 u64, versioned value of that length, ignored bytes
+//! ```
+
+use std::{io, path::Path};
+
+use serde::{Serialize, de::DeserializeOwned};
+use tailfold_protocol::codec::{decode_value, encode_into};
+use tailfold_storage::fs::{FileSystem, WriteMode};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::NodeError;
+
+pub const REPLICATION_FORMAT_VERSION: u8 = 1;
+
+pub fn encode_versioned<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    bytes.push(REPLICATION_FORMAT_VERSION);
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+/// `describe` names the value in an error.
+pub fn decode_versioned<T: DeserializeOwned>(
+    bytes: &[u8],
+    describe: impl FnOnce() -> String,
+) -> Result<T, NodeError> {
+    match bytes.split_first().unwrap_or((&0, bytes)) {
+        (&REPLICATION_FORMAT_VERSION, value) => decode_value(value)
+            .map_err(|source| NodeError::Undecodable { name: describe(), source }),
+        (&version, _) => Err(NodeError::UnsupportedVersion { name: describe(), version }),
+    }
+}
+
+pub fn encode_checksummed<T: Serialize>(value: &T) -> Vec<u8> {
+    let payload = encode_versioned(value);
+    [&(payload.len() as u64).to_le_bytes()[..], &xxh3_64(&payload).to_le_bytes(), &payload].concat()
+}
+
+fn verify_checksum(bytes: &[u8]) -> Option<&[u8]> {
+    let (length, bytes) = bytes.split_first_chunk()?;
+    let (checksum, bytes) = bytes.split_first_chunk()?;
+    let payload = bytes.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
+    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some(payload)
+}
+
+/// Returns `None` for a file that is missing or damaged.
+pub fn read_checksummed<T: DeserializeOwned>(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> Result<Option<T>, NodeError> {
+    let read_file = || {
+        let file = file_system.open_file(path, WriteMode::Buffered)?;
+        let mut bytes = vec![0; file.get_size_bytes()? as usize];
+        file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+    };
+    let bytes = match read_file() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(NodeError::map_io("read", path))?,
+    };
+    let Some(payload) = verify_checksum(&bytes) else {
+        tracing::warn!(path = %path.display(), "ignoring a damaged file");
+        return Ok(None);
+    };
+    decode_versioned(payload, || path.display().to_string()).map(Some)
+}

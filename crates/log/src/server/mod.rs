@@ -1,0 +1,22 @@
+//! A log node: its data directory, the state that its lanes share, and its threads.
+
+mod config;
+mod data_directory;
+mod encoding;
+mod error;
+mod node_state;
+mod open;
+mod run;
+
+pub use self::{
+    config::{LogConfig, ReplicationConfig, Resources},
+    data_directory::{get_group_directory, write_bootstrap_marker},
+    encoding::REPLICATION_FORMAT_VERSION,
+    error::NodeError,
+    open::open_lanes,
+    run::{prepare_data_directory, run_node},
+};
+pub(crate) use self::{
+    encoding::{decode_versioned, encode_checksummed, encode_versioned, read_checksummed},
+    node_state::NodeState,
+};

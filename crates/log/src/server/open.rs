@@ -1,0 +1,90 @@
+//! Recovery of a whole node, without threads or sockets.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
+use tailfold_storage::wal::{Recovery, Wal, WalError};
+
+use super::{LogConfig, NodeError, NodeState, Resources, data_directory::DataDirectory};
+use crate::{
+    lane::Lane,
+    replica::{HardState, StoredGroup},
+};
+
+/// Opens the WAL. A corrupt one is discarded, which makes every replica rejoin from its checkpoint.
+fn open_wal(
+    config: &LogConfig,
+    resources: &Resources,
+    directory: &DataDirectory,
+    map: &ClusterMap,
+) -> Result<(Wal, Recovery), NodeError> {
+    let open = || Wal::open(config.wal.clone(), resources.file_system.clone(), resources.seed);
+    match open() {
+        Err(error @ WalError::Corrupt { .. }) => {
+            // With fewer than three replicas, the others cannot form a majority to rejoin.
+            let mut placements = map.shards.iter().chain([&map.metadata_group]);
+            if placements.any(|it| it.replicas.len() < 3 && it.replicas.contains(&config.node)) {
+                return Err(NodeError::Irreparable(error));
+            }
+            tracing::error!(%error, "discarding the WAL; the replicas rejoin from their peers");
+            metrics::counter!("tailfold_corrupt_files_total").increment(1);
+            directory.remove_bootstrap_marker()?;
+            Wal::discard(&config.wal.directory, &*resources.file_system)?;
+            Ok(open()?)
+        }
+        result => Ok(result?),
+    }
+}
+
+/// Returns the replicas that a new cluster places on this node.
+fn list_initial_groups(config: &LogConfig) -> Vec<(GroupId, StoredGroup)> {
+    let map = &config.initial_map;
+    let replica =
+        ReplicaId { node_index: config.node.index, incarnation: ReplicaId::INITIAL_INCARNATION };
+    let groups = map.list_shards().chain([GroupId::METADATA]).filter(|group| {
+        map.get_placement(*group).is_some_and(|placement| placement.replicas.contains(&config.node))
+    });
+    groups.map(|group| (group, StoredGroup::Active(HardState::new(replica)))).collect()
+}
+
+/// Recovers a node and returns its lanes in the order of `resources.executors`. Blocks.
+pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, NodeError> {
+    if config.node.role != Role::Log {
+        return Err(NodeError::WrongRole(config.node));
+    }
+    assert_eq!(resources.executors.len(), usize::from(config.initial_map.lane_count) + 1);
+    let owner = format!("{} of cluster {}", config.node, config.cluster_id);
+    let directory =
+        DataDirectory::open(resources.file_system.clone(), &config.data_directory, owner)?;
+    let stored_map = directory.read_map()?.filter(|map| map.version > config.initial_map.version);
+    let map = stored_map.unwrap_or_else(|| config.initial_map.clone());
+    let (wal, recovery) = open_wal(&config, &resources, &directory, &map)?;
+
+    let mut groups: BTreeMap<_, _> =
+        directory.list_groups()?.into_iter().map(|it| (it, None)).collect();
+    let mut initial_records = Vec::new();
+    if recovery.groups.is_empty() && directory.has_bootstrap_marker()? {
+        for (group, stored) in list_initial_groups(&config) {
+            initial_records.push(stored.build_record(group));
+            groups.insert(group, Some((stored, Vec::new())));
+        }
+    }
+    for (group, recovered) in recovery.groups {
+        let stored = recovered.hard_state.map(|it| StoredGroup::decode(group, &it)).transpose()?;
+        groups.insert(group, stored.map(|stored| (stored, recovered.entries)));
+    }
+
+    let node = Arc::new(NodeState::new(config, &resources, directory, wal));
+    node.publish_map(&map);
+    node.measure_disk_space()?;
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(resources.seed);
+    let mut lanes = Vec::new();
+    for (id, executor) in (0..).map(LaneId).zip(resources.executors) {
+        let is_assigned = |group| map.get_placement(group).is_some() && map.get_lane(group) == id;
+        let lane_groups = groups.extract_if(.., |group, _| is_assigned(*group)).collect();
+        lanes.push(Lane::open(id, node.clone(), executor, lane_groups, random.random())?);
+    }
+    lanes.last_mut().expect("there is a metadata lane").submit_initial_records(initial_records);
+    Ok(lanes)
+}

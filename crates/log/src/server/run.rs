@@ -1,0 +1,128 @@
+//! Runs a log node on real disks and sockets, with one thread per lane.
+
+use std::{
+    fs::{DirBuilder, File, TryLockError},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tailfold_protocol::Role;
+use tailfold_storage::{Storage, StoreConfig, fs::OsFileSystem, wal::WalConfig};
+use tailfold_transport::{
+    Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError, stop_on_signal,
+};
+
+use super::{
+    LogConfig, NodeError, Resources, data_directory::WAL_DIRECTORY, open_lanes,
+    write_bootstrap_marker,
+};
+use crate::lane::Lane;
+
+const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Prepares the data directory of one of a new cluster's initial log nodes.
+pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
+    create_private_directory(&config.data_dir)?;
+    write_bootstrap_marker(&OsFileSystem, &config.data_dir)
+}
+
+fn create_private_directory(path: &Path) -> Result<(), NodeError> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    result.map_err(NodeError::map_io("create", path))
+}
+
+/// Locks the directory until the process exits, because jobs can outlive the lanes.
+fn lock_data_directory(path: &Path) -> Result<(), NodeError> {
+    create_private_directory(path)?;
+    let directory = File::open(path).map_err(NodeError::map_io("open", path))?;
+    directory.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => NodeError::DirectoryLocked { path: path.into() },
+        TryLockError::Error(cause) => NodeError::map_io("lock", path)(cause),
+    })?;
+    std::mem::forget(directory);
+    Ok(())
+}
+
+/// Returns the directory of the node's marks. Its name includes the boot id, so that marks do not
+/// outlive a reboot even if the file system does.
+fn prepare_mark_directory(config: &NodeConfig) -> Result<PathBuf, NodeError> {
+    let user_id = rustix::process::geteuid().as_raw();
+    let root = Path::new(SHARED_MEMORY_DIRECTORY).join(format!("tailfold-{user_id}"));
+    create_private_directory(&root)?;
+    let metadata = root.symlink_metadata().map_err(NodeError::map_io("read", &root))?;
+    if !metadata.is_dir() || metadata.uid() != user_id {
+        return Err(NodeError::ForeignMarkDirectory { path: root, user_id });
+    }
+    let boot_id = std::fs::read_to_string(BOOT_ID_PATH)
+        .map_err(NodeError::map_io("read", Path::new(BOOT_ID_PATH)))?;
+    Ok(root.join(format!("{}-{}-{}", config.cluster_id, config.id, boot_id.trim())))
+}
+
+fn create_storage(config: &NodeConfig) -> Result<Storage, NodeError> {
+    let (store_config, file_system) = (StoreConfig::default(), Arc::new(OsFileSystem));
+    Ok(match &config.archive {
+        Some(archive) => {
+            Storage::with_archive_config(store_config, file_system, archive, &config.cluster_id)?
+        }
+        None => Storage::new(store_config, file_system),
+    })
+}
+
+/// Runs a log node until SIGINT or SIGTERM, or until a lane fails.
+pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
+    if config.id.role != Role::Log {
+        return Err(NodeError::WrongRole(config.id));
+    }
+    lock_data_directory(&config.data_dir)?;
+    let log_config = LogConfig {
+        node: config.id,
+        cluster_id: config.cluster_id.clone(),
+        data_directory: config.data_dir.clone(),
+        mark_directory: prepare_mark_directory(&config)?,
+        initial_map: Arc::new(config.load_cluster_map()?),
+        wal: WalConfig::new(config.data_dir.join(WAL_DIRECTORY)),
+        replication: config.get_tuning("replication")?,
+        dispatch: config.get_tuning("dispatch")?,
+    };
+    let loop_count = usize::from(log_config.initial_map.lane_count) + 1;
+    let event_loops = Endpoint::open(&config)?.listen(&config.listen_address, loop_count)?;
+    let handles: Vec<_> = event_loops.iter().map(EventLoop::get_handle).collect();
+    stop_on_signal(handles.clone())?;
+    let pools = JobPools::new();
+    let resources = Resources {
+        file_system: Arc::new(OsFileSystem),
+        mark_file_system: Arc::new(OsFileSystem),
+        storage: create_storage(&config)?,
+        executors: event_loops.iter().map(|it| pools.create_executor(it.get_waker())).collect(),
+        seed: rand::random(),
+    };
+    let lanes = open_lanes(log_config, resources)?;
+    tracing::info!(node = %config.id, address = config.listen_address, "log node started");
+    std::thread::scope(|scope| {
+        let spawn_lane = |(index, (event_loop, lane))| {
+            let thread = std::thread::Builder::new().name(format!("lane-{index}"));
+            thread.spawn_scoped(scope, || run_lane(event_loop, lane, &handles))
+        };
+        let threads: Result<Vec<_>, _> =
+            event_loops.into_iter().zip(lanes).enumerate().map(spawn_lane).collect();
+        let threads = threads
+            .inspect_err(|_| handles.iter().for_each(LoopHandle::request_shutdown))
+            .map_err(TransportError::map_system("starting a lane's thread"))?;
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a lane's panic aborts"))
+    })
+}
+
+/// Runs one lane, and stops the others when it ends for any reason.
+fn run_lane(
+    event_loop: EventLoop,
+    mut lane: Lane,
+    handles: &[LoopHandle],
+) -> Result<(), NodeError> {
+    let run = std::panic::AssertUnwindSafe(|| event_loop.run(&mut lane));
+    // A node with a dead lane would keep its other lanes' leases while some shards never answer.
+    let result = std::panic::catch_unwind(run).unwrap_or_else(|_| std::process::abort());
+    handles.iter().for_each(LoopHandle::request_shutdown);
+    lane.take_failure().map_or(Ok(result?), Err)
+}
