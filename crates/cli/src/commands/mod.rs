@@ -10,6 +10,7 @@ mod demo;
 mod deploy;
 mod dev;
 mod init;
+mod inspect;
 mod node;
 mod read;
 mod retention;
@@ -61,6 +62,8 @@ pub enum Command {
     Node(node::Arguments),
     /// Renew certificates and rotate the certificate authority
     Certificates(certificates::Arguments),
+    /// Describe and verify the data files of a stopped log node
+    Inspect(inspect::Arguments),
 
     // Test a cluster.
     /// Apply open-loop load and faults, and check every output
@@ -105,6 +108,7 @@ impl Command {
             Self::AdminLog(arguments) => block_on(admin_log::run_command(arguments)),
             Self::Node(arguments) => block_on(node::run_command(arguments)),
             Self::Certificates(arguments) => certificates::run_command(arguments),
+            Self::Inspect(arguments) => inspect::run_command(arguments),
 
             // Test a cluster.
             Self::Bench(arguments) => block_on_pool(bench::run_command(*arguments)),

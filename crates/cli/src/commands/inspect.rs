@@ -1,0 +1,175 @@
+//! `tailfold inspect`: reads a stopped log node's data directory.
+
+use std::{
+    fmt::Write,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use indicatif::HumanBytes;
+use serde::Serialize;
+use tailfold_protocol::{GroupId, LogIndex};
+use tailfold_storage::{
+    FileReport, StoreReport,
+    fs::{FileSystem, OsFileSystem},
+    inspect_store,
+    wal::{WalFileSummary, inspect_wal},
+};
+
+use crate::{
+    output::{OutputArguments, format_table},
+    progress::create_byte_bar,
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The `data_dir` of a log node that is not running
+    data_directory: PathBuf,
+    /// Inspect only this shard, or `metadata`, and list its files
+    #[arg(long)]
+    group: Option<String>,
+    /// Read every file and compare it with its hash
+    #[arg(long)]
+    verify: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    wal_files: Vec<WalFileSummary>,
+    /// The last frame of the WAL is torn or damaged.
+    has_ambiguous_wal_tail: bool,
+    groups: Vec<GroupReport>,
+    errors: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct GroupReport {
+    group: String,
+    /// The first and last index of the group's entries in the WAL.
+    wal_indexes: Option<(LogIndex, LogIndex)>,
+    #[serde(flatten)]
+    store: StoreReport,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let groups_path = arguments.data_directory.join("groups");
+    let groups = list_groups(&groups_path, arguments.group.as_deref())?;
+    let mut report = Report::default();
+    let wal = inspect_wal(&arguments.data_directory.join("wal"), &OsFileSystem).and_then(|wal| {
+        report.wal_files = wal.files;
+        wal.recovery
+    });
+    let recovery = wal.map_err(|error| report.errors.push(error.to_string())).unwrap_or_default();
+    report.has_ambiguous_wal_tail = recovery.has_ambiguous_tail;
+
+    let progress = create_byte_bar("Inspecting", None);
+    for (group, name) in groups {
+        let (file_system, path) = (Arc::new(OsFileSystem), groups_path.join(&name));
+        match inspect_store(file_system, &path, group, arguments.verify, |size_bytes| {
+            progress.inc(size_bytes)
+        }) {
+            Ok(store) => {
+                let entries = recovery.groups.get(&group).map_or(&[][..], |group| &group.entries);
+                let wal_indexes = entries
+                    .first()
+                    .zip(entries.last())
+                    .map(|(first, last)| (first.index, last.index));
+                report.errors.extend(store.files.iter().filter_map(|file| file.error.clone()));
+                report.groups.push(GroupReport { group: name, wal_indexes, store });
+            }
+            Err(error) => report.errors.push(error.to_string()),
+        }
+    }
+    progress.finish_and_clear();
+
+    arguments
+        .output
+        .print_result(&report, |report| format_report(report, arguments.group.is_some()))?;
+    ensure!(
+        report.errors.is_empty(),
+        "the data directory is damaged: error_count={}; start the node, and it repairs itself from its peers",
+        report.errors.len()
+    );
+    Ok(())
+}
+
+/// Returns each selected group and the name of its directory.
+fn list_groups(path: &Path, selected_name: Option<&str>) -> anyhow::Result<Vec<(GroupId, String)>> {
+    let names = (OsFileSystem.list_directory(path))
+        .with_context(|| format!("cannot list {}; pass a log node's data_dir", path.display()))?;
+    let parse_name = |name: String| match name.as_str() {
+        "metadata" => Some((GroupId::METADATA, name)),
+        shard => Some((GroupId(shard.parse().ok()?), name)),
+    };
+    let mut groups: Vec<_> = names.into_iter().filter_map(parse_name).collect();
+    groups.sort();
+    if let Some(selected_name) = selected_name {
+        groups.retain(|(_, name)| name == selected_name);
+        ensure!(!groups.is_empty(), "{} has no group {selected_name:?}", path.display());
+    }
+    Ok(groups)
+}
+
+fn format_report(report: &Report, should_list_files: bool) -> String {
+    let wal_bytes = report.wal_files.iter().map(|file| file.size_bytes).sum();
+    let tail =
+        if report.has_ambiguous_wal_tail { "; its last frame is torn or damaged" } else { "" };
+    let mut text =
+        format!("WAL: {} files, {}{tail}\n\n", report.wal_files.len(), HumanBytes(wal_bytes));
+    let header = [
+        "GROUP",
+        "CHECKPOINT",
+        "WAL",
+        "FILES",
+        "INPUTS",
+        "OUTPUTS",
+        "SNAPSHOTS",
+        "KEYS",
+        "LOCAL",
+        "ARCHIVED",
+    ];
+    text += &format_table(header, report.groups.iter().map(format_group));
+    if should_list_files {
+        let files = report.groups.iter().flat_map(|group| &group.store.files);
+        let rows = files.map(|file| {
+            let size = HumanBytes(file.size_bytes).to_string();
+            [
+                file.name.clone(),
+                format_indexes(file.indexes),
+                file.input_count.to_string(),
+                size,
+                file.description.clone(),
+            ]
+        });
+        text += "\n";
+        text += &format_table(["FILE", "INDEXES", "INPUTS", "SIZE", "CONTENT"], rows);
+    }
+    for error in &report.errors {
+        write!(text, "\n{error}").expect("writing to a String is infallible");
+    }
+    text
+}
+
+fn format_group(GroupReport { group, wal_indexes, store }: &GroupReport) -> [String; 10] {
+    let sum = |get_value: fn(&FileReport) -> u64| store.files.iter().map(get_value).sum::<u64>();
+    [
+        group.clone(),
+        store.checkpoint_index.to_string(),
+        format_indexes(*wal_indexes),
+        store.files.len().to_string(),
+        sum(|file| file.input_count).to_string(),
+        sum(|file| file.output_count).to_string(),
+        sum(|file| file.snapshot_count).to_string(),
+        sum(|file| file.key_count).to_string(),
+        HumanBytes(sum(|file| file.size_bytes)).to_string(),
+        HumanBytes(sum(|file| file.object.as_ref().map_or(0, |(_, size_bytes)| *size_bytes)))
+            .to_string(),
+    ]
+}
+
+fn format_indexes(indexes: Option<(LogIndex, LogIndex)>) -> String {
+    indexes.map_or_else(|| "-".to_owned(), |(first, last)| format!("{first}-{last}"))
+}
