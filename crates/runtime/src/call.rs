@@ -1,0 +1,270 @@
+//! The host side of one guest call: its argument, its outputs, its limits and the host functions.
+//!
+//! A thread has one [`CallContext`], which it lends to the instance that it calls. An instance
+//! therefore owns no buffers, and the buffers stay in the processor's cache.
+
+use std::{
+    cell::Cell,
+    fmt,
+    ops::{Deref, DerefMut, Range},
+};
+
+use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, Trap};
+
+use crate::{
+    RuntimeError,
+    instrument::{HOST_MODULE, HostFunction},
+    undo::UndoLog,
+};
+
+/// If the last record before an `unreachable` trap has this prefix, the rest is the reason.
+const ABORT_PREFIX: &[u8] = b"tailfold:abort:";
+const MAX_ABORT_REASON_BYTES: usize = 1024;
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// The transcript capacity that a thread keeps between calls.
+const RETAINED_TRANSCRIPT_BYTES: usize = 4 << 20;
+
+/// The limits of one call.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Budget {
+    pub gas: u64,
+    pub stack_size: u32,
+    pub memory_bytes: u64,
+    pub output_bytes: u64,
+    pub output_count: u32,
+}
+
+/// A deterministic failure of a call. The chain hash covers its text, which must never change.
+#[derive(Debug)]
+pub enum Fault {
+    Gas(u64),
+    Stack(u32),
+    Memory(u64),
+    OutputBytes(u64),
+    OutputCount(u32),
+    Trap(&'static str),
+    Abort(String),
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Gas(limit) => write!(formatter, "gas limit exceeded: limit={limit}"),
+            Self::Stack(limit) => write!(formatter, "stack limit exceeded: limit={limit}"),
+            Self::Memory(limit) => write!(formatter, "memory limit exceeded: limit_bytes={limit}"),
+            Self::OutputBytes(limit) => write!(formatter, "output size limit exceeded: limit_bytes={limit}"),
+            Self::OutputCount(limit) => write!(formatter, "output count limit exceeded: limit={limit}"),
+            Self::Trap(description) => write!(formatter, "trap: {description}"),
+            Self::Abort(reason) => formatter.write_str(reason),
+        }
+    }
+}
+
+impl std::error::Error for Fault {}
+
+impl Fault {
+    /// Returns `None` for a trap that depends on the host, such as a native stack overflow.
+    pub fn from_trap(trap: Trap) -> Option<Self> {
+        Some(Self::Trap(match trap {
+            Trap::UnreachableCodeReached => "unreachable executed",
+            Trap::MemoryOutOfBounds => "out-of-bounds memory access",
+            Trap::TableOutOfBounds => "out-of-bounds table access",
+            Trap::IndirectCallToNull => "indirect call to a null element",
+            Trap::BadSignature => "indirect call type mismatch",
+            Trap::IntegerOverflow => "integer overflow",
+            Trap::IntegerDivisionByZero => "integer division by zero",
+            Trap::BadConversionToInteger => "invalid conversion to an integer",
+            _ => return None,
+        }))
+    }
+}
+
+pub struct CallContext {
+    /// A header of the caller's choice, the argument, then each output after its 32-bit length.
+    pub transcript: Vec<u8>,
+    pub argument_range: Range<usize>,
+    pub output_count: u32,
+    pub budget: Budget,
+    pub undo_log: UndoLog,
+    /// The undo cursor when the call ended.
+    pub undo_cursor: u32,
+}
+
+impl CallContext {
+    pub fn list_outputs(&self) -> impl Iterator<Item = &[u8]> {
+        let mut remainder = &self.transcript[self.argument_range.end..];
+        std::iter::from_fn(move || {
+            let (length, tail) = remainder.split_first_chunk()?;
+            let output;
+            (output, remainder) = tail.split_at(u32::from_le_bytes(*length) as usize);
+            Some(output)
+        })
+    }
+
+    /// Returns the reason that the guest emitted before executing `unreachable`.
+    pub fn find_abort_reason(&self) -> Option<String> {
+        let reason = self.list_outputs().last()?.strip_prefix(ABORT_PREFIX)?;
+        Some(String::from_utf8_lossy(&reason[..reason.len().min(MAX_ABORT_REASON_BYTES)]).into())
+    }
+
+    #[inline]
+    fn append_output(&mut self, output: &[u8]) -> wasmtime::Result<()> {
+        if self.output_count >= self.budget.output_count {
+            return Err(Fault::OutputCount(self.budget.output_count).into());
+        }
+        let framing_bytes = self.argument_range.end + self.output_count as usize * LENGTH_BYTES;
+        if (self.transcript.len() - framing_bytes + output.len()) as u64 > self.budget.output_bytes {
+            return Err(Fault::OutputBytes(self.budget.output_bytes).into());
+        }
+        self.transcript.try_reserve(LENGTH_BYTES + output.len())?;
+        self.transcript.extend_from_slice(&(output.len() as u32).to_le_bytes());
+        self.transcript.extend_from_slice(output);
+        self.output_count += 1;
+        Ok(())
+    }
+}
+
+thread_local! {
+    static IDLE_CONTEXT: Cell<Option<Box<CallContext>>> = const { Cell::new(None) };
+}
+
+/// The thread's context for the duration of one call. Empty only while a store holds the context.
+pub struct Call(pub Option<Box<CallContext>>);
+
+impl Call {
+    #[inline]
+    pub fn new(header: &[u8], argument: &[u8], budget: Budget) -> Result<Self, RuntimeError> {
+        let mut context = match IDLE_CONTEXT.take() {
+            Some(context) => context,
+            None => Box::new(CallContext {
+                transcript: Vec::new(),
+                argument_range: 0..0,
+                output_count: 0,
+                budget,
+                undo_log: UndoLog::new()?,
+                undo_cursor: 0,
+            }),
+        };
+        context.transcript.extend_from_slice(header);
+        context.transcript.extend_from_slice(argument);
+        context.argument_range = header.len()..context.transcript.len();
+        context.output_count = 0;
+        context.budget = budget;
+        Ok(Self(Some(context)))
+    }
+}
+
+impl Deref for Call {
+    type Target = CallContext;
+
+    #[inline]
+    fn deref(&self) -> &CallContext {
+        self.0.as_ref().expect("the store returned the context")
+    }
+}
+
+impl DerefMut for Call {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut CallContext {
+        self.0.as_mut().expect("the store returned the context")
+    }
+}
+
+impl Drop for Call {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(context) = &mut self.0 {
+            context.transcript.clear();
+            context.transcript.shrink_to(RETAINED_TRANSCRIPT_BYTES);
+            context.undo_log.clear_images();
+        }
+        IDLE_CONTEXT.set(self.0.take());
+    }
+}
+
+/// The data of an instance's store.
+#[derive(Default)]
+pub struct HostState {
+    /// Present during a call.
+    pub context: Option<Box<CallContext>>,
+    pub memory: Option<Memory>,
+}
+
+impl ResourceLimiter for HostState {
+    fn memory_growing(
+        &mut self,
+        _current: usize,
+        desired: usize,
+        maximum: Option<usize>,
+    ) -> wasmtime::Result<bool> {
+        let limit_bytes = self.context.as_ref().map_or(u64::MAX, |context| context.budget.memory_bytes);
+        let maximum = maximum.unwrap_or(usize::MAX);
+        if desired.min(maximum) as u64 > limit_bytes {
+            return Err(Fault::Memory(limit_bytes).into());
+        }
+        // Growth past the module's own maximum returns -1, as WebAssembly specifies.
+        Ok(desired <= maximum)
+    }
+
+    /// Propagates a failed host allocation, which the guest would otherwise see as -1.
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        Err(error)
+    }
+
+    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+        Ok(true)
+    }
+}
+
+#[inline]
+fn split_caller<'a>(
+    caller: &'a mut Caller<'_, HostState>,
+) -> wasmtime::Result<(&'a mut [u8], &'a mut CallContext)> {
+    let create_error = || wasmtime::format_err!("the module called the host outside a dispatch");
+    let (memory, state) = caller.data().memory.ok_or_else(create_error)?.data_and_store_mut(caller);
+    Ok((memory, state.context.as_deref_mut().ok_or_else(create_error)?))
+}
+
+#[inline]
+fn check_range(memory: &[u8], pointer: u32, length: usize) -> Result<Range<usize>, Trap> {
+    let range = pointer as usize..pointer as usize + length;
+    if range.end <= memory.len() { Ok(range) } else { Err(Trap::MemoryOutOfBounds) }
+}
+
+fn read_argument(mut caller: Caller<'_, HostState>, pointer: u32, cursor: u32) -> wasmtime::Result<u32> {
+    let (memory, context) = split_caller(&mut caller)?;
+    let range = check_range(memory, pointer, context.argument_range.len())?;
+    let cursor = context.undo_log.save_range(memory, range.clone(), cursor)?;
+    memory[range].copy_from_slice(&context.transcript[context.argument_range.clone()]);
+    Ok(cursor)
+}
+
+fn emit_output(mut caller: Caller<'_, HostState>, pointer: u32, length: u32) -> wasmtime::Result<()> {
+    let (memory, context) = split_caller(&mut caller)?;
+    context.append_output(&memory[check_range(memory, pointer, length as usize)?])
+}
+
+fn save_range(
+    mut caller: Caller<'_, HostState>,
+    pointer: u32,
+    length: u32,
+    cursor: u32,
+) -> wasmtime::Result<u32> {
+    let (memory, context) = split_caller(&mut caller)?;
+    let range = check_range(memory, pointer, length as usize)?;
+    Ok(context.undo_log.save_range(memory, range, cursor)?)
+}
+
+fn flush_undo(mut caller: Caller<'_, HostState>, cursor: u32) -> wasmtime::Result<u32> {
+    let (memory, context) = split_caller(&mut caller)?;
+    Ok(context.undo_log.flush_slot(memory, cursor)?)
+}
+
+pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<HostState>> {
+    let mut linker = Linker::new(engine);
+    linker.func_wrap(HOST_MODULE, HostFunction::Read.get_name(), read_argument)?;
+    linker.func_wrap(HOST_MODULE, HostFunction::Emit.get_name(), emit_output)?;
+    linker.func_wrap(HOST_MODULE, HostFunction::SaveRange.get_name(), save_range)?;
+    linker.func_wrap(HOST_MODULE, HostFunction::FlushUndo.get_name(), flush_undo)?;
+    Ok(linker)
+}

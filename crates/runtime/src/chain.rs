@@ -1,0 +1,61 @@
+//! The chain hash, which identifies a workload's whole history.
+//!
+//! Each input and each migration is one link: the SHA-256 of the previous hash, a tag and the
+//! fields below, with little-endian integers. This is a stored format.
+//!
+//! | Tag | Fields |
+//! |---|---|
+//! | 0, accepted input | offset (8), timestamp (8), length (4), data, then length (4) and data of each output |
+//! | 1, rejected input | offset (8), timestamp (8), length (4), data, reason |
+//! | 2, migration | deployment digest (32) |
+//! | 3, failed migration | deployment digest (32), reason |
+//!
+//! The transcript of a guest call is its link's preimage, so hashing it needs no copy.
+
+use sha2::{Digest as _, Sha256};
+use tailfold_protocol::{
+    Digest,
+    deployment::{Deployment, MigrationVerdict},
+    records::InputRecord,
+};
+
+const TAG_INDEX: usize = 32;
+
+enum Tag {
+    AcceptedInput,
+    RejectedInput,
+    Migration,
+    FailedMigration,
+}
+
+/// Returns the bytes that precede an accepted input's data.
+#[inline]
+pub fn encode_input_header(previous: &Digest, input: &InputRecord<'_>) -> [u8; 53] {
+    let mut header = [0; 53];
+    header[..TAG_INDEX].copy_from_slice(&previous.0);
+    header[TAG_INDEX] = Tag::AcceptedInput as u8;
+    header[33..41].copy_from_slice(&input.offset.0.to_le_bytes());
+    header[41..49].copy_from_slice(&input.timestamp.0.to_le_bytes());
+    header[49..].copy_from_slice(&(input.data.len() as u32).to_le_bytes());
+    header
+}
+
+/// Replaces the outputs of `transcript`, which start at `data_end`, with a rejection.
+pub fn record_rejection(transcript: &mut Vec<u8>, data_end: usize, reason: &str) {
+    transcript[TAG_INDEX] = Tag::RejectedInput as u8;
+    transcript.truncate(data_end);
+    transcript.extend_from_slice(reason.as_bytes());
+}
+
+#[inline]
+pub fn hash_link(preimage: &[u8]) -> Digest {
+    Digest(Sha256::digest(preimage).into())
+}
+
+pub fn hash_migration(previous: &Digest, target: &Deployment, verdict: &MigrationVerdict) -> Digest {
+    let (tag, reason) = match verdict {
+        MigrationVerdict::Migrated => (Tag::Migration, ""),
+        MigrationVerdict::Failed { reason } => (Tag::FailedMigration, reason.as_str()),
+    };
+    hash_link(&[&previous.0[..], &[tag as u8], &target.compute_digest().0, reason.as_bytes()].concat())
+}

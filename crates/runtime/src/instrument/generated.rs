@@ -1,0 +1,96 @@
+//! The functions that the instrumenter adds, and the gas code that all functions share.
+
+use wasm_encoder::{BlockType, Function, InstructionSink};
+
+use super::{Counter, Entry, HostFunction, IndexMap, validate::GuestModule};
+
+/// A bulk write costs one unit of gas for each `1 << BULK_GAS_SHIFT` bytes.
+const BULK_GAS_SHIFT: i64 = 3;
+
+/// Traps if the condition on the stack is true.
+pub fn emit_trap_if(sink: &mut InstructionSink<'_>) {
+    sink.if_(BlockType::Empty).unreachable().end();
+}
+
+pub fn emit_gas_check(sink: &mut InstructionSink<'_>, map: IndexMap) {
+    sink.global_get(map.get_counter(Counter::Gas)).i64_const(0).i64_lt_s();
+    emit_trap_if(sink);
+}
+
+/// Charges for the byte count that `emit_length` pushes, and traps if the gas is exhausted.
+pub fn emit_bulk_charge(
+    sink: &mut InstructionSink<'_>,
+    map: IndexMap,
+    emit_length: impl FnOnce(&mut InstructionSink<'_>),
+) {
+    let gas = map.get_counter(Counter::Gas);
+    sink.global_get(gas);
+    emit_length(sink);
+    sink.i64_extend_i32_u().i64_const(BULK_GAS_SHIFT).i64_shr_u().i64_sub().global_set(gas);
+    emit_gas_check(sink, map);
+}
+
+/// Builds the function that replaces a guest's import of `read` or `emit`.
+pub fn build_import_stub(import: HostFunction, map: IndexMap) -> Function {
+    let mut function = Function::new([]);
+    let sink = &mut function.instructions();
+    if import == HostFunction::Read {
+        let cursor = map.get_counter(Counter::UndoCursor);
+        emit_bulk_charge(sink, map, |sink| {
+            sink.global_get(map.get_counter(Counter::ArgumentLength));
+        });
+        sink.local_get(0).global_get(cursor).call(import as u32).global_set(cursor);
+    } else {
+        emit_bulk_charge(sink, map, |sink| {
+            sink.local_get(1);
+        });
+        sink.local_get(0).local_get(1).call(import as u32);
+    }
+    sink.end();
+    function
+}
+
+/// Builds the one function that the host calls. See [`super::DISPATCH_EXPORT`].
+pub fn build_dispatcher(guest: &GuestModule<'_>, map: IndexMap) -> Function {
+    let [entry, length, offset, timestamp, gas, stack, cursor] = [0, 1, 2, 3, 4, 5, 6];
+    let mut function = Function::new([]);
+    let sink = &mut function.instructions();
+    let begin_entry = |sink: &mut InstructionSink<'_>, selected: Entry| {
+        sink.local_get(entry).i32_const(selected as i32).i32_eq().if_(BlockType::Empty);
+    };
+    let end_entry = |sink: &mut InstructionSink<'_>| {
+        sink.global_get(map.get_counter(Counter::Gas));
+        sink.global_get(map.get_counter(Counter::UndoCursor)).return_().end();
+    };
+
+    begin_entry(sink, Entry::RestoreGlobals);
+    for (mutable_index, &(index, _)) in guest.mutable_globals.iter().enumerate() {
+        sink.global_get(map.get_saved_global(mutable_index)).global_set(index);
+    }
+    end_entry(sink);
+
+    for (mutable_index, &(index, _)) in guest.mutable_globals.iter().enumerate() {
+        sink.global_get(index).global_set(map.get_saved_global(mutable_index));
+    }
+    for (counter, parameter) in Counter::ALL.into_iter().zip([gas, stack, cursor, length]) {
+        sink.local_get(parameter).global_set(map.get_counter(counter));
+    }
+    let arguments_by_entry = [
+        (Entry::Apply, &[length, offset, timestamp][..]),
+        (Entry::Query, &[length]),
+        (Entry::ExportState, &[]),
+        (Entry::ImportState, &[length]),
+        (Entry::Start, &[]),
+    ];
+    for (selected, arguments) in arguments_by_entry {
+        let Some(guest_index) = guest.find_entry(selected) else { continue };
+        begin_entry(sink, selected);
+        for &argument in arguments {
+            sink.local_get(argument);
+        }
+        sink.call(map.map_function(guest_index));
+        end_entry(sink);
+    }
+    sink.unreachable().end();
+    function
+}

@@ -1,0 +1,201 @@
+//! Checks a guest module against the ABI and the deterministic subset of WebAssembly.
+
+use wasmparser::{
+    ExternalKind, FuncToValidate, FunctionBody, Operator, Parser, Payload, TypeRef,
+    ValType::{self, I32, I64},
+    ValidPayload, Validator, ValidatorResources, WasmFeatures,
+    types::TypesRef,
+};
+
+use super::{Entry, HostFunction, MEMORY_EXPORT};
+use crate::ModuleError;
+
+const ALLOWED_FEATURES: WasmFeatures =
+    WasmFeatures::WASM2.union(WasmFeatures::EXTENDED_CONST).difference(WasmFeatures::GC_TYPES);
+const FORBIDDEN_FEATURES: [(WasmFeatures, &str); 11] = [
+    (WasmFeatures::THREADS, "threads (shared memory and atomics)"),
+    (WasmFeatures::RELAXED_SIMD, "relaxed SIMD"),
+    (WasmFeatures::MEMORY64, "memory64"),
+    (WasmFeatures::MULTI_MEMORY, "multi-memory"),
+    (WasmFeatures::EXCEPTIONS.union(WasmFeatures::LEGACY_EXCEPTIONS), "exceptions"),
+    (WasmFeatures::TAIL_CALL, "tail calls"),
+    (WasmFeatures::GC, "garbage collection (GC)"),
+    (WasmFeatures::GC_TYPES, "externref and GC types"),
+    (WasmFeatures::FUNCTION_REFERENCES, "typed function references"),
+    (WasmFeatures::CUSTOM_PAGE_SIZES, "custom page sizes"),
+    (WasmFeatures::WIDE_ARITHMETIC, "wide arithmetic"),
+];
+/// Every instance allocates its tables and copies its mutable globals on every call.
+const MAX_TABLE_ELEMENTS: u64 = 65_536;
+const MAX_MUTABLE_GLOBALS: usize = 1024;
+
+/// A function's parameters, and their description for an error.
+type Signature = (&'static [ValType], &'static str);
+const NO_PARAMETERS: Signature = (&[], "(func)");
+const ONE_PARAMETER: Signature = (&[I32], "(func (param i32))");
+const EMIT_PARAMETERS: Signature = (&[I32, I32], "(func (param i32 i32))");
+const EXPORT_SIGNATURES: [(Entry, Signature); 4] = [
+    (Entry::Apply, (&[I32, I64, I64], "(func (param i32 i64 i64))")),
+    (Entry::Query, ONE_PARAMETER),
+    (Entry::ExportState, NO_PARAMETERS),
+    (Entry::ImportState, ONE_PARAMETER),
+];
+
+/// What the instrumenter needs from a valid module. All indices are the guest's.
+#[derive(Default)]
+pub struct GuestModule<'a> {
+    /// Each import and its type index.
+    pub imports: Vec<(HostFunction, u32)>,
+    pub entries: Vec<(Entry, u32)>,
+    pub exported_functions: Vec<u32>,
+    pub global_count: u32,
+    pub mutable_globals: Vec<(u32, ValType)>,
+    pub functions: Vec<(FuncToValidate<ValidatorResources>, FunctionBody<'a>)>,
+}
+
+pub fn validate_module(binary: &[u8]) -> Result<GuestModule<'_>, ModuleError> {
+    check_features(binary)?;
+    let mut guest = GuestModule::default();
+    let mut has_memory_export = false;
+    let mut validator = Validator::new_with_features(ALLOWED_FEATURES);
+    for payload in Parser::new(0).parse_all(binary) {
+        let payload = payload?;
+        match validator.payload(&payload)? {
+            ValidPayload::Func(function, body) => guest.functions.push((function, body)),
+            ValidPayload::End(types) => guest.check_types(types.as_ref())?,
+            _ => {}
+        }
+        match payload {
+            Payload::ImportSection(reader) => {
+                for import in reader.into_imports() {
+                    guest.imports.push(resolve_import(import?)?);
+                }
+            }
+            Payload::ExportSection(reader) => {
+                for export in reader {
+                    let export = export?;
+                    has_memory_export |=
+                        export.name == MEMORY_EXPORT && export.kind == ExternalKind::Memory;
+                    guest.add_export(export)?;
+                }
+            }
+            Payload::StartSection { func, .. } => guest.entries.push((Entry::Start, func)),
+            _ => {}
+        }
+    }
+    if guest.find_entry(Entry::Apply).is_none() {
+        return Err(ModuleError::MissingExport(Entry::Apply.get_name()));
+    }
+    if !has_memory_export {
+        return Err(ModuleError::MissingExport(MEMORY_EXPORT));
+    }
+    Ok(guest)
+}
+
+/// Validates the module, and names a forbidden feature if the module is valid only with it.
+fn check_features(binary: &[u8]) -> Result<(), ModuleError> {
+    if Parser::is_component(binary) {
+        return Err(ModuleError::ForbiddenFeature("the component model".into()));
+    }
+    let validate = |features| Validator::new_with_features(features).validate_all(binary).map(drop);
+    let Err(error) = validate(ALLOWED_FEATURES) else { return Ok(()) };
+    validate(WasmFeatures::all())?;
+    let mut features = WasmFeatures::all().difference(WasmFeatures::SHARED_EVERYTHING_THREADS);
+    for (feature, name) in FORBIDDEN_FEATURES {
+        features.remove(feature);
+        if validate(features).is_err() {
+            return Err(ModuleError::ForbiddenFeature(format!("{name}: {error}")));
+        }
+    }
+    Err(ModuleError::ForbiddenFeature(error.to_string()))
+}
+
+fn resolve_import(import: wasmparser::Import<'_>) -> Result<(HostFunction, u32), ModuleError> {
+    match (import.module, import.name, import.ty) {
+        ("tailfold", "read", TypeRef::Func(type_index)) => Ok((HostFunction::Read, type_index)),
+        ("tailfold", "emit", TypeRef::Func(type_index)) => Ok((HostFunction::Emit, type_index)),
+        (module, name, _) => {
+            Err(ModuleError::ForbiddenImport { module: module.into(), name: name.into() })
+        }
+    }
+}
+
+/// Refuses the instructions that change state outside linear memory and globals.
+pub fn check_operator(operator: &Operator<'_>) -> Result<(), ModuleError> {
+    let name = match operator {
+        Operator::TableSet { .. } => "table.set",
+        Operator::TableGrow { .. } => "table.grow",
+        Operator::TableFill { .. } => "table.fill",
+        Operator::TableCopy { .. } => "table.copy",
+        Operator::TableInit { .. } => "table.init",
+        Operator::ElemDrop { .. } => "elem.drop",
+        Operator::DataDrop { .. } => "data.drop",
+        _ => return Ok(()),
+    };
+    Err(ModuleError::ForbiddenFeature(format!(
+        "the instruction `{name}`, because a snapshot holds only linear memory and globals"
+    )))
+}
+
+impl GuestModule<'_> {
+    pub fn find_entry(&self, entry: Entry) -> Option<u32> {
+        self.entries.iter().find(|(candidate, _)| *candidate == entry).map(|&(_, index)| index)
+    }
+
+    fn add_export(&mut self, export: wasmparser::Export<'_>) -> Result<(), ModuleError> {
+        let is_function = export.kind == ExternalKind::Func;
+        if is_function {
+            self.exported_functions.push(export.index);
+        }
+        match EXPORT_SIGNATURES.iter().find(|(entry, _)| entry.get_name() == export.name) {
+            Some(&(entry, _)) if is_function => self.entries.push((entry, export.index)),
+            Some(&(_, (_, expected))) => {
+                return Err(ModuleError::WrongType { name: export.name.into(), expected });
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn check_types(&mut self, types: TypesRef<'_>) -> Result<(), ModuleError> {
+        let check_signature = |name: &str, index: u32, (parameters, expected): Signature| {
+            let actual = types[types.core_function_at(index)].unwrap_func();
+            if actual.params() == parameters && actual.results().is_empty() {
+                return Ok(());
+            }
+            Err(ModuleError::WrongType { name: name.into(), expected })
+        };
+        for (index, &(import, _)) in (0..).zip(&self.imports) {
+            let signature = if import == HostFunction::Read { ONE_PARAMETER } else { EMIT_PARAMETERS };
+            check_signature(&format!("tailfold.{}", import.get_name()), index, signature)?;
+        }
+        for (entry, signature) in EXPORT_SIGNATURES {
+            if let Some(index) = self.find_entry(entry) {
+                check_signature(entry.get_name(), index, signature)?;
+            }
+        }
+
+        self.global_count = types.global_count();
+        self.mutable_globals = (0..self.global_count)
+            .filter(|&index| types.global_at(index).mutable)
+            .map(|index| (index, types.global_at(index).content_type))
+            .collect();
+        if self.mutable_globals.iter().any(|(_, value_type)| value_type.is_reference_type()) {
+            return Err(ModuleError::ForbiddenFeature("a mutable global of a reference type".into()));
+        }
+        if self.mutable_globals.len() > MAX_MUTABLE_GLOBALS {
+            return Err(ModuleError::Invalid(format!(
+                "too many mutable globals: count={}, limit={MAX_MUTABLE_GLOBALS}",
+                self.mutable_globals.len()
+            )));
+        }
+        let element_count: u64 =
+            (0..types.table_count()).map(|index| types.table_at(index).initial).sum();
+        if element_count > MAX_TABLE_ELEMENTS {
+            return Err(ModuleError::Invalid(format!(
+                "too many table elements: count={element_count}, limit={MAX_TABLE_ELEMENTS}"
+            )));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! Copies one state in slices while the workload continues to fold.
+//!
+//! # Invariants
+//!
+//! - A page is recorded once, with its content at the start of the capture: either by the scan,
+//!   or from the undo log of the first input that writes it.
+
+use std::collections::BTreeMap;
+
+use tailfold_protocol::step::Position;
+
+use super::format::{CapturedSnapshot, Header, PAGES_PER_CHUNK, PageGroup};
+use crate::{PAGE_BYTES, Program, instance::Instance, memory::is_zero_page, undo::UndoLog};
+
+pub struct Capture {
+    snapshot: CapturedSnapshot,
+    program: Program,
+    next_page: usize,
+    /// The original content of the unscanned pages that inputs have written.
+    overwritten_pages: BTreeMap<usize, Box<[u8]>>,
+}
+
+impl Capture {
+    pub fn new(instance: &mut Instance, program: &Program, position: Position) -> Self {
+        let header = Header {
+            module_hash: program.get_deployment().module_hash,
+            memory_bytes: instance.get_memory_bytes() as u64,
+            globals: instance.read_globals(program.get_module()),
+        };
+        let running_deployment = program.get_deployment().id;
+        Self {
+            snapshot: CapturedSnapshot { position, running_deployment, header, groups: Vec::new() },
+            program: program.clone(),
+            next_page: 0,
+            overwritten_pages: BTreeMap::new(),
+        }
+    }
+
+    fn get_page_count(&self) -> usize {
+        self.snapshot.header.memory_bytes as usize / PAGE_BYTES
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.next_page == self.get_page_count()
+    }
+
+    /// Keeps the page images of a committed call, whose undo log is flushed.
+    pub fn preserve_pages(&mut self, undo_log: &UndoLog) {
+        let unscanned_pages = self.next_page..self.get_page_count();
+        for (page, image) in undo_log.list_images().filter(|(page, _)| unscanned_pages.contains(page)) {
+            self.overwritten_pages.entry(page).or_insert_with(|| image.into());
+        }
+    }
+
+    /// Scans up to `budget_bytes` of `memory`, and at least one page.
+    pub fn scan_pages(&mut self, memory: &[u8], budget_bytes: usize) {
+        let end_page = self.get_page_count().min(self.next_page + (budget_bytes / PAGE_BYTES).max(1));
+        for page in self.next_page..end_page {
+            let overwritten = self.overwritten_pages.remove(&page);
+            let content = overwritten.as_deref().unwrap_or(&memory[page * PAGE_BYTES..][..PAGE_BYTES]);
+            let initial = self.program.get_initial_page(page);
+            if initial.map_or_else(|| is_zero_page(content), |initial| initial == content) {
+                continue;
+            }
+            let (groups, index) = (&mut self.snapshot.groups, (page / PAGES_PER_CHUNK) as u32);
+            if groups.last().is_none_or(|group| group.index != index) {
+                // A state that fills its previous group probably fills this one too.
+                let differences = Vec::with_capacity(groups.last().map_or(0, |group| group.differences.len()));
+                groups.push(PageGroup { index, page_mask: 0, differences });
+            }
+            groups.last_mut().expect("a group was added").add_page(page, content, initial);
+        }
+        self.next_page = end_page;
+    }
+
+    pub fn into_snapshot(self) -> CapturedSnapshot {
+        assert!(self.is_complete());
+        self.snapshot
+    }
+}

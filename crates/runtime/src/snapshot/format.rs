@@ -1,0 +1,211 @@
+//! The stored form of a snapshot.
+//!
+//! A chunk is [`FORMAT_VERSION`], then a Zstandard frame of an optional [`Header`] and an optional
+//! [`PageGroup`] in the protocol's codec. The first chunk has the header. The state digest is the
+//! BLAKE3 hash of the header and the groups before compression.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    DeploymentId, Digest,
+    codec::{decode_value, encode_into, encode_value},
+    limits::MAX_CHUNK_BYTES,
+    step::{Position, SnapshotManifest},
+};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::{PAGE_BYTES, Program, RuntimeError, WASM_PAGE_BYTES, instance::Instance};
+
+const FORMAT_VERSION: u8 = 1;
+/// Leaves room within `MAX_CHUNK_BYTES` for the largest header and for incompressible pages.
+pub const PAGES_PER_CHUNK: usize = 56;
+const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub module_hash: Digest,
+    pub memory_bytes: u64,
+    pub globals: Vec<u128>,
+}
+
+/// The changed pages among the [`PAGES_PER_CHUNK`] from `index * PAGES_PER_CHUNK`.
+#[derive(Serialize, Deserialize)]
+pub struct PageGroup {
+    pub index: u32,
+    pub page_mask: u64,
+    /// For each set bit of `page_mask`, the page XOR its initial content.
+    #[serde(with = "serde_bytes")]
+    pub differences: Vec<u8>,
+}
+
+fn xor_bytes(target: &mut [u8], source: &[u8]) {
+    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
+}
+
+impl PageGroup {
+    /// Adds `page`, which follows the group's other pages.
+    pub fn add_page(&mut self, page: usize, content: &[u8], initial: Option<&[u8]>) {
+        self.page_mask |= 1 << (page % PAGES_PER_CHUNK);
+        let start = self.differences.len();
+        self.differences.extend_from_slice(content);
+        xor_bytes(&mut self.differences[start..], initial.unwrap_or_default());
+    }
+
+    fn write_pages(&self, memory: &mut [u8], program: &Program) -> Result<(), String> {
+        if self.differences.len() != self.page_mask.count_ones() as usize * PAGE_BYTES {
+            return Err(format!("group {} has the wrong size", self.index));
+        }
+        let bits = (0..u64::BITS as usize).filter(|bit| self.page_mask >> bit & 1 == 1);
+        for (bit, difference) in bits.zip(self.differences.chunks_exact(PAGE_BYTES)) {
+            let page = self.index as usize * PAGES_PER_CHUNK + bit;
+            let target = memory.get_mut(page * PAGE_BYTES..(page + 1) * PAGE_BYTES);
+            let target = target.ok_or_else(|| format!("page {page} is outside the memory"))?;
+            target.copy_from_slice(difference);
+            xor_bytes(target, program.get_initial_page(page).unwrap_or_default());
+        }
+        Ok(())
+    }
+}
+
+struct StateHasher(blake3::Hasher);
+
+impl StateHasher {
+    fn new(header: &Header) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&encode_value(header));
+        Self(hasher)
+    }
+
+    /// Hashes the pages separately, because BLAKE3 is fastest on aligned input.
+    fn add_group(&mut self, group: &PageGroup) {
+        let pages_hash = Digest::from_content(&group.differences);
+        self.0.update(&encode_value(&(group.index, group.page_mask, pages_hash)));
+    }
+
+    fn finish(&self) -> Digest {
+        Digest(self.0.finalize().into())
+    }
+}
+
+/// The changed pages of one state.
+pub struct CapturedSnapshot {
+    pub(super) position: Position,
+    pub(super) running_deployment: DeploymentId,
+    pub(super) header: Header,
+    /// In index order.
+    pub(super) groups: Vec<PageGroup>,
+}
+
+/// Chunks cover fixed address ranges, so an unchanged range has the same hash in every snapshot.
+#[derive(Clone, Debug)]
+pub struct EncodedSnapshot {
+    pub manifest: SnapshotManifest,
+    /// In the order of `manifest.chunk_hashes`.
+    pub chunks: Vec<Bytes>,
+}
+
+impl CapturedSnapshot {
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    pub fn compute_state_digest(&self) -> Digest {
+        let mut hasher = StateHasher::new(&self.header);
+        self.groups.iter().for_each(|group| hasher.add_group(group));
+        hasher.finish()
+    }
+
+    /// Hashes and compresses the pages. Run it in a job.
+    pub fn encode(self) -> EncodedSnapshot {
+        let state_digest = self.compute_state_digest();
+        let mut groups = self.groups.into_iter();
+        let mut content = Vec::new();
+        let mut encode_chunk = |header: Option<&Header>, group: Option<PageGroup>| {
+            content.clear();
+            encode_into(&(header, group), &mut content);
+            let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&content));
+            Bytes::from([&[FORMAT_VERSION], &frame.expect("compression into memory succeeds")[..]].concat())
+        };
+        let mut chunks = vec![encode_chunk(Some(&self.header), groups.next())];
+        chunks.extend(groups.map(|group| encode_chunk(None, Some(group))));
+        let manifest = SnapshotManifest {
+            position: self.position,
+            running_deployment: self.running_deployment,
+            state_digest,
+            chunk_hashes: chunks.iter().map(|chunk| Digest::from_content(chunk)).collect(),
+        };
+        EncodedSnapshot { manifest, chunks }
+    }
+}
+
+fn decode_chunk(chunk: &[u8], expected_hash: &Digest) -> Result<(Option<Header>, Option<PageGroup>), String> {
+    if Digest::from_content(chunk) != *expected_hash {
+        return Err(format!("a chunk does not have its hash {expected_hash}"));
+    }
+    let Some((&FORMAT_VERSION, frame)) = chunk.split_first() else {
+        return Err(format!("version={:?}, supported_version={FORMAT_VERSION}", chunk.first()));
+    };
+    let content = DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress(frame, MAX_CHUNK_BYTES))
+        .map_err(|error| error.to_string())?;
+    decode_value(&content).map_err(|error| error.to_string())
+}
+
+fn create_instance(program: &Program, header: &Header) -> Result<Instance, RuntimeError> {
+    let deployment = program.get_deployment();
+    if header.module_hash != deployment.module_hash {
+        let (expected, actual) = (header.module_hash, deployment.module_hash);
+        return Err(RuntimeError::ModuleMismatch { expected, actual });
+    }
+    let mut instance = program.create_instance()?;
+    let valid_sizes = instance.get_memory_bytes() as u64..=deployment.limits.memory_bytes;
+    let memory_bytes = header.memory_bytes;
+    if !valid_sizes.contains(&memory_bytes) || !memory_bytes.is_multiple_of(WASM_PAGE_BYTES as u64) {
+        return Err(RuntimeError::InvalidSnapshot(format!("memory_bytes={memory_bytes}")));
+    }
+    instance.grow_memory(memory_bytes as usize - instance.get_memory_bytes())?;
+    instance.write_globals(program.get_module(), &header.globals)?;
+    Ok(instance)
+}
+
+/// Rebuilds the instance of a snapshot, and checks its chunk hashes and its state digest.
+pub fn restore_instance(
+    program: &Program,
+    manifest: &SnapshotManifest,
+    chunks: &[Bytes],
+) -> Result<Instance, RuntimeError> {
+    use RuntimeError::InvalidSnapshot;
+    let (expected, actual) = (manifest.running_deployment, program.get_deployment().id);
+    if actual != expected {
+        return Err(InvalidSnapshot(format!("expected_deployment={expected}, actual_deployment={actual}")));
+    }
+    let (expected, actual) = (manifest.chunk_hashes.len(), chunks.len());
+    if actual != expected {
+        return Err(InvalidSnapshot(format!("expected_chunk_count={expected}, actual_chunk_count={actual}")));
+    }
+    let mut decoded = chunks.iter().zip(&manifest.chunk_hashes).map(|(chunk, hash)| decode_chunk(chunk, hash));
+    let Some((Some(header), first_group)) = decoded.next().transpose().map_err(InvalidSnapshot)? else {
+        return Err(InvalidSnapshot("the header is missing".into()));
+    };
+    let mut instance = create_instance(program, &header)?;
+    let mut hasher = StateHasher::new(&header);
+    for group in std::iter::once(Ok(first_group)).chain(decoded.map(|chunk| Ok(chunk?.1))) {
+        if let Some(group) = group.map_err(InvalidSnapshot)? {
+            hasher.add_group(&group);
+            group.write_pages(instance.get_memory_mut(), program).map_err(InvalidSnapshot)?;
+        }
+    }
+    let (expected, actual) = (manifest.state_digest, hasher.finish());
+    if actual != expected {
+        return Err(InvalidSnapshot(format!("expected_digest={expected}, actual_digest={actual}")));
+    }
+    Ok(instance)
+}

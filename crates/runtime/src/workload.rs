@@ -1,0 +1,262 @@
+//! The fold: one workload's instance and its position.
+//!
+//! # Invariants
+//!
+//! - Each input is one guest call, so the state does not depend on batching.
+//! - A rejected input, a query and a failed migration leave the state bit for bit unchanged.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    Digest,
+    codec::encode_into,
+    deployment::MigrationVerdict,
+    records::{InputRecord, OutputBody},
+    step::{Position, SnapshotManifest, StepOutput},
+};
+
+use crate::{
+    CapturedSnapshot, Program, QueryError, RuntimeError,
+    call::{Call, Fault},
+    chain,
+    instance::Instance,
+    instrument::Entry,
+    program::{compute_input_budget, compute_state_budget},
+    snapshot::{Capture, restore_instance},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InputOutcome {
+    /// 1 for a rejected input.
+    pub output_count: u32,
+    pub is_rejected: bool,
+    pub gas_used: u64,
+}
+
+/// The work since the last restore or `begin_snapshot`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReplayCost {
+    pub input_count: u64,
+    pub input_bytes: u64,
+    pub gas: u64,
+}
+
+impl ReplayCost {
+    /// Estimates the CPU time of a replay, with coefficients from `benches/fold.rs`.
+    pub fn estimate_duration(&self) -> Duration {
+        Duration::from_nanos(self.input_count * 120 + self.input_bytes * 2 / 3 + self.gas / 8)
+    }
+}
+
+/// A rejection unwinds the guest and copies pages, which takes as long as this much gas.
+const ROLLBACK_GAS: u64 = 16_000;
+
+/// One workload's instance and position.
+pub struct Workload {
+    instance: Instance,
+    program: Program,
+    position: Position,
+    replay_cost: ReplayCost,
+    capture: Option<Box<Capture>>,
+}
+
+impl Workload {
+    /// Returns a workload at `Position::new_initial` of the program's deployment.
+    pub fn new(program: &Program) -> Result<Self, RuntimeError> {
+        let position = Position::new_initial(program.get_deployment());
+        Ok(Self::from_instance(program.create_instance()?, program, position))
+    }
+
+    /// `program` is that of `manifest.running_deployment`. Checks chunk hashes and state digest.
+    pub fn restore(
+        program: &Program,
+        manifest: &SnapshotManifest,
+        chunks: &[Bytes],
+    ) -> Result<Self, RuntimeError> {
+        let instance = restore_instance(program, manifest, chunks)?;
+        Ok(Self::from_instance(instance, program, manifest.position))
+    }
+
+    fn from_instance(instance: Instance, program: &Program, position: Position) -> Self {
+        let replay_cost = ReplayCost::default();
+        Self { instance, program: program.clone(), position, replay_cost, capture: None }
+    }
+
+    #[inline]
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    /// Returns the program that runs, which after a failed migration is not the position's.
+    #[inline]
+    pub fn get_program(&self) -> &Program {
+        &self.program
+    }
+
+    /// Folds `input`, whose offset must be the position's `next_input_offset`, and appends one
+    /// `StepOutput` encoding with `input_index` to `outputs` for each output or for the rejection.
+    pub fn apply_input(
+        &mut self,
+        input: &InputRecord<'_>,
+        input_index: u32,
+        outputs: &mut Vec<u8>,
+    ) -> Result<InputOutcome, RuntimeError> {
+        let (expected, actual) = (self.position.next_input_offset, input.offset);
+        if actual != expected {
+            return Err(RuntimeError::OffsetMismatch { expected, actual });
+        }
+        let header = chain::encode_input_header(&self.position.chain_hash, input);
+        let budget = compute_input_budget(&self.program.get_deployment().limits);
+        let mut call = Call::new(&header, input.data, budget)?;
+        let result = self.instance.run_call(&mut call, Entry::Apply, actual.0, input.timestamp.0)?;
+
+        let outcome = if let Some(fault) = result.fault {
+            self.instance.roll_back(&mut call)?;
+            let (reason, data_end) = (&fault.to_string(), call.argument_range.end);
+            chain::record_rejection(&mut call.transcript, data_end, reason);
+            encode_into(&StepOutput { input_index, body: OutputBody::Rejected { reason } }, outputs);
+            self.replay_cost.gas += ROLLBACK_GAS;
+            InputOutcome { output_count: 1, is_rejected: true, gas_used: result.gas_used }
+        } else {
+            if let Some(capture) = self.capture.as_mut().filter(|capture| !capture.is_complete()) {
+                self.instance.flush_undo_log(&mut call)?;
+                capture.preserve_pages(&call.undo_log);
+            }
+            for data in call.list_outputs() {
+                encode_into(&StepOutput { input_index, body: OutputBody::Data(data) }, outputs);
+            }
+            InputOutcome { output_count: call.output_count, is_rejected: false, gas_used: result.gas_used }
+        };
+        self.position.chain_hash = chain::hash_link(&call.transcript);
+        self.position.next_input_offset.0 += 1;
+        self.position.output_tail.0 += u64::from(outcome.output_count);
+        self.replay_cost.input_count += 1;
+        self.replay_cost.input_bytes += input.data.len() as u64;
+        self.replay_cost.gas += outcome.gas_used;
+        Ok(outcome)
+    }
+
+    /// Passes the deployment boundary of `target` and advances the chain hash. A capture in
+    /// progress is completed first, and `continue_snapshot` then returns it.
+    pub fn migrate_to(&mut self, target: &Program) -> Result<MigrationVerdict, RuntimeError> {
+        if let Some(capture) = &mut self.capture {
+            capture.scan_pages(self.instance.get_memory(), usize::MAX);
+        }
+        let verdict = match self.transfer_state(target)? {
+            Ok(()) => MigrationVerdict::Migrated,
+            Err(reason) => MigrationVerdict::Failed { reason },
+        };
+        let deployment = target.get_deployment();
+        self.position.chain_hash = chain::hash_migration(&self.position.chain_hash, deployment, &verdict);
+        self.position.deployment = deployment.id;
+        Ok(verdict)
+    }
+
+    /// Switches to `target`, or returns the deterministic reason why that is impossible.
+    fn transfer_state(&mut self, target: &Program) -> Result<Result<(), String>, RuntimeError> {
+        let limits = &target.get_deployment().limits;
+        if target.get_deployment().module_hash == self.program.get_deployment().module_hash {
+            if self.get_memory_bytes() as u64 > limits.memory_bytes {
+                return Ok(Err(Fault::Memory(limits.memory_bytes).to_string()));
+            }
+        } else {
+            if !self.program.get_module().has_entry(Entry::ExportState) {
+                return Ok(Err("the running module does not export `export_state`".into()));
+            }
+            if !target.get_module().has_entry(Entry::ImportState) {
+                return Ok(Err("the new module does not export `import_state`".into()));
+            }
+            let state = match self.run_and_roll_back(Entry::ExportState, &[])? {
+                Ok(state) => state,
+                Err(fault) => return Ok(Err(format!("export_state failed: {fault}"))),
+            };
+            let mut instance = target.create_instance()?;
+            let budget = compute_state_budget(limits, instance.get_memory_bytes() + state.len());
+            let result = instance.run_call(&mut Call::new(&[], &state, budget)?, Entry::ImportState, 0, 0)?;
+            self.replay_cost.gas += result.gas_used;
+            if let Some(fault) = result.fault {
+                return Ok(Err(format!("import_state failed: {fault}")));
+            }
+            self.instance = instance;
+        }
+        self.program = target.clone();
+        Ok(Ok(()))
+    }
+
+    /// Calls `entry`, undoes its writes, and returns the concatenation of its outputs.
+    fn run_and_roll_back(
+        &mut self,
+        entry: Entry,
+        argument: &[u8],
+    ) -> Result<Result<Vec<u8>, Fault>, RuntimeError> {
+        let limits = &self.program.get_deployment().limits;
+        let budget = compute_state_budget(limits, self.get_memory_bytes() + argument.len());
+        let mut call = Call::new(&[], argument, budget)?;
+        let result = self.instance.run_call(&mut call, entry, 0, 0)?;
+        self.instance.roll_back(&mut call)?;
+        if entry == Entry::ExportState {
+            self.replay_cost.gas += result.gas_used;
+        }
+        Ok(result.fault.map_or_else(|| Ok(call.list_outputs().collect::<Vec<_>>().concat()), Err))
+    }
+
+    /// Returns what the guest's `query` emits, and leaves the state unchanged.
+    pub fn run_query(&mut self, argument: &[u8]) -> Result<Vec<u8>, QueryError> {
+        if !self.program.get_module().has_entry(Entry::Query) {
+            return Err(QueryError::NotExported);
+        }
+        let result = self.run_and_roll_back(Entry::Query, argument)?;
+        result.map_err(|fault| QueryError::Failed { reason: fault.to_string() })
+    }
+
+    /// Hashes the module, the memory and the globals. Equals a snapshot's `state_digest`.
+    pub fn compute_state_digest(&mut self) -> Digest {
+        self.copy_state().compute_state_digest()
+    }
+
+    fn copy_state(&mut self) -> CapturedSnapshot {
+        let mut capture = Capture::new(&mut self.instance, &self.program, self.position);
+        capture.scan_pages(self.instance.get_memory(), usize::MAX);
+        capture.into_snapshot()
+    }
+
+    #[inline]
+    pub fn get_replay_cost(&self) -> ReplayCost {
+        self.replay_cost
+    }
+
+    /// Returns the size of the guest's linear memory.
+    #[inline]
+    pub fn get_memory_bytes(&self) -> usize {
+        self.instance.get_memory_bytes()
+    }
+
+    /// Estimates the CPU time to capture and encode a snapshot. A restore costs about the same.
+    #[inline]
+    pub fn estimate_snapshot_duration(&self) -> Duration {
+        // A small memory is mostly stack, constants and unused heap, which a scan skips quickly.
+        let dense_bytes = self.get_memory_bytes().saturating_sub(192 << 10) as u64;
+        Duration::from_nanos(50_000 + 3 * dense_bytes)
+    }
+
+    /// Starts a copy-on-write capture of the current position and resets the replay cost. Inputs
+    /// may be applied during the capture. Replaces a capture in progress.
+    pub fn begin_snapshot(&mut self) {
+        self.replay_cost = ReplayCost::default();
+        self.capture = Some(Box::new(Capture::new(&mut self.instance, &self.program, self.position)));
+    }
+
+    /// Scans up to `budget_bytes` of memory and returns the capture when it is complete. Returns
+    /// `None` if it is incomplete or if no capture is in progress.
+    pub fn continue_snapshot(&mut self, budget_bytes: usize) -> Option<CapturedSnapshot> {
+        self.capture.as_mut()?.scan_pages(self.instance.get_memory(), budget_bytes);
+        self.capture.take_if(|capture| capture.is_complete()).map(|capture| capture.into_snapshot())
+    }
+
+    /// Captures the current position in one call and resets the replay cost.
+    pub fn capture_snapshot(&mut self) -> CapturedSnapshot {
+        self.replay_cost = ReplayCost::default();
+        self.copy_state()
+    }
+}

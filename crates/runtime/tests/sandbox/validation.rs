@@ -1,0 +1,101 @@
+use proptest::prelude::*;
+use tailfold_example_modules::COUNTER;
+
+use crate::*;
+
+const APPLY: &str = r#"(func (export "apply") (param i32 i64 i64))"#;
+
+fn get_refusal(source: impl AsRef<[u8]>) -> String {
+    RUNTIME.prepare_module(source.as_ref(), &GuestLimits::default()).unwrap_err().to_string()
+}
+
+#[test]
+fn names_the_cause_of_each_refusal() {
+    let cases = [
+        ("(memory 1)", "multi-memory"),
+        ("(func i32.const 0 i32.atomic.load drop)", "threads"),
+        ("(func (param v128) (result v128) local.get 0 i32x4.relaxed_trunc_f32x4_s)", "relaxed SIMD"),
+        ("(type (struct))", "garbage collection"),
+        ("(func (param externref))", "externref"),
+        ("(tag)", "exceptions"),
+        ("(func $f return_call $f)", "tail calls"),
+        ("(table 1 funcref) (func i32.const 0 ref.null func table.set)", "table.set"),
+        (r#"(data "x") (func data.drop 0)"#, "data.drop"),
+        ("(global (mut funcref) (ref.null func))", "mutable global"),
+        ("(table 100000 funcref)", "too many table elements"),
+        (r#"(func (export "query"))"#, "`query` must be (func (param i32))"),
+        (r#"(global (export "query") i32 (i32.const 0))"#, "`query` must be"),
+        ("(func $s unreachable) (start $s)", "failed to start: trap: unreachable"),
+        ("(func $s (loop br 0)) (start $s)", "failed to start: gas limit"),
+        (r#"(data (i32.const 65536) "x")"#, "failed to start: trap: out-of-bounds"),
+        ("(func i32.const 0)", "invalid module: type mismatch"),
+        ("(func", "valid WebAssembly text"),
+    ];
+    for (items, expected) in cases {
+        let refusal = get_refusal(build_module(&format!("{APPLY} {items}")));
+        assert!(refusal.contains(expected), "{items}: {refusal}");
+    }
+}
+
+#[test]
+fn checks_imports_exports_and_memory() {
+    let cases = [
+        (r#"(import "wasi_snapshot_preview1" "random_get" (func))"#, "`wasi_snapshot_preview1.random_get`"),
+        (r#"(import "tailfold" "now" (func))"#, "`tailfold.now`"),
+        (r#"(import "tailfold.v1" "flush_undo" (func))"#, "forbidden import"),
+        (r#"(import "env" "memory" (memory 1))"#, "`env.memory`"),
+        (r#"(import "tailfold" "emit" (func))"#, "`tailfold.emit` must be"),
+        ("", "does not export `memory`"),
+        (r#"(memory (export "memory") i64 1)"#, "memory64"),
+        (r#"(memory (export "memory") 1 1 shared)"#, "threads"),
+        (r#"(memory (export "memory") 5000)"#, "memory limit exceeded"),
+    ];
+    for (items, expected) in cases {
+        let refusal = get_refusal(format!("(module {items} {APPLY})"));
+        assert!(refusal.contains(expected), "{items}: {refusal}");
+    }
+    assert!(get_refusal(build_module("")).contains("does not export `apply`"));
+    assert!(get_refusal(vec![0; 9 << 20]).contains("too large"));
+    assert!(get_refusal("").contains("valid WebAssembly text"));
+}
+
+#[test]
+fn refuses_an_invalid_limit() {
+    let limits = GuestLimits { gas_per_input: u64::MAX, ..Default::default() };
+    let refusal = RUNTIME.prepare_module(COUNTER, &limits).unwrap_err().to_string();
+    assert!(refusal.contains("gas_per_input"), "{refusal}");
+}
+
+#[test]
+fn accepts_text_with_a_bom_and_crlf() {
+    let source = format!("\u{feff}{}", build_module(APPLY).replace('\n', "\r\n"));
+    assert_eq!(apply_data(&mut create_workload(source), b""), Ok(vec![]));
+}
+
+#[test]
+fn refuses_a_module_with_another_hash() {
+    let prepared = RUNTIME.prepare_module(COUNTER, &GuestLimits::default()).unwrap();
+    let deployment = prepared.create_deployment(DeploymentId(1), GuestLimits::default());
+    assert!(RUNTIME.load_program(&deployment, COUNTER).is_err());
+}
+
+proptest! {
+    #[test]
+    fn refuses_or_runs_a_mutated_module(edits in prop::collection::vec((8..COUNTER.len(), any::<u8>()), 1..3)) {
+        let mut source = COUNTER.to_vec();
+        for (index, byte) in edits {
+            source[index] = byte;
+        }
+        match RUNTIME.load_source(&source, DeploymentId(1), GuestLimits::default()) {
+            Ok(program) => {
+                let mut workload = Workload::new(&program).unwrap();
+                let mut copy = restore_copy(&mut workload);
+                prop_assert_eq!(apply_data(&mut workload, b"x"), apply_data(&mut copy, b"x"));
+            }
+            Err(error) => {
+                let message = error.to_string();
+                prop_assert!(!message.contains("instrumentation") && !message.contains("this node"), "{message}");
+            }
+        }
+    }
+}
