@@ -43,7 +43,13 @@ fn apply_data(workload: &mut Workload, data: &[u8], outputs: &mut Vec<u8>) -> In
 type Encoder = fn(u64) -> Vec<u8>;
 
 /// Folds inputs over `instance_count` workloads, chosen by Zipf(1.0) or uniformly.
-fn time_fold(name: &str, program: &Program, encode_input: Encoder, instance_count: usize, is_zipf: bool) {
+fn time_fold(
+    name: &str,
+    program: &Program,
+    encode_input: Encoder,
+    instance_count: usize,
+    is_zipf: bool,
+) {
     const INPUT_COUNT: u32 = 1_000_000;
     let mut outputs = Vec::new();
     let (initial_bytes, first_input) = (read_resident_bytes(), encode_input(0));
@@ -76,12 +82,20 @@ fn time_fold(name: &str, program: &Program, encode_input: Encoder, instance_coun
         };
         inputs.iter().map(apply_input).sum::<u64>()
     });
-    let estimate: Duration = workloads.iter().map(|workload| workload.get_replay_cost().estimate_duration()).sum();
-    print!("{name}: {:.2?} and {} gas per input", duration / INPUT_COUNT, gas / u64::from(INPUT_COUNT));
+    let estimate: Duration =
+        workloads.iter().map(|workload| workload.get_replay_cost().estimate_duration()).sum();
+    print!(
+        "{name}: {:.2?} and {} gas per input",
+        duration / INPUT_COUNT,
+        gas / u64::from(INPUT_COUNT)
+    );
     if instance_count == 1 {
         println!(" (estimate {:.2?})", estimate / INPUT_COUNT);
     } else {
-        println!("; {:.1?} and {instance_bytes} bytes per instance", creation_time / instance_count as u32);
+        println!(
+            "; {:.1?} and {instance_bytes} bytes per instance",
+            creation_time / instance_count as u32
+        );
     }
 }
 
@@ -90,8 +104,9 @@ fn time_snapshot(name: &str, workload: &mut Workload, repeat_count: u32) {
     for _ in 0..repeat_count {
         let (captured, capture) = measure_cpu(|| workload.capture_snapshot());
         let (snapshot, encoding) = measure_cpu(|| captured.encode());
-        let (restored, restore) =
-            measure_cpu(|| Workload::restore(workload.get_program(), &snapshot.manifest, &snapshot.chunks));
+        let (restored, restore) = measure_cpu(|| {
+            Workload::restore(workload.get_program(), &snapshot.manifest, &snapshot.chunks)
+        });
         let mut restored = restored.unwrap();
         let (outcome, rejection) = measure_cpu(|| apply_data(&mut restored, b"", &mut Vec::new()));
         assert!(outcome.is_rejected);
@@ -112,14 +127,17 @@ fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     let is_selected = |name: &str| filter.as_ref().is_none_or(|filter| name.contains(filter));
     let runtime = Runtime::new(RuntimeConfig { cache_directory: None }).unwrap();
-    let load_source = |source| runtime.load_source(source, DeploymentId(1), GuestLimits::default()).unwrap();
+    let load_source =
+        |source| runtime.load_source(source, DeploymentId(1), GuestLimits::default()).unwrap();
     let (ledger, compile_time) = measure_cpu(|| load_source(LEDGER));
     println!("instrument and compile the ledger: {compile_time:.0?}");
     let scorer = load_source(FRAUD_SCORER);
 
     let binary: Encoder = |offset| generate_record(1, offset).to_vec();
     let json: Encoder = |offset| serde_json::to_vec(&Payment::generate(1, offset)).unwrap();
-    let card: Encoder = |offset| format!(r#"{{"card":"tok_{}","amount":{}}}"#, offset * 7 % 200, offset % 9000).into();
+    let card: Encoder = |offset| {
+        format!(r#"{{"card":"tok_{}","amount":{}}}"#, offset * 7 % 200, offset % 9000).into()
+    };
     let cases: [(&str, &Program, Encoder, usize, bool); 9] = [
         ("binary replay", &ledger, binary, 1, false),
         ("json replay", &ledger, json, 1, false),

@@ -52,8 +52,12 @@ impl fmt::Display for Fault {
             Self::Gas(limit) => write!(formatter, "gas limit exceeded: limit={limit}"),
             Self::Stack(limit) => write!(formatter, "stack limit exceeded: limit={limit}"),
             Self::Memory(limit) => write!(formatter, "memory limit exceeded: limit_bytes={limit}"),
-            Self::OutputBytes(limit) => write!(formatter, "output size limit exceeded: limit_bytes={limit}"),
-            Self::OutputCount(limit) => write!(formatter, "output count limit exceeded: limit={limit}"),
+            Self::OutputBytes(limit) => {
+                write!(formatter, "output size limit exceeded: limit_bytes={limit}")
+            }
+            Self::OutputCount(limit) => {
+                write!(formatter, "output count limit exceeded: limit={limit}")
+            }
             Self::Trap(description) => write!(formatter, "trap: {description}"),
             Self::Abort(reason) => formatter.write_str(reason),
         }
@@ -113,7 +117,8 @@ impl CallContext {
             return Err(Fault::OutputCount(self.budget.output_count).into());
         }
         let framing_bytes = self.argument_range.end + self.output_count as usize * LENGTH_BYTES;
-        if (self.transcript.len() - framing_bytes + output.len()) as u64 > self.budget.output_bytes {
+        if (self.transcript.len() - framing_bytes + output.len()) as u64 > self.budget.output_bytes
+        {
             return Err(Fault::OutputBytes(self.budget.output_bytes).into());
         }
         self.transcript.try_reserve(LENGTH_BYTES + output.len())?;
@@ -197,7 +202,8 @@ impl ResourceLimiter for HostState {
         desired: usize,
         maximum: Option<usize>,
     ) -> wasmtime::Result<bool> {
-        let limit_bytes = self.context.as_ref().map_or(u64::MAX, |context| context.budget.memory_bytes);
+        let limit_bytes =
+            self.context.as_ref().map_or(u64::MAX, |context| context.budget.memory_bytes);
         let maximum = maximum.unwrap_or(usize::MAX);
         if desired.min(maximum) as u64 > limit_bytes {
             return Err(Fault::Memory(limit_bytes).into());
@@ -231,7 +237,11 @@ fn check_range(memory: &[u8], pointer: u32, length: usize) -> Result<Range<usize
     if range.end <= memory.len() { Ok(range) } else { Err(Trap::MemoryOutOfBounds) }
 }
 
-fn read_argument(mut caller: Caller<'_, HostState>, pointer: u32, cursor: u32) -> wasmtime::Result<u32> {
+fn read_argument(
+    mut caller: Caller<'_, HostState>,
+    pointer: u32,
+    cursor: u32,
+) -> wasmtime::Result<u32> {
     let (memory, context) = split_caller(&mut caller)?;
     let range = check_range(memory, pointer, context.argument_range.len())?;
     let cursor = context.undo_log.save_range(memory, range.clone(), cursor)?;
@@ -239,7 +249,11 @@ fn read_argument(mut caller: Caller<'_, HostState>, pointer: u32, cursor: u32) -
     Ok(cursor)
 }
 
-fn emit_output(mut caller: Caller<'_, HostState>, pointer: u32, length: u32) -> wasmtime::Result<()> {
+fn emit_output(
+    mut caller: Caller<'_, HostState>,
+    pointer: u32,
+    length: u32,
+) -> wasmtime::Result<()> {
     let (memory, context) = split_caller(&mut caller)?;
     context.append_output(&memory[check_range(memory, pointer, length as usize)?])
 }

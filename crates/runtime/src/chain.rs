@@ -52,10 +52,16 @@ pub fn hash_link(preimage: &[u8]) -> Digest {
     Digest(Sha256::digest(preimage).into())
 }
 
-pub fn hash_migration(previous: &Digest, target: &Deployment, verdict: &MigrationVerdict) -> Digest {
+pub fn hash_migration(
+    previous: &Digest,
+    target: &Deployment,
+    verdict: &MigrationVerdict,
+) -> Digest {
     let (tag, reason) = match verdict {
         MigrationVerdict::Migrated => (Tag::Migration, ""),
         MigrationVerdict::Failed { reason } => (Tag::FailedMigration, reason.as_str()),
     };
-    hash_link(&[&previous.0[..], &[tag as u8], &target.compute_digest().0, reason.as_bytes()].concat())
+    hash_link(
+        &[&previous.0[..], &[tag as u8], &target.compute_digest().0, reason.as_bytes()].concat(),
+    )
 }

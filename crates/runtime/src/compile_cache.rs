@@ -45,7 +45,12 @@ impl CompileCache {
         Self { directory }
     }
 
-    pub fn load_or_compile(&self, engine: &Engine, hash: Digest, bytes: &[u8]) -> wasmtime::Result<Module> {
+    pub fn load_or_compile(
+        &self,
+        engine: &Engine,
+        hash: Digest,
+        bytes: &[u8],
+    ) -> wasmtime::Result<Module> {
         let log_failure = |error: io::Error| {
             tracing::warn!(%error, directory = ?self.directory, "cannot use the compile cache");
         };
@@ -81,7 +86,8 @@ impl CompileCache {
     fn create_private_directory(&self) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
         let metadata = fs::symlink_metadata(&self.directory)?;
-        if metadata.is_dir() && metadata.uid() == geteuid().as_raw() && metadata.mode() & 0o077 == 0 {
+        if metadata.is_dir() && metadata.uid() == geteuid().as_raw() && metadata.mode() & 0o077 == 0
+        {
             return Ok(());
         }
         Err(io::Error::other("it must be a directory of this user with mode 0700"))
@@ -99,7 +105,9 @@ impl CompileCache {
     fn remove_oldest_files(&self) -> io::Result<()> {
         let mut files: Vec<_> = fs::read_dir(&self.directory)?
             .flatten()
-            .filter(|entry| entry.path().extension().is_some_and(|name| name == "cwasm" || name == "lock"))
+            .filter(|entry| {
+                entry.path().extension().is_some_and(|name| name == "cwasm" || name == "lock")
+            })
             .filter_map(|entry| Some((entry.metadata().ok()?.modified().ok()?, entry.path())))
             .collect();
         files.sort();

@@ -82,7 +82,7 @@ fn create_engine() -> wasmtime::Result<Engine> {
         .wasm_custom_page_sizes(true)
         .wasm_branch_hinting(true)
         .max_wasm_stack(GUEST_STACK_BYTES)
-.async_stack_size(GUEST_STACK_BYTES)
+        .async_stack_size(GUEST_STACK_BYTES)
         .wasm_backtrace_max_frames(None)
         .generate_address_map(false)
         .native_unwind_info(false)
@@ -129,7 +129,10 @@ impl Runtime {
         Module::validate(self.0.linker.engine(), &bytes)
             .map_err(|error| ModuleError::Invalid(format!("after instrumentation: {error:#}")))?;
         let module_hash = Digest::from_content(&bytes);
-        match Instance::new(&*self.compile_module(module_hash, &bytes)?, compute_input_budget(limits)) {
+        match Instance::new(
+            &*self.compile_module(module_hash, &bytes)?,
+            compute_input_budget(limits),
+        ) {
             Err(RuntimeError::StartFailed(reason)) => return Err(ModuleError::StartFailed(reason)),
             result => result?,
         };
@@ -138,12 +141,17 @@ impl Runtime {
     }
 
     /// Compiles the instrumented `module` of `deployment`, or loads it from a cache. Blocks.
-    pub fn load_program(&self, deployment: &Deployment, module: &[u8]) -> Result<Program, RuntimeError> {
+    pub fn load_program(
+        &self,
+        deployment: &Deployment,
+        module: &[u8],
+    ) -> Result<Program, RuntimeError> {
         let (expected, actual) = (deployment.module_hash, Digest::from_content(module));
         if actual != expected {
             return Err(RuntimeError::ModuleMismatch { expected, actual });
         }
-        check_limits(&deployment.limits).map_err(|error| RuntimeError::StartFailed(error.to_string()))?;
+        check_limits(&deployment.limits)
+            .map_err(|error| RuntimeError::StartFailed(error.to_string()))?;
         Program::new(deployment.clone(), self.compile_module(actual, module)?)
     }
 
@@ -158,7 +166,11 @@ impl Runtime {
         Ok(self.load_program(&prepared.create_deployment(id, limits), &prepared.bytes)?)
     }
 
-    fn compile_module(&self, hash: Digest, bytes: &[u8]) -> Result<Arc<CompiledModule>, RuntimeError> {
+    fn compile_module(
+        &self,
+        hash: Digest,
+        bytes: &[u8],
+    ) -> Result<Arc<CompiledModule>, RuntimeError> {
         let cell = self.find_module_cell(hash);
         let mut cell = cell.lock().expect("no panic holds the lock");
         if let Some(module) = &*cell {

@@ -93,7 +93,8 @@ impl Instance {
         let Budget { gas, stack_size, .. } = call.budget;
         let cursor = call.undo_log.begin_call(self.memory_bytes);
         let length = call.argument_range.len() as u32;
-        let arguments = (entry as u32, length, offset, timestamp_us, gas as i64, stack_size, cursor);
+        let arguments =
+            (entry as u32, length, offset, timestamp_us, gas as i64, stack_size, cursor);
         self.store.data_mut().context = call.0.take();
         let result = run_on_guest_stack(|| self.dispatcher.call(&mut self.store, arguments));
         call.0 = self.store.data_mut().context.take();
@@ -210,7 +211,11 @@ impl Instance {
             .collect()
     }
 
-    pub fn write_globals(&mut self, module: &CompiledModule, values: &[u128]) -> Result<(), RuntimeError> {
+    pub fn write_globals(
+        &mut self,
+        module: &CompiledModule,
+        values: &[u128],
+    ) -> Result<(), RuntimeError> {
         let globals = self.list_globals(module);
         if globals.len() != values.len() {
             return Err(RuntimeError::InvalidSnapshot(format!(

@@ -29,14 +29,16 @@ const SLOT_SIZES_BYTES: [usize; 2] = [256 << 10, 2 << 20];
 const SLAB_BYTES: usize = 64 << 20;
 
 /// The addresses of the free slots of each size. Slabs are never unmapped.
-static FREE_SLOTS: [Mutex<Vec<usize>>; SLOT_SIZES_BYTES.len()] = [const { Mutex::new(Vec::new()) }; _];
+static FREE_SLOTS: [Mutex<Vec<usize>>; SLOT_SIZES_BYTES.len()] =
+    [const { Mutex::new(Vec::new()) }; _];
 
 fn create_allocation_error(size_bytes: usize, error: rustix::io::Errno) -> RuntimeError {
     RuntimeError::Host(format!("cannot allocate guest memory: size_bytes={size_bytes}: {error}"))
 }
 
 fn map_anonymous(size_bytes: usize) -> Result<usize, RuntimeError> {
-    let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+    let (protection, flags) =
+        (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
     // SAFETY: a mapping at an address of the kernel's choice aliases nothing.
     let pointer = unsafe { mm::mmap_anonymous(null_mut(), size_bytes, protection, flags) }
         .map_err(|error| create_allocation_error(size_bytes, error))?;
@@ -49,7 +51,8 @@ fn map_anonymous(size_bytes: usize) -> Result<usize, RuntimeError> {
 /// Zeroes `bytes`, which is a whole number of WebAssembly pages of a region, and frees its RAM.
 pub fn discard_pages(bytes: &mut [u8]) {
     // SAFETY: the range is exclusively borrowed, private and anonymous, so it reads as zero after.
-    let result = unsafe { mm::madvise(bytes.as_mut_ptr().cast(), bytes.len(), Advice::LinuxDontNeed) };
+    let result =
+        unsafe { mm::madvise(bytes.as_mut_ptr().cast(), bytes.len(), Advice::LinuxDontNeed) };
     if result.is_err() {
         bytes.fill(0);
     }
@@ -103,15 +106,22 @@ impl Region {
             let capacity_bytes = size_bytes.next_power_of_two();
             // SAFETY: the region owns the whole mapping, and Wasmtime reloads its address.
             let pointer = unsafe {
-                mm::mremap(self.as_ptr().cast(), self.capacity_bytes, capacity_bytes, MremapFlags::MAYMOVE)
+                mm::mremap(
+                    self.as_ptr().cast(),
+                    self.capacity_bytes,
+                    capacity_bytes,
+                    MremapFlags::MAYMOVE,
+                )
             };
-            self.address = pointer.map_err(|error| create_allocation_error(size_bytes, error))? as usize;
+            self.address =
+                pointer.map_err(|error| create_allocation_error(size_bytes, error))? as usize;
             self.capacity_bytes = capacity_bytes;
             return Ok(());
         }
         let mut larger = Self::allocate(size_bytes)?;
         let source_pages = self.as_mut_slice()[..used_bytes].chunks_exact(PAGE_BYTES);
-        for (source, target) in source_pages.zip(larger.as_mut_slice().chunks_exact_mut(PAGE_BYTES)) {
+        for (source, target) in source_pages.zip(larger.as_mut_slice().chunks_exact_mut(PAGE_BYTES))
+        {
             if !is_zero_page(source) {
                 target.copy_from_slice(source);
             }
@@ -215,7 +225,9 @@ unsafe impl MemoryCreator for SlabCreator {
             return Ok(Box::new(GuestMemory { region, size_bytes }));
         }
         if (minimum, maximum) != (ARENA_BYTES, Some(ARENA_BYTES)) {
-            return Err(format!("invalid undo arena: size_bytes={minimum}, expected_bytes={ARENA_BYTES}"));
+            return Err(format!(
+                "invalid undo arena: size_bytes={minimum}, expected_bytes={ARENA_BYTES}"
+            ));
         }
         Ok(Box::new(Arena::get_shared().map_err(|error| error.to_string())?))
     }

@@ -26,7 +26,12 @@ pub fn check_limits(limits: &GuestLimits) -> Result<(), ModuleError> {
         ("gas_per_input", limits.gas_per_input, 1, 10_000_000_000),
         ("memory_bytes", limits.memory_bytes, WASM_PAGE_BYTES as u64, 2 << 30),
         ("stack_size", limits.stack_size.into(), 1, MAX_STACK_SIZE),
-        ("output_bytes_per_input", limits.output_bytes_per_input.into(), 1, MAX_RECORD_BYTES as u64),
+        (
+            "output_bytes_per_input",
+            limits.output_bytes_per_input.into(),
+            1,
+            MAX_RECORD_BYTES as u64,
+        ),
         ("output_count_per_input", limits.output_count_per_input.into(), 1, 1 << 16),
     ];
     for (name, value, minimum, maximum) in ranges {
@@ -70,7 +75,10 @@ struct ProgramData {
 pub struct Program(Arc<ProgramData>);
 
 impl Program {
-    pub(crate) fn new(deployment: Deployment, module: Arc<CompiledModule>) -> Result<Self, RuntimeError> {
+    pub(crate) fn new(
+        deployment: Deployment,
+        module: Arc<CompiledModule>,
+    ) -> Result<Self, RuntimeError> {
         let instance = Instance::new(&module, compute_input_budget(&deployment.limits))?;
         let pages = instance.get_memory().chunks_exact(PAGE_BYTES);
         let initial_pages = pages.map(|page| (!is_zero_page(page)).then(|| page.into())).collect();

@@ -79,7 +79,9 @@ impl PageImages {
             self.image_numbers.resize(self.original_page_count, 0);
         }
         if self.image_numbers[page] == 0 {
-            self.bytes.try_reserve(PAGE_BYTES).map_err(|error| RuntimeError::Host(error.to_string()))?;
+            self.bytes
+                .try_reserve(PAGE_BYTES)
+                .map_err(|error| RuntimeError::Host(error.to_string()))?;
             self.bytes.extend_from_slice(&memory[page * PAGE_BYTES..][..PAGE_BYTES]);
             self.pages.push(page);
             self.image_numbers[page] = self.pages.len() as u32;

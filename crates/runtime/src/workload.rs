@@ -109,13 +109,17 @@ impl Workload {
         let header = chain::encode_input_header(&self.position.chain_hash, input);
         let budget = compute_input_budget(&self.program.get_deployment().limits);
         let mut call = Call::new(&header, input.data, budget)?;
-        let result = self.instance.run_call(&mut call, Entry::Apply, actual.0, input.timestamp.0)?;
+        let result =
+            self.instance.run_call(&mut call, Entry::Apply, actual.0, input.timestamp.0)?;
 
         let outcome = if let Some(fault) = result.fault {
             self.instance.roll_back(&mut call)?;
             let (reason, data_end) = (&fault.to_string(), call.argument_range.end);
             chain::record_rejection(&mut call.transcript, data_end, reason);
-            encode_into(&StepOutput { input_index, body: OutputBody::Rejected { reason } }, outputs);
+            encode_into(
+                &StepOutput { input_index, body: OutputBody::Rejected { reason } },
+                outputs,
+            );
             self.replay_cost.gas += ROLLBACK_GAS;
             InputOutcome { output_count: 1, is_rejected: true, gas_used: result.gas_used }
         } else {
@@ -126,7 +130,11 @@ impl Workload {
             for data in call.list_outputs() {
                 encode_into(&StepOutput { input_index, body: OutputBody::Data(data) }, outputs);
             }
-            InputOutcome { output_count: call.output_count, is_rejected: false, gas_used: result.gas_used }
+            InputOutcome {
+                output_count: call.output_count,
+                is_rejected: false,
+                gas_used: result.gas_used,
+            }
         };
         self.position.chain_hash = chain::hash_link(&call.transcript);
         self.position.next_input_offset.0 += 1;
@@ -148,7 +156,8 @@ impl Workload {
             Err(reason) => MigrationVerdict::Failed { reason },
         };
         let deployment = target.get_deployment();
-        self.position.chain_hash = chain::hash_migration(&self.position.chain_hash, deployment, &verdict);
+        self.position.chain_hash =
+            chain::hash_migration(&self.position.chain_hash, deployment, &verdict);
         self.position.deployment = deployment.id;
         Ok(verdict)
     }
@@ -173,7 +182,12 @@ impl Workload {
             };
             let mut instance = target.create_instance()?;
             let budget = compute_state_budget(limits, instance.get_memory_bytes() + state.len());
-            let result = instance.run_call(&mut Call::new(&[], &state, budget)?, Entry::ImportState, 0, 0)?;
+            let result = instance.run_call(
+                &mut Call::new(&[], &state, budget)?,
+                Entry::ImportState,
+                0,
+                0,
+            )?;
             self.replay_cost.gas += result.gas_used;
             if let Some(fault) = result.fault {
                 return Ok(Err(format!("import_state failed: {fault}")));
@@ -244,7 +258,8 @@ impl Workload {
     /// may be applied during the capture. Replaces a capture in progress.
     pub fn begin_snapshot(&mut self) {
         self.replay_cost = ReplayCost::default();
-        self.capture = Some(Box::new(Capture::new(&mut self.instance, &self.program, self.position)));
+        self.capture =
+            Some(Box::new(Capture::new(&mut self.instance, &self.program, self.position)));
     }
 
     /// Scans up to `budget_bytes` of memory and returns the capture when it is complete. Returns

@@ -12,13 +12,17 @@ fn reports_a_failed_allocation_as_a_node_error() {
     let runtime = Runtime::new(RuntimeConfig { cache_directory: None }).unwrap();
     let limits = GuestLimits { memory_bytes: 2 << 30, ..Default::default() };
     let program = runtime.load_source(GROWING_MODULE, DeploymentId(1), limits).unwrap();
-    let input = InputRecord { offset: Default::default(), timestamp: Default::default(), data: b"" };
+    let input =
+        InputRecord { offset: Default::default(), timestamp: Default::default(), data: b"" };
     let apply_input = || Workload::new(&program).unwrap().apply_input(&input, 0, &mut Vec::new());
 
     let original = getrlimit(Resource::As);
     setrlimit(Resource::As, Rlimit { current: Some(1 << 30), ..original }).unwrap();
     let result = apply_input();
     setrlimit(Resource::As, original).unwrap();
-    assert!(matches!(&result, Err(RuntimeError::Host(message)) if message.contains("cannot allocate")), "{result:?}");
+    assert!(
+        matches!(&result, Err(RuntimeError::Host(message)) if message.contains("cannot allocate")),
+        "{result:?}"
+    );
     assert!(!apply_input().unwrap().is_rejected);
 }

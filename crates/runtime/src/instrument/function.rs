@@ -58,10 +58,13 @@ struct Store {
 fn classify_store(operator: &Operator<'_>) -> Option<Store> {
     use Operator::*;
     let (memarg, value) = match operator {
-        I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => (memarg, Scratch::I32),
-        I64Store { memarg } | I64Store8 { memarg } | I64Store16 { memarg } | I64Store32 { memarg } => {
-            (memarg, Scratch::I64)
+        I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => {
+            (memarg, Scratch::I32)
         }
+        I64Store { memarg }
+        | I64Store8 { memarg }
+        | I64Store16 { memarg }
+        | I64Store32 { memarg } => (memarg, Scratch::I64),
         F32Store { memarg } => (memarg, Scratch::F32),
         F64Store { memarg } => (memarg, Scratch::F64),
         V128Store { memarg }
@@ -87,7 +90,15 @@ fn ends_basic_block(operator: &Operator<'_>) -> bool {
     use Operator::*;
     matches!(
         operator,
-        Loop { .. } | If { .. } | Else | End | Br { .. } | BrIf { .. } | BrTable { .. } | Return | Unreachable
+        Loop { .. }
+            | If { .. }
+            | Else
+            | End
+            | Br { .. }
+            | BrIf { .. }
+            | BrTable { .. }
+            | Return
+            | Unreachable
     )
 }
 
@@ -214,7 +225,13 @@ pub fn instrument_function(
     for block in operators.split_inclusive(ends_basic_block) {
         let cost: i64 = block.iter().map(get_gas_cost).sum();
         if cost > 0 {
-            writer.function.instructions().global_get(gas).i64_const(cost).i64_sub().global_set(gas);
+            writer
+                .function
+                .instructions()
+                .global_get(gas)
+                .i64_const(cost)
+                .i64_sub()
+                .global_set(gas);
         }
         if is_check_point {
             emit_gas_check(&mut writer.function.instructions(), map);

@@ -161,7 +161,9 @@ impl Sections {
                 Payload::FunctionSection(reader) => {
                     map.parse_function_section(&mut self.functions, reader)?;
                 }
-                Payload::TableSection(reader) => map.parse_table_section(&mut self.tables, reader)?,
+                Payload::TableSection(reader) => {
+                    map.parse_table_section(&mut self.tables, reader)?
+                }
                 Payload::MemorySection(reader) => {
                     map.parse_memory_section(&mut self.memories, reader)?;
                 }

@@ -166,7 +166,8 @@ impl GuestModule<'_> {
             Err(ModuleError::WrongType { name: name.into(), expected })
         };
         for (index, &(import, _)) in (0..).zip(&self.imports) {
-            let signature = if import == HostFunction::Read { ONE_PARAMETER } else { EMIT_PARAMETERS };
+            let signature =
+                if import == HostFunction::Read { ONE_PARAMETER } else { EMIT_PARAMETERS };
             check_signature(&format!("tailfold.{}", import.get_name()), index, signature)?;
         }
         for (entry, signature) in EXPORT_SIGNATURES {
@@ -181,7 +182,9 @@ impl GuestModule<'_> {
             .map(|index| (index, types.global_at(index).content_type))
             .collect();
         if self.mutable_globals.iter().any(|(_, value_type)| value_type.is_reference_type()) {
-            return Err(ModuleError::ForbiddenFeature("a mutable global of a reference type".into()));
+            return Err(ModuleError::ForbiddenFeature(
+                "a mutable global of a reference type".into(),
+            ));
         }
         if self.mutable_globals.len() > MAX_MUTABLE_GLOBALS {
             return Err(ModuleError::Invalid(format!(

@@ -47,17 +47,21 @@ impl Capture {
     /// Keeps the page images of a committed call, whose undo log is flushed.
     pub fn preserve_pages(&mut self, undo_log: &UndoLog) {
         let unscanned_pages = self.next_page..self.get_page_count();
-        for (page, image) in undo_log.list_images().filter(|(page, _)| unscanned_pages.contains(page)) {
+        for (page, image) in
+            undo_log.list_images().filter(|(page, _)| unscanned_pages.contains(page))
+        {
             self.overwritten_pages.entry(page).or_insert_with(|| image.into());
         }
     }
 
     /// Scans up to `budget_bytes` of `memory`, and at least one page.
     pub fn scan_pages(&mut self, memory: &[u8], budget_bytes: usize) {
-        let end_page = self.get_page_count().min(self.next_page + (budget_bytes / PAGE_BYTES).max(1));
+        let end_page =
+            self.get_page_count().min(self.next_page + (budget_bytes / PAGE_BYTES).max(1));
         for page in self.next_page..end_page {
             let overwritten = self.overwritten_pages.remove(&page);
-            let content = overwritten.as_deref().unwrap_or(&memory[page * PAGE_BYTES..][..PAGE_BYTES]);
+            let content =
+                overwritten.as_deref().unwrap_or(&memory[page * PAGE_BYTES..][..PAGE_BYTES]);
             let initial = self.program.get_initial_page(page);
             if initial.map_or_else(|| is_zero_page(content), |initial| initial == content) {
                 continue;
@@ -65,7 +69,8 @@ impl Capture {
             let (groups, index) = (&mut self.snapshot.groups, (page / PAGES_PER_CHUNK) as u32);
             if groups.last().is_none_or(|group| group.index != index) {
                 // A state that fills its previous group probably fills this one too.
-                let differences = Vec::with_capacity(groups.last().map_or(0, |group| group.differences.len()));
+                let differences =
+                    Vec::with_capacity(groups.last().map_or(0, |group| group.differences.len()));
                 groups.push(PageGroup { index, page_mask: 0, differences });
             }
             groups.last_mut().expect("a group was added").add_page(page, content, initial);

@@ -132,7 +132,9 @@ impl CapturedSnapshot {
             content.clear();
             encode_into(&(header, group), &mut content);
             let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&content));
-            Bytes::from([&[FORMAT_VERSION], &frame.expect("compression into memory succeeds")[..]].concat())
+            Bytes::from(
+                [&[FORMAT_VERSION], &frame.expect("compression into memory succeeds")[..]].concat(),
+            )
         };
         let mut chunks = vec![encode_chunk(Some(&self.header), groups.next())];
         chunks.extend(groups.map(|group| encode_chunk(None, Some(group))));
@@ -146,7 +148,10 @@ impl CapturedSnapshot {
     }
 }
 
-fn decode_chunk(chunk: &[u8], expected_hash: &Digest) -> Result<(Option<Header>, Option<PageGroup>), String> {
+fn decode_chunk(
+    chunk: &[u8],
+    expected_hash: &Digest,
+) -> Result<(Option<Header>, Option<PageGroup>), String> {
     if Digest::from_content(chunk) != *expected_hash {
         return Err(format!("a chunk does not have its hash {expected_hash}"));
     }
@@ -168,7 +173,8 @@ fn create_instance(program: &Program, header: &Header) -> Result<Instance, Runti
     let mut instance = program.create_instance()?;
     let valid_sizes = instance.get_memory_bytes() as u64..=deployment.limits.memory_bytes;
     let memory_bytes = header.memory_bytes;
-    if !valid_sizes.contains(&memory_bytes) || !memory_bytes.is_multiple_of(WASM_PAGE_BYTES as u64) {
+    if !valid_sizes.contains(&memory_bytes) || !memory_bytes.is_multiple_of(WASM_PAGE_BYTES as u64)
+    {
         return Err(RuntimeError::InvalidSnapshot(format!("memory_bytes={memory_bytes}")));
     }
     instance.grow_memory(memory_bytes as usize - instance.get_memory_bytes())?;
@@ -185,14 +191,20 @@ pub fn restore_instance(
     use RuntimeError::InvalidSnapshot;
     let (expected, actual) = (manifest.running_deployment, program.get_deployment().id);
     if actual != expected {
-        return Err(InvalidSnapshot(format!("expected_deployment={expected}, actual_deployment={actual}")));
+        return Err(InvalidSnapshot(format!(
+            "expected_deployment={expected}, actual_deployment={actual}"
+        )));
     }
     let (expected, actual) = (manifest.chunk_hashes.len(), chunks.len());
     if actual != expected {
-        return Err(InvalidSnapshot(format!("expected_chunk_count={expected}, actual_chunk_count={actual}")));
+        return Err(InvalidSnapshot(format!(
+            "expected_chunk_count={expected}, actual_chunk_count={actual}"
+        )));
     }
-    let mut decoded = chunks.iter().zip(&manifest.chunk_hashes).map(|(chunk, hash)| decode_chunk(chunk, hash));
-    let Some((Some(header), first_group)) = decoded.next().transpose().map_err(InvalidSnapshot)? else {
+    let mut decoded =
+        chunks.iter().zip(&manifest.chunk_hashes).map(|(chunk, hash)| decode_chunk(chunk, hash));
+    let Some((Some(header), first_group)) = decoded.next().transpose().map_err(InvalidSnapshot)?
+    else {
         return Err(InvalidSnapshot("the header is missing".into()));
     };
     let mut instance = create_instance(program, &header)?;

@@ -17,10 +17,11 @@ fn compiled_ledger_matches_the_native_ledger() {
             _ => generate_record(5, offset).to_vec(),
         };
         let mut outputs = Outputs::default();
-        let expected = match ledger.apply(Input { data: &data, offset, timestamp_us: 0 }, &mut outputs) {
-            Ok(()) => Ok(outputs.iter().map(<[u8]>::to_vec).collect()),
-            Err(rejection) => Err(rejection.to_string()),
-        };
+        let expected =
+            match ledger.apply(Input { data: &data, offset, timestamp_us: 0 }, &mut outputs) {
+                Ok(()) => Ok(outputs.iter().map(<[u8]>::to_vec).collect()),
+                Err(rejection) => Err(rejection.to_string()),
+            };
         assert_eq!(apply_data(&mut workload, &data), expected, "offset={offset}");
     }
     let state: Value = serde_json::from_slice(&workload.run_query(b"").unwrap()).unwrap();
@@ -66,7 +67,10 @@ fn sdk_state_survives_an_upgrade() {
         upgraded[index] = b'N';
         let verdict = workload.migrate_to(&load_deployment(upgraded, 2, GuestLimits::default()));
         assert_eq!(verdict.unwrap(), MigrationVerdict::Migrated);
-        assert_eq!(String::from_utf8(workload.run_query(b"").unwrap()), String::from_utf8(expected));
+        assert_eq!(
+            String::from_utf8(workload.run_query(b"").unwrap()),
+            String::from_utf8(expected)
+        );
     }
 }
 
@@ -74,7 +78,10 @@ fn sdk_state_survives_an_upgrade() {
 fn c_guest_counts_accepted_inputs() {
     let mut workload = create_workload(COUNTER);
     assert_eq!(apply_data(&mut workload, b""), Err("the input is empty".into()));
-    assert_eq!(apply_data(&mut workload, b"abc").unwrap(), [br#"{"input_count":1,"byte_count":3}"#]);
+    assert_eq!(
+        apply_data(&mut workload, b"abc").unwrap(),
+        [br#"{"input_count":1,"byte_count":3}"#]
+    );
 }
 
 #[test]

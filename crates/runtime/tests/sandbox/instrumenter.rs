@@ -40,8 +40,12 @@ fn generate_statements() -> impl Strategy<Value = String> {
     leaf.prop_recursive(3, 24, 5, |inner| {
         let block = prop::collection::vec(inner, 1..5).prop_map(|statements| statements.concat());
         (block.clone(), block, 0..3).prop_map(|(first, second, kind)| match kind {
-            0 => format!("(if (i32.lt_u ADDRESS (i32.const 10000)) (then {first}) (else {second}))"),
-            1 => format!("(block (block (br_table 0 1 (i32.and ADDRESS (i32.const 1)))) {first}) {second}"),
+            0 => {
+                format!("(if (i32.lt_u ADDRESS (i32.const 10000)) (then {first}) (else {second}))")
+            }
+            1 => format!(
+                "(block (block (br_table 0 1 (i32.and ADDRESS (i32.const 1)))) {first}) {second}"
+            ),
             _ => format!("(loop {first} (br_if 0 (i32.gt_u ADDRESS (i32.const 5000)))) {second}"),
         })
     })
@@ -74,7 +78,9 @@ fn build_random_module(callee: &str, caller: &str, iteration_count: u32) -> Stri
 /// Runs `inputs` without instrumentation and returns the last output.
 fn run_reference(source: &str, inputs: &[Vec<u8>]) -> Vec<u8> {
     type State = (Vec<u8>, Vec<u8>);
-    let get_memory = |caller: &mut Caller<'_, State>| caller.get_export("memory").unwrap().into_memory().unwrap();
+    let get_memory = |caller: &mut Caller<'_, State>| {
+        caller.get_export("memory").unwrap().into_memory().unwrap()
+    };
     let engine = Engine::default();
     let mut linker = Linker::new(&engine);
     let read = move |mut caller: Caller<'_, State>, pointer: u32| {
@@ -85,7 +91,11 @@ fn run_reference(source: &str, inputs: &[Vec<u8>]) -> Vec<u8> {
         let (memory, (_, output)) = get_memory(&mut caller).data_and_store_mut(&mut caller);
         *output = memory[pointer as usize..][..length as usize].to_vec();
     };
-    linker.func_wrap("tailfold", "read", read).unwrap().func_wrap("tailfold", "emit", emit).unwrap();
+    linker
+        .func_wrap("tailfold", "read", read)
+        .unwrap()
+        .func_wrap("tailfold", "emit", emit)
+        .unwrap();
     let mut store = Store::new(&engine, State::default());
     let module = Module::from_binary(&engine, &wat::parse_str(source).unwrap()).unwrap();
     let instance = linker.instantiate(&mut store, &module).unwrap();

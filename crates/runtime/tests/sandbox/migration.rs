@@ -44,14 +44,21 @@ fn continues_on_the_old_module_after_a_failed_migration() {
     for (source, expected) in cases {
         let mut workload = create_counter();
         let digest = workload.compute_state_digest();
-        let verdict = workload.migrate_to(&load_deployment(source, 2, GuestLimits::default())).unwrap();
-        assert!(matches!(&verdict, MigrationVerdict::Failed { reason } if reason.contains(expected)), "{verdict:?}");
+        let verdict =
+            workload.migrate_to(&load_deployment(source, 2, GuestLimits::default())).unwrap();
+        assert!(
+            matches!(&verdict, MigrationVerdict::Failed { reason } if reason.contains(expected)),
+            "{verdict:?}"
+        );
         assert_eq!(workload.compute_state_digest(), digest);
 
         let mut restored = restore_copy(&mut workload);
         assert_eq!(restored.get_position().deployment, DeploymentId(2));
         assert_eq!(restored.get_program().get_deployment().id, DeploymentId(1));
-        assert_eq!(apply_data(&mut restored, b"c").unwrap(), [br#"{"input_count":4,"byte_count":7}"#]);
+        assert_eq!(
+            apply_data(&mut restored, b"c").unwrap(),
+            [br#"{"input_count":4,"byte_count":7}"#]
+        );
     }
 }
 
@@ -60,15 +67,25 @@ fn applies_new_limits_to_the_same_module_without_export_state() {
     let source = build_successor("");
     let mut workload = create_workload(&source);
     let limits = GuestLimits { output_bytes_per_input: 4, ..Default::default() };
-    assert_eq!(workload.migrate_to(&load_deployment(source, 2, limits)).unwrap(), MigrationVerdict::Migrated);
-    assert_eq!(apply_data(&mut workload, b""), Err("output size limit exceeded: limit_bytes=4".into()));
+    assert_eq!(
+        workload.migrate_to(&load_deployment(source, 2, limits)).unwrap(),
+        MigrationVerdict::Migrated
+    );
+    assert_eq!(
+        apply_data(&mut workload, b""),
+        Err("output size limit exceeded: limit_bytes=4".into())
+    );
 }
 
 #[test]
 fn chain_hash_covers_each_part_of_the_history() {
-    let compute_chain_hash = |source: &[u8], timestamp_us, data: &[u8], limits: Option<GuestLimits>| {
+    let compute_chain_hash = |source: &[u8],
+                              timestamp_us,
+                              data: &[u8],
+                              limits: Option<GuestLimits>| {
         let mut workload = create_workload(source);
-        let input = InputRecord { offset: Default::default(), timestamp: Timestamp(timestamp_us), data };
+        let input =
+            InputRecord { offset: Default::default(), timestamp: Timestamp(timestamp_us), data };
         workload.apply_input(&input, 0, &mut Vec::new()).unwrap();
         if let Some(limits) = limits {
             workload.migrate_to(&load_deployment(source, 2, limits)).unwrap();
@@ -82,7 +99,12 @@ fn chain_hash_covers_each_part_of_the_history() {
         compute_chain_hash(COUNTER, 0, b"", None),
         compute_chain_hash(LEDGER, 0, b"a", None),
         compute_chain_hash(COUNTER, 0, b"a", Some(GuestLimits::default())),
-        compute_chain_hash(COUNTER, 0, b"a", Some(GuestLimits { stack_size: 999, ..Default::default() })),
+        compute_chain_hash(
+            COUNTER,
+            0,
+            b"a",
+            Some(GuestLimits { stack_size: 999, ..Default::default() }),
+        ),
     ]);
     assert_eq!(hashes.len(), 7);
 }

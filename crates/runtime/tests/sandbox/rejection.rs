@@ -24,14 +24,29 @@ fn rolls_back_each_kind_of_failure() {
     let cases = [
         ("unreachable", "trap: unreachable executed"),
         ("(loop br 0)", "gas limit exceeded: limit=10000000"),
-        ("(loop (i32.store (i32.const 0) (i32.const 9)) br 0)", "gas limit exceeded: limit=10000000"),
-        ("(loop (memory.fill (i32.const 0) (i32.const 7) (i32.const 65536)) br 0)", "gas limit exceeded: limit=10000000"),
+        (
+            "(loop (i32.store (i32.const 0) (i32.const 9)) br 0)",
+            "gas limit exceeded: limit=10000000",
+        ),
+        (
+            "(loop (memory.fill (i32.const 0) (i32.const 7) (i32.const 65536)) br 0)",
+            "gas limit exceeded: limit=10000000",
+        ),
         ("(loop (call $read (i32.const 0)) br 0)", "gas limit exceeded: limit=10000000"),
         ("(call $recurse)", "stack limit exceeded: limit=16384"),
-        ("(loop (drop (memory.grow (i32.const 100))) br 0)", "memory limit exceeded: limit_bytes=268435456"),
+        (
+            "(loop (drop (memory.grow (i32.const 100))) br 0)",
+            "memory limit exceeded: limit_bytes=268435456",
+        ),
         ("(drop (memory.grow (i32.const -1)))", "memory limit exceeded: limit_bytes=268435456"),
-        ("(loop (call $emit (i32.const 0) (i32.const 0)) br 0)", "output count limit exceeded: limit=1024"),
-        ("(loop (call $emit (i32.const 0) (i32.const 9999)) br 0)", "output size limit exceeded: limit_bytes=1048576"),
+        (
+            "(loop (call $emit (i32.const 0) (i32.const 0)) br 0)",
+            "output count limit exceeded: limit=1024",
+        ),
+        (
+            "(loop (call $emit (i32.const 0) (i32.const 9999)) br 0)",
+            "output size limit exceeded: limit_bytes=1048576",
+        ),
         ("(i32.store (i32.const -2) (i32.const 0))", "trap: out-of-bounds memory access"),
         ("(call $read (i32.const -1))", "trap: out-of-bounds memory access"),
         ("(call $emit (i32.const 500000) (i32.const 1))", "trap: out-of-bounds memory access"),
@@ -43,8 +58,16 @@ fn rolls_back_each_kind_of_failure() {
         let mut workload = create_workload(build_failing_module(failure));
         let mut reference = Workload::new(workload.get_program()).unwrap();
         for _ in 0..3 {
-            assert_eq!(apply_data(&mut workload, b"poison input"), Err(expected_reason.into()), "{failure}");
-            assert_eq!(workload.compute_state_digest(), reference.compute_state_digest(), "{failure}");
+            assert_eq!(
+                apply_data(&mut workload, b"poison input"),
+                Err(expected_reason.into()),
+                "{failure}"
+            );
+            assert_eq!(
+                workload.compute_state_digest(),
+                reference.compute_state_digest(),
+                "{failure}"
+            );
             let expected = apply_data(&mut reference, b"").unwrap();
             assert_eq!(apply_data(&mut workload, b""), Ok(expected), "{failure}");
         }
@@ -74,7 +97,12 @@ fn returns_minus_one_past_the_declared_maximum() {
 fn rolls_back_deep_recursion_through_functions_with_many_stores() {
     for store_count in [300, 800] {
         let stores: String = (0..store_count)
-            .map(|index| format!("(v128.store offset={} (local.get 0) (v128.const i64x2 -1 {index}))", index * 16))
+            .map(|index| {
+                format!(
+                    "(v128.store offset={} (local.get 0) (v128.const i64x2 -1 {index}))",
+                    index * 16
+                )
+            })
             .collect();
         let mut workload = create_workload(build_module(&format!(
             r#"(func $descend (param i32)

@@ -14,7 +14,10 @@ fn names_the_cause_of_each_refusal() {
     let cases = [
         ("(memory 1)", "multi-memory"),
         ("(func i32.const 0 i32.atomic.load drop)", "threads"),
-        ("(func (param v128) (result v128) local.get 0 i32x4.relaxed_trunc_f32x4_s)", "relaxed SIMD"),
+        (
+            "(func (param v128) (result v128) local.get 0 i32x4.relaxed_trunc_f32x4_s)",
+            "relaxed SIMD",
+        ),
         ("(type (struct))", "garbage collection"),
         ("(func (param externref))", "externref"),
         ("(tag)", "exceptions"),
@@ -40,7 +43,10 @@ fn names_the_cause_of_each_refusal() {
 #[test]
 fn checks_imports_exports_and_memory() {
     let cases = [
-        (r#"(import "wasi_snapshot_preview1" "random_get" (func))"#, "`wasi_snapshot_preview1.random_get`"),
+        (
+            r#"(import "wasi_snapshot_preview1" "random_get" (func))"#,
+            "`wasi_snapshot_preview1.random_get`",
+        ),
         (r#"(import "tailfold" "now" (func))"#, "`tailfold.now`"),
         (r#"(import "tailfold.v1" "flush_undo" (func))"#, "forbidden import"),
         (r#"(import "env" "memory" (memory 1))"#, "`env.memory`"),
