@@ -8,6 +8,8 @@ use jiff::{
     tz::{AmbiguousOffset, TimeZone},
 };
 
+use serde::{Deserialize, Deserializer};
+
 use crate::{Error, Timestamp};
 
 /// Parses a duration such as `500ms`, `20s`, `1h30m` or `400d`. A day is 24 hours.
@@ -24,6 +26,13 @@ pub fn parse_duration(text: &str) -> Result<Duration, Error> {
              such as 500ms, 20s or 400d"
         ))
     })
+}
+
+/// Reads a configuration field with [`parse_duration`].
+pub fn deserialize_duration<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Duration, D::Error> {
+    parse_duration(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 /// Formats `duration` in the largest unit that represents it exactly, as `parse_duration` accepts.

@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-/// The measurements behind the defaults are in `journal/segment-layout.md`.
-#[derive(Clone, Debug)]
+use serde::{Deserialize, Deserializer};
+use tailfold_protocol::text::deserialize_duration;
+
+/// The table `[tuning.store]` of a node's configuration file. The measurements behind the defaults
+/// are in `journal/segment-layout.md`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct StoreConfig {
     /// The mean size of the buffered records at a seal.
     pub seal_size_bytes: usize,
@@ -15,6 +20,7 @@ pub struct StoreConfig {
     /// sorts one table at a time.
     pub output_table_size_bytes: u64,
     /// The number of segments of one level that are merged into one.
+    #[serde(deserialize_with = "deserialize_fan_in")]
     pub merge_fan_in: usize,
     /// The uncompressed size from which a segment is not merged again.
     pub final_segment_size_bytes: u64,
@@ -28,13 +34,17 @@ pub struct StoreConfig {
     /// The scrub rate of each group.
     pub scrub_bytes_per_second: u64,
     /// The delay between two scrub passes of a group.
+    #[serde(deserialize_with = "deserialize_duration")]
     pub scrub_interval: Duration,
     /// The delay before a failed job is retried.
+    #[serde(deserialize_with = "deserialize_duration")]
     pub retry_delay: Duration,
-    /// The age at which a segment moves to the archive, if the node has one.
+    /// The age at which a segment moves to the archive, if the node has one. Set by its `[archive]`.
+    #[serde(skip)]
     pub archive_after: Duration,
     /// The delay between trimming an archived segment and deleting its object, during which
     /// lagging replicas can still read it.
+    #[serde(deserialize_with = "deserialize_duration")]
     pub archive_deletion_delay: Duration,
 }
 
@@ -73,5 +83,12 @@ impl StoreConfig {
             retry_delay: Duration::from_millis(100),
             ..Self::default()
         }
+    }
+}
+
+fn deserialize_fan_in<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {
+    match usize::deserialize(deserializer)? {
+        fan_in @ 2.. => Ok(fan_in),
+        fan_in => Err(serde::de::Error::custom(format!("merge_fan_in={fan_in} is below 2"))),
     }
 }

@@ -15,6 +15,8 @@ use crate::{
 
 /// Pages never move, so an append copies only its own record.
 const PAGE_SIZE_BYTES: usize = 256 << 10;
+const PRELOAD_COUNT: usize = 64;
+const PRELOAD_BYTES: usize = 128;
 const NO_ENTRY: u32 = u32::MAX;
 /// What an entry or a key counts toward the seal threshold, in addition to its payload.
 const ENTRY_SIZE_BYTES: usize = 40;
@@ -92,7 +94,24 @@ impl StreamBuffer {
             sorted[*position as usize] = *entry;
             *position += 1;
         }
-        sorted.into_iter().map(|entry| self.resolve_entry(&entry))
+        (0..sorted.len()).map(move |index| {
+            if index.is_multiple_of(PRELOAD_COUNT) {
+                self.preload_payloads(&sorted[index..sorted.len().min(index + PRELOAD_COUNT)]);
+            }
+            self.resolve_entry(&sorted[index])
+        })
+    }
+
+    /// Loads the first cache lines of each payload in one short loop, so that the misses overlap.
+    fn preload_payloads(&self, entries: &[Entry]) {
+        let mut combined = 0;
+        for entry in entries {
+            let payload = self.resolve_entry(entry).payload;
+            if let Some(last) = payload.len().min(PRELOAD_BYTES).checked_sub(1) {
+                combined ^= payload[0] ^ payload[last / 2] ^ payload[last];
+            }
+        }
+        std::hint::black_box(combined);
     }
 
     #[inline]

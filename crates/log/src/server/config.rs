@@ -2,8 +2,10 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use serde::{Deserialize, Deserializer};
-use tailfold_protocol::{NodeId, cluster::ClusterMap, machine::Executor, text::parse_duration};
+use serde::Deserialize;
+use tailfold_protocol::{
+    NodeId, cluster::ClusterMap, machine::Executor, text::deserialize_duration,
+};
 use tailfold_storage::{Storage, fs::FileSystem, wal::WalConfig};
 
 use crate::dispatch::DispatchConfig;
@@ -57,10 +59,6 @@ impl Default for ReplicationConfig {
             dead_node_timeout: Duration::from_secs(60),
         }
     }
-}
-
-fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
-    parse_duration(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 /// Everything through which a node reaches the outside, apart from the network and the clocks.

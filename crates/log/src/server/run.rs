@@ -8,7 +8,7 @@ use std::{
 };
 
 use tailfold_protocol::Role;
-use tailfold_storage::{Storage, StoreConfig, fs::OsFileSystem, wal::WalConfig};
+use tailfold_storage::{Storage, fs::OsFileSystem, wal::WalConfig};
 use tailfold_transport::{
     Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError, stop_on_signal,
 };
@@ -61,7 +61,7 @@ fn prepare_mark_directory(config: &NodeConfig) -> Result<PathBuf, NodeError> {
 }
 
 fn create_storage(config: &NodeConfig) -> Result<Storage, NodeError> {
-    let (store_config, file_system) = (StoreConfig::default(), Arc::new(OsFileSystem));
+    let (store_config, file_system) = (config.get_tuning("store")?, Arc::new(OsFileSystem));
     Ok(match &config.archive {
         Some(archive) => {
             Storage::with_archive_config(store_config, file_system, archive, &config.cluster_id)?
