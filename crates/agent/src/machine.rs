@@ -56,11 +56,11 @@ impl Agent {
     /// Returns the position and the state digest of a live instance, or `None` if the agent has
     /// none or a job is using it. The position can be ahead of the committed one.
     pub fn inspect_instance(
-        &self,
+        &mut self,
         shard: GroupId,
         workload: WorkloadIndex,
     ) -> Option<(Position, Digest)> {
-        self.shards.get(&shard)?.inspect_instance(workload)
+        self.shards.get_mut(&shard)?.inspect_instance(workload)
     }
 
     /// Follows the sender of a `Hello`, unless a later leader is known or the agent is stopping.

@@ -246,8 +246,8 @@ impl Shard {
         })
     }
 
-    pub fn inspect_instance(&self, workload: WorkloadIndex) -> Option<(Position, Digest)> {
-        self.slots.0.get(workload.0 as usize)?.as_ref()?.inspect_instance()
+    pub fn inspect_instance(&mut self, workload: WorkloadIndex) -> Option<(Position, Digest)> {
+        self.slots.0.get_mut(workload.0 as usize)?.as_mut()?.inspect_instance()
     }
 }
 

@@ -324,8 +324,8 @@ impl Slot {
     }
 
     /// Returns the position and the state digest of the instance, if it is on the event loop.
-    pub fn inspect_instance(&self) -> Option<(Position, Digest)> {
-        let Instance::Present(replica) = &self.instance else { return None };
+    pub fn inspect_instance(&mut self) -> Option<(Position, Digest)> {
+        let Instance::Present(replica) = &mut self.instance else { return None };
         Some((replica.instance.get_position(), replica.instance.compute_state_digest()))
     }
 }

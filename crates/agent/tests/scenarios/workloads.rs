@@ -23,11 +23,11 @@ fn start_with_agents(agent_count: u32, config: AgentConfig) -> Cluster {
 }
 
 fn inspect_instance(
-    cluster: &Cluster,
+    cluster: &mut Cluster,
     agent: NodeId,
     index: WorkloadIndex,
 ) -> Option<(Position, Digest)> {
-    cluster.agents[&agent].machine.inspect_instance(SHARD, index)
+    cluster.agents.get_mut(&agent)?.machine.inspect_instance(SHARD, index)
 }
 
 #[test]
@@ -113,8 +113,8 @@ fn a_standby_that_diverges_restores_its_instance() {
     cluster.get_agent(standby).is_frozen = false;
     cluster.run_load(300);
     cluster.run_idle(100);
-    let expected = inspect_instance(&cluster, owner, info.index).unwrap();
-    assert_eq!(inspect_instance(&cluster, standby, info.index), Some(expected));
+    let expected = inspect_instance(&mut cluster, owner, info.index).unwrap();
+    assert_eq!(inspect_instance(&mut cluster, standby, info.index), Some(expected));
 }
 
 #[test]
@@ -150,9 +150,9 @@ fn evicts_instances_when_idle_or_over_the_memory_limit_and_restores_them() {
         let mut cluster = start_with_agents(1, config);
         cluster.run_load(1000);
         let index = cluster.describe_workload(&to_key(0)).index;
-        assert!(inspect_instance(&cluster, to_agent(0), index).is_some());
+        assert!(inspect_instance(&mut cluster, to_agent(0), index).is_some());
         cluster.run_idle(5000);
-        assert_eq!(inspect_instance(&cluster, to_agent(0), index), None);
+        assert_eq!(inspect_instance(&mut cluster, to_agent(0), index), None);
         cluster.run_load(100);
         assert!(cluster.finish_outputs() < Duration::from_millis(20));
     }
