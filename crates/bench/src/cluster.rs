@@ -160,6 +160,15 @@ impl ManagedCluster {
         ClusterAccess { client_config: self.client_config.clone(), gateway_urls }
     }
 
+    pub fn get_path(&self) -> PathBuf {
+        self.local.lock().get_directory().get_path().to_owned()
+    }
+
+    /// Creates, registers and starts a node. Its connections use no proxy.
+    pub fn add_node(&self, role: Role) -> anyhow::Result<NodeId> {
+        Ok(block_in_place(|| self.local.lock().add_node(role))?)
+    }
+
     pub fn list_nodes(&self, role: Role) -> Vec<NodeId> {
         self.local.lock().list_nodes(role)
     }

@@ -14,13 +14,14 @@ use tailfold_protocol::{
     shard::{ShardRequest, ShardResponse},
 };
 use tailfold_transport::{Endpoint, TransportError};
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
     ClientConfig, ConnectError,
     core::{ClientCore, CoreConfig, Recipient},
-    driver::{Driver, MapState, publish_map},
+    driver::Driver,
     error::describe_stopped_client,
+    map_cache::MapCache,
 };
 
 /// A connection to a cluster. Clones share their threads and connections.
@@ -38,7 +39,7 @@ pub(crate) struct Shared {
     /// By shard: one permit for each byte of appends that may be unfinished.
     pub(crate) append_budgets: Vec<Arc<Semaphore>>,
     pub(crate) next_subscription_id: AtomicU64,
-    map_state: watch::Sender<MapState>,
+    map_cache: MapCache,
 }
 
 impl Client {
@@ -60,11 +61,11 @@ impl Client {
         let endpoint = Endpoint::open(&config.node)?;
         let ClientConfig { token, timeout, max_flush_interval, .. } = config;
         let layout = Arc::new(config.cluster_map);
-        let map_state = watch::Sender::new(MapState { map: layout.clone(), is_received: false });
+        let map_cache = MapCache::new(&config.node, layout.clone());
         let core_config = CoreConfig { token, timeout, max_flush_interval };
         let drivers = (0..config.thread_count.clamp(1, layout.lane_count.into())).map(|_| {
             let core = ClientCore::new(core_config.clone(), layout.clone());
-            Driver::start(&endpoint, core, map_state.clone())
+            Driver::start(&endpoint, core, map_cache.clone())
         });
         let budget_bytes = (config.max_buffered_bytes / layout.shards.len())
             .clamp(2 * MAX_APPEND_BATCH_BYTES, Semaphore::MAX_PERMITS);
@@ -77,7 +78,7 @@ impl Client {
                 .collect(),
             next_subscription_id: AtomicU64::new(0),
             layout,
-            map_state,
+            map_cache,
         };
         Ok(Self { shared: Arc::new(shared), timeout })
     }
@@ -90,15 +91,12 @@ impl Client {
 
     /// Returns the newest map received. Nodes send each change as they learn it.
     pub fn get_cluster_map(&self) -> Arc<ClusterMap> {
-        self.shared.map_state.borrow().map.clone()
+        self.shared.map_cache.get_map()
     }
 
     /// Waits, without a timeout, for a received map whose version exceeds `known_version`.
     pub async fn wait_for_cluster_map(&self, known_version: u64) -> Arc<ClusterMap> {
-        let mut receiver = self.shared.map_state.subscribe();
-        let state =
-            receiver.wait_for(|state| state.is_received && state.map.version > known_version);
-        state.await.expect("self owns the sender").map.clone()
+        self.shared.map_cache.wait_for_map(known_version).await
     }
 
     /// Reads the map from the metadata group. It includes every completed change.
@@ -146,7 +144,7 @@ impl Client {
                 MetadataResponse::ClusterMap(map) | MetadataResponse::Changed(map),
             ) = &response
             {
-                publish_map(&client.shared.map_state, map.clone());
+                client.shared.map_cache.publish_map(map.clone());
             }
             Ok(response)
         }

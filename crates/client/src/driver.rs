@@ -1,38 +1,16 @@
 //! A thread that runs one [`ClientCore`] and executes the commands of other threads on it.
 
-use std::{
-    sync::{Arc, mpsc},
-    task::Waker,
-};
+use std::{sync::mpsc, task::Waker};
 
 use tailfold_protocol::{
     MonotonicTime, Now,
-    cluster::ClusterMap,
     machine::{Event, Network, StateMachine},
 };
 use tailfold_transport::{Endpoint, LoopHandle, TransportError};
-use tokio::sync::watch;
 
-use crate::core::ClientCore;
+use crate::{core::ClientCore, map_cache::MapCache};
 
 type Command = Box<dyn FnOnce(&mut ClientCore, Now) + Send>;
-
-/// The newest map of any thread. It starts as the configured map.
-#[derive(Clone)]
-pub(crate) struct MapState {
-    pub(crate) map: Arc<ClusterMap>,
-    pub(crate) is_received: bool,
-}
-
-pub(crate) fn publish_map(state: &watch::Sender<MapState>, map: Arc<ClusterMap>) {
-    state.send_if_modified(|state| {
-        let is_newer = !state.is_received || map.version > state.map.version;
-        if is_newer {
-            *state = MapState { map, is_received: true };
-        }
-        is_newer
-    });
-}
 
 /// Dropping it stops the thread once its appends have finished.
 pub(crate) struct Driver {
@@ -45,13 +23,13 @@ impl Driver {
     pub(crate) fn start(
         endpoint: &Endpoint,
         core: ClientCore,
-        map_state: watch::Sender<MapState>,
+        map_cache: MapCache,
     ) -> Result<Self, TransportError> {
         let event_loop = endpoint.create_event_loop()?;
         let handle = event_loop.get_handle();
         let (sender, commands) = mpsc::channel();
         let run_loop = move || {
-            if let Err(error) = event_loop.run(&mut DrivenCore { core, commands, map_state }) {
+            if let Err(error) = event_loop.run(&mut DrivenCore { core, commands, map_cache }) {
                 tracing::error!(%error, "the client's event loop failed");
             }
         };
@@ -88,7 +66,7 @@ impl Drop for Driver {
 struct DrivenCore {
     core: ClientCore,
     commands: mpsc::Receiver<Command>,
-    map_state: watch::Sender<MapState>,
+    map_cache: MapCache,
 }
 
 /// The commands that one `poll` executes, so that fast submitters do not starve the sockets.
@@ -103,7 +81,7 @@ impl StateMachine for DrivenCore {
         let commands = self.commands.try_iter().take(MAX_COMMANDS_PER_POLL);
         let command_count = commands.map(|command| command(&mut self.core, now)).count();
         if let Some(map) = self.core.take_cluster_map_update() {
-            publish_map(&self.map_state, map);
+            self.map_cache.publish_map(map);
         }
         let deadline = self.core.poll(now, network);
         if command_count == MAX_COMMANDS_PER_POLL { Some(now.monotonic) } else { deadline }

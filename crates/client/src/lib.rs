@@ -37,6 +37,7 @@ pub mod core;
 mod cursor;
 mod driver;
 mod error;
+mod map_cache;
 mod producer;
 mod reads;
 mod subscription;

@@ -4,7 +4,7 @@
 //! node.toml          NodeConfig
 //! identity.pem       the node's certificate and private key
 //! trusted-cas.pem    the certificate authorities that the node accepts
-//! cluster-map.json   the cluster map when the node was created
+//! cluster-map.json   the log nodes to contact first, and a log node's initial map
 //! token              clients only: the bearer token
 //! ```
 //!
@@ -102,7 +102,7 @@ impl NodeConfig {
         self.directory.join(CONFIG_FILE)
     }
 
-    /// Loads the cluster map from when the node was created. It can be out of date.
+    /// Loads the cluster map beside the configuration file. It can be out of date.
     pub fn load_cluster_map(&self) -> Result<ClusterMap, TransportError> {
         let path = self.directory.join(CLUSTER_MAP_FILE);
         let map: ClusterMap = files::read_json(&path)?;

@@ -5,8 +5,10 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{bail, ensure};
 use tailfold_client::{Client, ClientConfig, block_on};
 use tailfold_protocol::Role;
-use tailfold_transport::NodeConfig;
+use tailfold_transport::{NodeConfig, files};
 
+/// The address and zone that the node last registered, if they were ever edited.
+const REGISTRATION_FILE: &str = "registration.json";
 const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -25,7 +27,7 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
         arguments.config.display(),
         role.as_str()
     );
-    tailfold_transport::files::create_private_directory(&config.data_dir)?;
+    files::create_private_directory(&config.data_dir)?;
     start_registration(&config)?;
     if role != Role::Gateway {
         tailfold_gateway::install_exporter(&config)?;
@@ -44,8 +46,11 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
 fn start_registration(config: &NodeConfig) -> anyhow::Result<()> {
     let client_config = ClientConfig::from_node(config)?;
     let NodeConfig { id, advertised_address: address, zone, .. } = config.clone();
-    let known = client_config.cluster_map.nodes.get(&id);
-    if known.is_some_and(|info| info.address == address && info.zone == zone) {
+    let path = config.directory.join(REGISTRATION_FILE);
+    let created = client_config.cluster_map.nodes.get(&id);
+    let created = created.map(|info| (info.address.clone(), info.zone.clone()));
+    let location = (address.clone(), zone.clone());
+    if files::read_json(&path).ok().or(created).is_none_or(|registered| registered == location) {
         return Ok(());
     }
     let client = Client::start(client_config)?;
@@ -55,6 +60,9 @@ fn start_registration(config: &NodeConfig) -> anyhow::Result<()> {
             std::thread::sleep(REGISTRATION_RETRY_INTERVAL);
         }
         tracing::info!(address, zone, "registered this node");
+        if let Err(error) = files::write_json(&path, &location) {
+            tracing::warn!(%error, "the next start will register this node again");
+        }
     });
     Ok(())
 }

@@ -1,0 +1,160 @@
+//! `dev`, and a cluster that `init` creates, as a user runs them.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use tailfold_bench::{cluster::deploy_guest, guests::Guest};
+use tailfold_client::{Client, ClientConfig};
+use tailfold_cluster::{ClusterFile, PortAllocator};
+use tailfold_protocol::{AppId, NodeId, Role, records::AppendRecord};
+use tailfold_transport::{NodeConfig, files::read_json};
+use tokio::process::{Child, Command};
+
+use crate::support::{BINARY, acquire_cluster_permit, run_json_command, wait_until};
+
+fn spawn_process(
+    program: &str,
+    arguments: impl IntoIterator<Item = impl AsRef<std::ffi::OsStr>>,
+) -> Result<Child> {
+    let mut command = Command::new(program);
+    Ok(command
+        .args(arguments)
+        .env("TAILFOLD_LOG", "warn")
+        .stdout(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()?)
+}
+
+fn send_signal(pid: u32, signal: Signal) -> Result<()> {
+    Ok(kill_process(Pid::from_raw(pid as i32).context("pid is 0")?, signal)?)
+}
+
+/// A zombie is not running: its reaper can be a slow init process.
+fn is_running(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+async fn start_dev(directory: &Path, options: &str) -> Result<(Child, ClusterFile)> {
+    let arguments =
+        format!("dev --shards 4 --lanes 1 --data-dir {} {options}", directory.display());
+    let mut dev = spawn_process(BINARY, arguments.split_whitespace())?;
+    let read_file = || read_json::<ClusterFile>(&directory.join("cluster.json"));
+    wait_until("dev is ready", async || {
+        !matches!(dev.try_wait(), Ok(None))
+            || read_file().is_ok_and(|file| is_running(file.nodes[0].pid))
+    })
+    .await?;
+    ensure!(dev.try_wait()?.is_none(), "dev exited");
+    Ok((dev, read_file()?))
+}
+
+/// Appends one input, waits for its output and returns its offset.
+async fn process_input(cluster: &Path) -> Result<u64> {
+    let client = Client::connect(ClientConfig::load(cluster)?).await?;
+    let app: AppId = deploy_guest(&client, Guest::Ledger).await?;
+    let data = br#"{"type":"fee","payment_id":1,"amount":5}"#;
+    let offset =
+        client.append(&AppendRecord { app, key: "m", idempotency_key: b"", data }).await?.offset;
+    let output_offset = tailfold_protocol::OutputOffset(offset.0);
+    client.follow_outputs(app, "m", output_offset).next_batch().await?;
+    Ok(offset.0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dev_reopens_its_directory_and_stops_its_nodes() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path();
+    let mut ports = [PortAllocator::new(None), PortAllocator::new(None)];
+    let base_ports = [ports[0].allocate_address()?.port(), ports[1].allocate_address()?.port()];
+
+    let (mut dev, file) =
+        start_dev(path, &format!("--agents 1 --base-port {}", base_ports[0])).await?;
+    ensure!(
+        file.url == format!("http://127.0.0.1:{}", base_ports[0]) && file.nodes.len() == 5,
+        "{file:?}"
+    );
+    ensure!(path.join("cluster.json").metadata()?.permissions().mode() & 0o777 == 0o600);
+    ensure!(process_input(path).await? == 0);
+    let refusal = run_json_command(&format!("dev --data-dir {}", path.display()))
+        .await
+        .err()
+        .context("not refused")?;
+    ensure!(refusal.to_string().contains("already runs the cluster"), "{refusal}");
+
+    let log_node = &file.nodes[0];
+    send_signal(log_node.pid, Signal::KILL)?;
+    wait_until("dev reaps the node", async || {
+        !Path::new(&format!("/proc/{}", log_node.pid)).exists()
+    })
+    .await?;
+    fs::remove_dir_all(&log_node.data_dir)?;
+    let mut restarted = spawn_process(&log_node.argv[0], &log_node.argv[1..])?;
+    let client = Client::connect(ClientConfig::load(path)?).await?;
+    wait_until("the emptied node votes again", async || {
+        let lanes = client.fetch_log_node_status(log_node.id).await.map(|status| status.lanes);
+        let replicas = lanes.iter().flatten().flat_map(|lane| &lane.replicas);
+        replicas
+            .filter(|replica| {
+                replica.unconfirmed_reason.is_none() && replica.voters.contains(&log_node.id)
+            })
+            .count()
+            == 5
+    })
+    .await?;
+    restarted.kill().await?;
+    send_signal(dev.id().context("dev exited")?, Signal::TERM)?;
+    ensure!(dev.wait().await?.success());
+    ensure!(!file.nodes.iter().any(|node| is_running(node.pid)));
+
+    let (mut dev, reopened) =
+        start_dev(path, &format!("--agents 2 --base-port {}", base_ports[1])).await?;
+    ensure!(reopened.token == file.token && reopened.url != file.url && reopened.nodes.len() == 6);
+    ensure!(process_input(path).await? == 1);
+    dev.kill().await?;
+    wait_until("the nodes die with dev", async || {
+        !reopened.nodes.iter().any(|node| is_running(node.pid))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_from_init_run_from_moved_directories_and_register_a_new_address() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::new(None));
+    let cluster = directory.path().join("cluster");
+    let mut init = format!("init {} --shards 4 --lanes 1", cluster.display());
+    for zone in ["a", "b", "c"] {
+        init += &format!(" --log {}@{zone}", ports.allocate_address()?);
+    }
+    run_json_command(&init).await?;
+    ensure!(run_json_command(&init).await.is_err(), "init overwrote a cluster");
+
+    let mut processes = Vec::new();
+    let mut start_node = |node: NodeId, address: Option<String>| {
+        let path = directory.path().join(format!("machine-of-{node}"));
+        fs::rename(cluster.join(format!("nodes/{node}")), &path)?;
+        let mut config = NodeConfig::load(&path)?;
+        config.metrics_address = None;
+        if let Some(address) = address {
+            (config.listen_address, config.advertised_address) = (address.clone(), address);
+        }
+        config.save()?;
+        processes.push(spawn_process(
+            BINARY,
+            [node.role.as_str(), "--config", path.to_str().context("not UTF-8")?],
+        )?);
+        anyhow::Ok(())
+    };
+    (0..3).try_for_each(|index| start_node(NodeId::new(Role::Log, index), None))?;
+    run_json_command(&format!(
+        "node add agent {} --cluster {}",
+        ports.allocate_address()?,
+        cluster.display()
+    ))
+    .await?;
+    start_node(NodeId::new(Role::Agent, 0), Some(ports.allocate_address()?.to_string()))?;
+    ensure!(process_input(&cluster).await? == 0);
+    Ok(())
+}

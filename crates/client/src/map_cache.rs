@@ -1,0 +1,60 @@
+//! The newest cluster map that any thread of a client has received.
+
+use std::{path::PathBuf, sync::Arc};
+
+use tailfold_protocol::{Role, cluster::ClusterMap};
+use tailfold_transport::{NodeConfig, config::CLUSTER_MAP_FILE, files};
+use tokio::sync::watch;
+
+struct MapState {
+    map: Arc<ClusterMap>,
+    /// False while `map` is the configured one.
+    is_received: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct MapCache {
+    state: watch::Sender<MapState>,
+    /// Rewritten when the log nodes change, so that a later start finds them even if all have been
+    /// replaced. `None` for a log node, whose file is the origin of its replicated state.
+    file: Option<PathBuf>,
+}
+
+impl MapCache {
+    pub(crate) fn new(node: &NodeConfig, map: Arc<ClusterMap>) -> Self {
+        let file = (node.id.role != Role::Log).then(|| node.directory.join(CLUSTER_MAP_FILE));
+        Self { state: watch::Sender::new(MapState { map, is_received: false }), file }
+    }
+
+    pub(crate) fn get_map(&self) -> Arc<ClusterMap> {
+        self.state.borrow().map.clone()
+    }
+
+    pub(crate) async fn wait_for_map(&self, known_version: u64) -> Arc<ClusterMap> {
+        let mut receiver = self.state.subscribe();
+        let state =
+            receiver.wait_for(|state| state.is_received && state.map.version > known_version);
+        state.await.expect("self owns the sender").map.clone()
+    }
+
+    pub(crate) fn publish_map(&self, map: Arc<ClusterMap>) {
+        self.state.send_if_modified(|state| {
+            let is_newer = !state.is_received || map.version > state.map.version;
+            if is_newer {
+                if !map.list_nodes(Role::Log).eq(state.map.list_nodes(Role::Log)) {
+                    self.save_map(&map);
+                }
+                *state = MapState { map, is_received: true };
+            }
+            is_newer
+        });
+    }
+
+    fn save_map(&self, map: &ClusterMap) {
+        let Some(path) = &self.file else { return };
+        let public_map = ClusterMap { tokens: Default::default(), ..map.clone() };
+        if let Err(error) = files::write_json(path, &public_map) {
+            tracing::warn!(%error, "cannot save the addresses of the log nodes");
+        }
+    }
+}
