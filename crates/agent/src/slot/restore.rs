@@ -74,7 +74,7 @@ impl Slot {
                 Some(snapshot) => Workload::restore(&program, &snapshot.manifest, &chunks)?,
                 None => Workload::new(&program)?,
             };
-            Ok(Box::new(Replica::new(instance)))
+            Ok::<_, tailfold_runtime::RuntimeError>(Box::new(Replica::new(instance)))
         };
         if !is_small {
             let job = move || Ok((create_replica()?, FoldCost::default(), None));
