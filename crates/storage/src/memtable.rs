@@ -52,10 +52,6 @@ pub(crate) struct StreamBuffer {
 }
 
 impl StreamBuffer {
-    pub fn get_record_count(&self) -> usize {
-        self.entries.len()
-    }
-
     pub fn get_tail(&self, workload: u32) -> Tail {
         self.slots.get(workload as usize).map_or_else(Tail::default, |slot| slot.tail)
     }
@@ -64,6 +60,26 @@ impl StreamBuffer {
     #[inline]
     pub fn get_record(&self, index: usize) -> Record<'_> {
         self.resolve_entry(&self.entries[index])
+    }
+
+    /// Divides the records, in arrival order, into ranges with `size_bytes` of payloads.
+    pub fn split_records(&self, size_bytes: usize) -> impl Iterator<Item = Range<usize>> {
+        let mut total_bytes = 0;
+        let sum_page = |page: &Vec<u8>| {
+            total_bytes += page.len();
+            total_bytes - page.len()
+        };
+        let page_starts: Vec<_> = self.pages.iter().map(sum_page).collect();
+        let get_position = move |entry: &Entry| {
+            page_starts[entry.page_index as usize] + entry.payload_start as usize
+        };
+        let mut end = 0;
+        std::iter::from_fn(move || {
+            let (start, limit) =
+                (end, get_position(self.entries.get(end)?).saturating_add(size_bytes));
+            end = self.entries.partition_point(|entry| get_position(entry) < limit).max(start + 1);
+            Some(start..end)
+        })
     }
 
     /// Visits one workload's records from `bound`. Returns false if `visit` ended the scan.

@@ -110,20 +110,11 @@ pub(crate) fn write_memtable(
 ) -> Result<(), StorageError> {
     for stream in Stream::ALL {
         let buffer = memtable.get_stream(stream);
-        let record_count = buffer.get_record_count();
-        let mut start = 0;
-        while start < record_count {
-            let mut size_bytes = 0;
-            let is_table_full = |&index: &usize| {
-                size_bytes += buffer.get_record(index).payload.len() as u64;
-                size_bytes >= output_table_size_bytes
-            };
-            let last =
-                (stream == Stream::Outputs).then(|| (start..record_count).find(is_table_full));
-            let end = last.flatten().map_or(record_count, |index| index + 1);
-            buffer.sort_records(start..end).try_for_each(|record| writer.append_record(&record))?;
+        let size_bytes =
+            if stream == Stream::Outputs { output_table_size_bytes as usize } else { usize::MAX };
+        for range in buffer.split_records(size_bytes) {
+            buffer.sort_records(range).try_for_each(|record| writer.append_record(&record))?;
             writer.finish_table(stream)?;
-            start = end;
         }
     }
     Ok(())
