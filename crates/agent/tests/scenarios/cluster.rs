@@ -211,6 +211,7 @@ impl Cluster {
     pub fn append_inputs(&mut self, inputs: impl IntoIterator<Item = (String, InputKind)>) {
         let mut records = AppendBatch::default();
         for (key, kind) in inputs {
+            let key = self.complete_key(&key);
             self.model.record_input(self.now.monotonic, &key, kind);
             records.push(&AppendRecord {
                 app: APP,
@@ -221,6 +222,12 @@ impl Cluster {
         }
         self.unacknowledged.push(records);
         self.send_batch(self.unacknowledged.len() - 1);
+    }
+
+    /// Adds a suffix that puts the workload in the running shard.
+    fn complete_key(&self, prefix: &str) -> String {
+        let mut keys = (0..64).map(|suffix| format!("{prefix}/{suffix}"));
+        keys.find(|key| self.log.map.locate_shard(APP, key) == SHARD).unwrap()
     }
 
     fn send_batch(&mut self, index: usize) {
@@ -249,7 +256,7 @@ impl Cluster {
     }
 
     pub fn describe_workload(&mut self, key: &str) -> WorkloadInfo {
-        let workload = WorkloadRef::Key { app: APP, key: key.into() };
+        let workload = WorkloadRef::Key { app: APP, key: self.complete_key(key) };
         let response = self.call(ShardRequest::Read { workload, query: WorkloadQuery::Describe });
         let ShardResponse::Workload(Some(info)) = response else { panic!("{response:?}") };
         *info
