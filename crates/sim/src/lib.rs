@@ -1,1 +1,81 @@
-//! Deterministic simulation.
+//! Deterministic simulation of a Tailfold cluster. The model checks are in `tests/`.
+//!
+//! A run drives the production log lanes, storage, agents, runtime and client on one thread, with
+//! virtual time, sockets and disks. A seed and a commit reproduce it exactly. Its phases are:
+//!
+//! 1. Random traffic under random faults.
+//! 2. All faults end. Output must resume, every replica must recover, and the complete history is
+//!    compared with a native reference fold.
+//! 3. A minority of the log nodes and all agents but one stop for good. Output must resume, and the
+//!    history is compared again.
+
+mod administration;
+mod check;
+mod faults;
+mod guest;
+mod profile;
+mod scenarios;
+mod simulation;
+mod traffic;
+mod verification;
+mod world;
+
+use std::collections::BTreeMap;
+
+pub use check::{Check, Violation};
+pub use scenarios::run_old_disk_scenario;
+
+use crate::{check::AppendState, profile::Profile, simulation::Simulation, world::Scheduler};
+
+/// What a run without violations did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunSummary {
+    /// Covers the time and content of every delivered message.
+    pub trace_hash: u64,
+    /// Injected faults and exercised mechanisms, by name.
+    pub counts: BTreeMap<String, u64>,
+}
+
+/// Runs the simulation that `seed` selects. Panics if production code panics.
+pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
+    let mut scheduler = Scheduler::new(seed);
+    let profile = Profile::draw(&mut scheduler);
+    tracing::info!(seed, ?profile);
+    let mut simulation = Simulation::start(profile, scheduler)?;
+
+    simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
+    simulation.start_faults();
+    simulation.run_for(simulation.profile.fault_duration)?;
+    simulation.traffic.next_operation_at = None;
+    simulation.stop_faults()?;
+
+    simulation.require_progress()?;
+    simulation.verify_histories()?;
+    simulation.require_convergence()?;
+
+    simulation.stop_minority()?;
+    simulation.require_progress()?;
+    simulation.verify_histories()?;
+    Ok(summarize_run(&simulation))
+}
+
+fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunSummary {
+    let acknowledged =
+        history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
+    let totals = [
+        ("acknowledged inputs", acknowledged.count() as u64),
+        ("elections", world.monitor.count_elections() as u64),
+        (
+            "reads refused as trimmed",
+            history.workloads.iter().map(|workload| workload.trims.len() as u64).sum(),
+        ),
+        ("replays from a snapshot", history.restored_snapshot_count),
+        ("simulated seconds", world.scheduler.now.0 / 1_000_000),
+        ("steps", world.step_count),
+    ];
+    let fault_counts =
+        faults.counts.iter().map(|(kind, count)| (format!("fault {kind:?}"), *count));
+    let counts =
+        totals.into_iter().map(|(name, count)| (name.to_owned(), count)).chain(fault_counts);
+    RunSummary { trace_hash: world.network.trace_hash, counts: counts.collect() }
+}

@@ -335,10 +335,14 @@ impl RaftNode {
 
     /// Drops applied entries from memory. Keeps `min_bytes` of them, and up to `max_bytes` while a
     /// follower lacks them.
-    pub fn compact_log(&mut self, min_bytes: u64, max_bytes: u64) {
+    ///
+    /// Entries after `checkpoint_index` always stay. A follower that lacked them would need a new
+    /// checkpoint, and committing its seal entry can require that same follower.
+    pub fn compact_log(&mut self, checkpoint_index: LogIndex, min_bytes: u64, max_bytes: u64) {
         let matched_indexes = self.list_followers().map(|follower| follower.matched_index);
         let needed_after = matched_indexes.min().unwrap_or(LogIndex(u64::MAX));
         let applied_index = self.get_applied_index().min(LogIndex(self.first_unwritten_index - 1));
+        let applied_index = applied_index.min(checkpoint_index);
         let log = self.raft.mut_store();
         log.compact(
             applied_index,

@@ -208,8 +208,13 @@ impl Replica {
         }
         if applied_bytes > 0 {
             self.leadership.count_applied_bytes(applied_bytes);
-            let config = lane.get_config();
-            self.raft.compact_log(config.min_log_tail_bytes, config.max_log_tail_bytes);
+            let (config, durable_index) =
+                (lane.get_config(), self.get_service().get_store().get_durable_index());
+            self.raft.compact_log(
+                durable_index,
+                config.min_log_tail_bytes,
+                config.max_log_tail_bytes,
+            );
         }
         Ok(applied_bytes >= MAX_APPLY_BYTES_PER_POLL)
     }

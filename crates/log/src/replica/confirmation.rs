@@ -101,13 +101,16 @@ impl Replica {
         &mut self,
         lane: &mut LaneState,
         write_sequence: u64,
+        was_comparing: bool,
         mark: Option<Mark>,
     ) {
         let disk = self.build_mark(write_sequence);
         let mark = mark.filter(|mark| mark.replica == disk.replica);
-        if mark.is_some_and(|mark| {
-            mark.generation == disk.generation && mark.write_sequence <= disk.write_sequence
-        }) {
+        if !was_comparing
+            && mark.is_some_and(|mark| {
+                mark.generation == disk.generation && mark.write_sequence <= disk.write_sequence
+            })
+        {
             self.durable_mark = Some(disk);
         } else if !self.has_membership() {
             // Without a membership there is nobody to compare with, and no data to keep.

@@ -25,6 +25,8 @@ pub struct HardState {
     pub last_index: LogIndex,
     pub generation: u64,
     pub write_sequence: u64,
+    /// A write during a comparison has a new `write_sequence`, which no mark may take as proof.
+    pub is_comparing: bool,
     pub peer_generations: PeerGenerations,
 }
 
@@ -36,6 +38,7 @@ impl HardState {
             last_index: LogIndex(0),
             generation: 0,
             write_sequence: 0,
+            is_comparing: false,
             peer_generations: PeerGenerations::default(),
         }
     }

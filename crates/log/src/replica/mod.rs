@@ -219,6 +219,7 @@ impl Replica {
             last_index: mark.last_position.index,
             generation: self.generation,
             write_sequence: mark.write_sequence,
+            is_comparing: self.is_comparing(),
             peer_generations: self.peer_generations.clone(),
         };
         lane.writes.push_record(StoredGroup::Active(hard_state).build_record(group));

@@ -164,7 +164,7 @@ impl Replica {
             raft,
         };
         if !is_new {
-            replica.check_mark(lane, state.write_sequence, mark);
+            replica.check_mark(lane, state.write_sequence, state.is_comparing, mark);
         }
         Ok(replica)
     }

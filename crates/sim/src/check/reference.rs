@@ -1,0 +1,96 @@
+//! Compares a workload's complete history with one uninterrupted native run over its inputs.
+
+use tailfold_protocol::{
+    DeploymentId, InputOffset, OutputOffset,
+    deployment::{Deployment, MigrationVerdict},
+    shard::WorkloadInfo,
+};
+
+use super::{History, Violation, ensure, fail};
+use crate::guest::{Guests, ReferenceState};
+
+pub struct ReferenceRun {
+    /// The state after each number of inputs.
+    pub states: Vec<ReferenceState>,
+}
+
+impl ReferenceRun {
+    /// Requires that every input of the workload is processed and has been observed.
+    pub fn check_history(
+        history: &History,
+        workload: usize,
+        info: &WorkloadInfo,
+        deployments: &[Deployment],
+    ) -> Result<Self, Violation> {
+        let observed = &history.workloads[workload];
+        let get_version = |id: DeploymentId| {
+            Guests::get_shared().find_version(deployments[id.0 as usize - 1].module_hash)
+        };
+        let mut state = ReferenceState::new(get_version(info.initial_deployment));
+        let (mut states, mut outputs, mut timestamps) = (vec![state], Vec::new(), Vec::new());
+        for offset in (0..info.input_tail.0).map(InputOffset) {
+            let Some(&(id, timestamp)) = observed.inputs.get(&offset) else {
+                fail!(
+                    Deduplication,
+                    "workload {workload} has an input at offset {offset} that no append accounts for"
+                );
+            };
+            for boundary in
+                info.boundaries.iter().filter(|boundary| boundary.input_offset == offset)
+            {
+                let expected = Some(state.migrate_to(get_version(boundary.deployment)));
+                let actual =
+                    boundary.verdict.as_ref().map(|verdict| *verdict == MigrationVerdict::Migrated);
+                ensure!(
+                    actual == expected,
+                    Outputs,
+                    "workload {workload} has {boundary:?}, expected success={expected:?}"
+                );
+            }
+            let emitted =
+                state.apply_input(&history.appends[id as usize].input, offset.0, timestamp);
+            outputs.extend(emitted.into_iter().map(|output| (offset, output)));
+            states.push(state);
+            timestamps.push(timestamp);
+        }
+        ensure!(
+            timestamps.is_sorted(),
+            Timestamps,
+            "the timestamps of workload {workload} decrease: {timestamps:?}"
+        );
+        let (actual_tail, expected_tail) =
+            (info.position.output_tail, OutputOffset(outputs.len() as u64));
+        ensure!(
+            actual_tail == expected_tail,
+            Outputs,
+            "workload {workload} has {actual_tail} outputs, expected {expected_tail}"
+        );
+        for (offset, actual) in &observed.outputs {
+            let expected = outputs.get(offset.0 as usize);
+            ensure!(
+                Some(actual) == expected,
+                Outputs,
+                "workload {workload} output {offset} is {actual:?}, expected {expected:?}"
+            );
+        }
+        let count_inputs_until =
+            |time| InputOffset(timestamps.partition_point(|timestamp| *timestamp <= time) as u64);
+        for (time, actual) in &observed.offsets_at_times {
+            let expected = count_inputs_until(*time);
+            ensure!(
+                *actual == expected,
+                Audit,
+                "workload {workload} had {actual} inputs at {time}, expected {expected}"
+            );
+        }
+        for (first_retained, horizon_start) in &observed.trims {
+            let limit = count_inputs_until(*horizon_start);
+            ensure!(
+                *first_retained <= limit,
+                Audit,
+                "workload {workload} was trimmed to {first_retained} with its horizon at {limit}"
+            );
+        }
+        Ok(Self { states })
+    }
+}

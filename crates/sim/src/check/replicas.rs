@@ -1,0 +1,117 @@
+//! Checks Raft's safety properties on the delivered messages, and compares checkpoints on disk.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use tailfold_protocol::{
+    GroupId, LogIndex, Term,
+    message::Message,
+    replication::{
+        GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
+    },
+};
+use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Violation, ensure};
+use crate::world::DATA_DIRECTORY;
+
+#[derive(Default)]
+pub struct ReplicaMonitor {
+    leaders: BTreeMap<(GroupId, Term), ReplicaId>,
+    entry_hashes: BTreeMap<(GroupId, LogPosition), u64>,
+    committed_terms: BTreeMap<(GroupId, LogIndex), Term>,
+    checkpoint_hashes: BTreeMap<(GroupId, LogIndex), u64>,
+}
+
+impl ReplicaMonitor {
+    /// Returns the leader of the highest term that has sent a message.
+    pub fn find_leader(&self, group: GroupId) -> Option<ReplicaId> {
+        self.leaders
+            .range((group, Term(0))..=(group, Term(u64::MAX)))
+            .next_back()
+            .map(|(_, leader)| *leader)
+    }
+
+    pub fn count_elections(&self) -> usize {
+        self.leaders.len()
+    }
+
+    pub fn observe_message(&mut self, message: &Message) -> Result<(), Violation> {
+        let Message::Replication(ReplicationMessage::Batch { messages, .. }) = message else {
+            return Ok(());
+        };
+        for (group, message) in messages {
+            if let GroupMessage::Raft { message, .. } = message {
+                self.observe_raft_message(*group, message)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn observe_raft_message(
+        &mut self,
+        group: GroupId,
+        message: &RaftMessage,
+    ) -> Result<(), Violation> {
+        let RaftMessage { from, term, body, .. } = message;
+        if matches!(body, RaftBody::Append { .. } | RaftBody::Heartbeat { .. }) {
+            let leader = *self.leaders.entry((group, *term)).or_insert(*from);
+            ensure!(
+                leader == *from,
+                ReplicaAgreement,
+                "{leader} and {from} both lead group {group} in term {term}"
+            );
+        }
+        let RaftBody::Append { previous, entries, commit_index } = body else { return Ok(()) };
+        let mut positions = vec![*previous];
+        for (entry, count) in entries.iter().zip(1..) {
+            let (position, hash) = (
+                LogPosition { term: entry.term, index: previous.index + count },
+                xxh3_64(&entry.data),
+            );
+            let is_same = *self.entry_hashes.entry((group, position)).or_insert(hash) == hash;
+            ensure!(is_same, ReplicaAgreement, "group {group} has two entries at {position:?}");
+            positions.push(position);
+        }
+        for LogPosition { term, index } in
+            positions.into_iter().filter(|position| position.index <= *commit_index)
+        {
+            let first_term = *self.committed_terms.entry((group, index)).or_insert(term);
+            ensure!(
+                first_term == term,
+                ReplicaAgreement,
+                "group {group} committed index {index} in terms {first_term} and {term}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks that the checkpoints on `disk` equal those that other replicas wrote at their index.
+    pub fn observe_checkpoints(
+        &mut self,
+        disk: &MemoryFileSystem,
+        groups: &[GroupId],
+    ) -> Result<(), Violation> {
+        let copy = MemoryFileSystem::new();
+        copy.restore_image(&disk.capture_image());
+        let storage = Storage::new(StoreConfig::new_for_tests(), Arc::new(copy));
+        for group in groups {
+            let directory = tailfold_log::get_group_directory(Path::new(DATA_DIRECTORY), *group);
+            let executor = ManualExecutor::new();
+            if let Ok((_, Some(checkpoint))) =
+                GroupStore::open(&storage, &directory, *group, executor.clone(), 0)
+            {
+                let (index, hash) = (checkpoint.index, xxh3_64(&checkpoint.service_state));
+                let is_same =
+                    *self.checkpoint_hashes.entry((*group, index)).or_insert(hash) == hash;
+                ensure!(
+                    is_same,
+                    ReplicaAgreement,
+                    "replicas of group {group} differ at checkpoint {index}"
+                );
+            }
+            while executor.take_job().is_some() {}
+        }
+        Ok(())
+    }
+}

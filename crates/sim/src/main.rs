@@ -1,0 +1,103 @@
+//! Runs a range of simulation seeds in parallel.
+
+use std::{
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    panic,
+    process::ExitCode,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Instant,
+};
+
+use clap::Parser;
+use tailfold_sim::{Check, RunSummary, Violation, run_seed};
+
+/// Runs Tailfold's production state machines under simulated faults and checks its promises.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Defaults to the number of cores.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Stops after this many failed seeds.
+    #[arg(long, default_value_t = 20)]
+    max_failures: u64,
+    /// Logs to stderr: `info` shows faults and node logs, `debug` append results, `trace` messages.
+    #[arg(long)]
+    log: Option<tracing::Level>,
+}
+
+#[derive(Default)]
+struct Totals {
+    passed_count: u64,
+    failed_count: u64,
+    counts: BTreeMap<String, u64>,
+}
+
+fn run_catching_panics(seed: u64) -> Result<RunSummary, Violation> {
+    panic::catch_unwind(|| run_seed(seed)).unwrap_or_else(|payload| {
+        let message = payload
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(payload.downcast_ref().copied());
+        Err(Violation {
+            check: Check::NodeExit,
+            detail: format!("panic: {}", message.unwrap_or_default()),
+        })
+    })
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(level) = arguments.log {
+        let subscriber =
+            tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr);
+        subscriber.without_time().with_target(false).with_ansi(false).init();
+    }
+    let thread_count =
+        arguments.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let (started_count, totals, started_at) =
+        (AtomicU64::new(0), Mutex::<Totals>::default(), Instant::now());
+    let run_seeds = || {
+        while let index = started_count.fetch_add(1, Ordering::Relaxed)
+            && index < arguments.count
+        {
+            let seed = arguments.first_seed.wrapping_add(index);
+            let result = run_catching_panics(seed);
+            let mut totals = totals.lock().expect("no thread panics while it holds the totals");
+            match result {
+                Ok(summary) => {
+                    totals.passed_count += 1;
+                    summary
+                        .counts
+                        .into_iter()
+                        .for_each(|(name, count)| *totals.counts.entry(name).or_default() += count);
+                }
+                Err(violation) => {
+                    totals.failed_count += 1;
+                    println!("seed {seed} failed: {violation}");
+                }
+            }
+            if totals.failed_count >= arguments.max_failures {
+                return;
+            }
+        }
+    };
+    thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_seeds))));
+    let Totals { passed_count, failed_count, counts } =
+        totals.into_inner().expect("all threads have ended");
+    counts.iter().for_each(|(name, count)| println!("{count:>14} {name}"));
+    println!(
+        "{passed_count} seeds passed and {failed_count} failed in {:.1?}",
+        started_at.elapsed()
+    );
+    if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,146 @@
+//! One run: a world, its clients' traffic and its faults, advanced together.
+
+use std::{
+    sync::mpsc::{self, Receiver},
+    time::Duration,
+};
+
+use tailfold_client::core::Recipient;
+use tailfold_protocol::{
+    Error, GroupId, NodeId, Role, Timestamp,
+    message::{Request, Response},
+    time::select_earliest,
+};
+
+use crate::{
+    check::{History, Violation, ensure, fail},
+    faults::FaultSchedule,
+    profile::Profile,
+    traffic::Traffic,
+    world::{Scheduler, World, get_true_time},
+};
+
+/// The client that the checks use. No fault affects it.
+const OBSERVER: NodeId = NodeId::new(Role::Gateway, 100);
+
+/// Promise 3's limit.
+pub const MAX_STALL: Duration = Duration::from_secs(15);
+
+pub struct Simulation {
+    pub profile: Profile,
+    pub world: World,
+    pub history: History,
+    pub traffic: Traffic,
+    pub faults: FaultSchedule,
+}
+
+impl Simulation {
+    /// Creates the cluster, starts its nodes and deploys the first module.
+    pub fn start(profile: Profile, mut scheduler: Scheduler) -> Result<Self, Violation> {
+        let config = profile.draw_process_config(&mut scheduler);
+        let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
+        let mut world = World::new(scheduler, config);
+        world.network.max_latency = profile.max_network_latency;
+        for node in nodes.into_iter().chain([OBSERVER]) {
+            world.start_process(node)?;
+        }
+        let history = History::new(profile.workload_count, profile.get_retention().audit_horizon);
+        let traffic = Traffic::new(profile.workload_count);
+        let mut simulation =
+            Self { profile, world, history, traffic, faults: FaultSchedule::default() };
+        let request = simulation.build_deploy_request();
+        simulation.require_response(GroupId::METADATA, request)?;
+        Traffic::CLIENTS.into_iter().try_for_each(|client| simulation.start_node(client))?;
+        Ok(simulation)
+    }
+
+    pub fn get_true_time(&self) -> Timestamp {
+        get_true_time(self.world.scheduler.now)
+    }
+
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        self.world.config.initial_map.list_shards().chain([GroupId::METADATA]).collect()
+    }
+
+    /// Starts the node unless it runs. A client resumes its subscriptions.
+    pub fn start_node(&mut self, node: NodeId) -> Result<(), Violation> {
+        if self.world.get_host(node).process.is_none() {
+            self.world.start_process(node)?;
+            if node.role == Role::Gateway {
+                self.handle_client_start(node);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs until `is_done` or `timeout`, and returns whether it is done.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let deadline = self.world.scheduler.now + timeout;
+        while !is_done(self) {
+            let next_action_at =
+                select_earliest(self.traffic.next_operation_at, self.faults.get_next_time());
+            if self.world.run_step(next_action_at.map_or(deadline, |time| time.min(deadline)))? {
+                self.handle_completions()?;
+            } else if self.world.scheduler.now >= deadline {
+                return Ok(false);
+            } else {
+                self.start_due_operation();
+                self.apply_due_faults()?;
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        self.run_until(duration, |_| false).map(drop)
+    }
+
+    /// Sends a request from the observer and runs until its result.
+    pub fn send_request(
+        &mut self,
+        recipient: Recipient,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Result<Response, Error>, Violation> {
+        let (sender, receiver): (_, Receiver<_>) = mpsc::channel();
+        let (client, now) = self.world.access_client(OBSERVER).expect("the observer runs");
+        client.submit_request(
+            now,
+            recipient,
+            request,
+            timeout,
+            Box::new(move |result| drop(sender.send(result))),
+        );
+        let mut result = None;
+        let has_result = self.run_until(2 * timeout + MAX_STALL, |_| {
+            result = receiver.try_recv().ok();
+            result.is_some()
+        })?;
+        ensure!(
+            has_result,
+            Liveness,
+            "the client did not end a request with a timeout of {timeout:?}"
+        );
+        Ok(result.expect("the request has a result"))
+    }
+
+    /// Like [`Self::send_request`] to the group's leader, which must answer without an error.
+    pub fn require_response(
+        &mut self,
+        group: GroupId,
+        request: Request,
+    ) -> Result<Response, Violation> {
+        match self.send_request(Recipient::Leader(group), request, MAX_STALL)? {
+            Ok(response) => Ok(response),
+            Err(error) => fail!(
+                Liveness,
+                "group {group} did not answer: {error}; {:?}",
+                self.list_replica_problems()?
+            ),
+        }
+    }
+}

@@ -1,0 +1,372 @@
+//! The clients' appends, reads and subscriptions, and the delivery of their results to the history.
+
+use std::{
+    collections::BTreeMap,
+    sync::mpsc::{self, Receiver, Sender},
+    time::Duration,
+};
+
+use rand::RngExt;
+use tailfold_client::{
+    AppendError,
+    core::{OutputChunk, Recipient, ShardAppend, ShardSubscription, SubscriptionId},
+};
+use tailfold_protocol::{
+    AppId, Error, GroupId, InputOffset, MonotonicTime, NodeId, OutputOffset, Role, Timestamp,
+    message::{Request, Response},
+    records::{AppendBatch, AppendRecord},
+    shard::{
+        AppendResult, ShardRequest, ShardResponse, SubscriptionStart, WorkloadQuery, WorkloadRef,
+    },
+};
+
+use crate::{
+    check::{AppendState, Tails, Violation, ensure, fail},
+    guest::{Behavior, Input},
+    simulation::Simulation,
+};
+
+pub const APP: AppId = AppId(0);
+const KEY_PREFIX: &str = "merchant-";
+
+/// A read and what was known when it started.
+pub struct Read {
+    workload: usize,
+    query: WorkloadQuery,
+    earlier_tails: Tails,
+    sent_at: Timestamp,
+}
+
+enum Completion {
+    Append { ids: Vec<u64>, result: Result<AppendResult, AppendError> },
+    Read(Read, Result<Response, Error>),
+    Chunk { client: NodeId, shard: GroupId, result: Result<OutputChunk, Error> },
+}
+
+/// What a subscriber keeps across its own restarts.
+struct Cursor {
+    start: SubscriptionStart,
+    /// The next expected offset, by workload. Cleared when the subscriber skips trimmed outputs.
+    next_offsets: BTreeMap<usize, OutputOffset>,
+}
+
+pub struct Traffic {
+    /// `None` while no random operations start.
+    pub next_operation_at: Option<MonotonicTime>,
+    cursors: BTreeMap<(NodeId, GroupId), Cursor>,
+    sender: Sender<Completion>,
+    completions: Receiver<Completion>,
+    keys: Vec<String>,
+}
+
+impl Traffic {
+    pub const CLIENTS: [NodeId; 2] = [NodeId::new(Role::Gateway, 0), NodeId::new(Role::Gateway, 1)];
+
+    pub fn new(workload_count: usize) -> Self {
+        let (sender, completions) = mpsc::channel();
+        let keys = (0..workload_count).map(|workload| format!("{KEY_PREFIX}{workload}")).collect();
+        Self { next_operation_at: None, cursors: BTreeMap::new(), sender, completions, keys }
+    }
+
+    /// Returns whether every subscriber that has an output of `workload` has all below `tail`.
+    pub fn has_delivered(&self, workload: usize, tail: OutputOffset) -> bool {
+        let offsets = self.cursors.values().filter_map(|cursor| cursor.next_offsets.get(&workload));
+        offsets.filter(|offset| **offset >= tail).count() == Self::CLIENTS.len()
+    }
+}
+
+impl Simulation {
+    pub fn locate_shard(&self, workload: usize) -> GroupId {
+        self.world.config.initial_map.locate_shard(APP, &self.traffic.keys[workload])
+    }
+
+    /// The appends of the client's previous process have no result.
+    pub fn handle_client_start(&mut self, client: NodeId) {
+        for append in self
+            .history
+            .appends
+            .iter_mut()
+            .filter(|append| append.state == AppendState::InFlight { client })
+        {
+            (append.state, append.may_be_saved) = (AppendState::Failed, true);
+        }
+        self.world.config.initial_map.list_shards().for_each(|shard| self.subscribe(client, shard));
+    }
+
+    fn subscribe(&mut self, client: NodeId, shard: GroupId) {
+        let new_cursor =
+            || Cursor { start: SubscriptionStart::Earliest, next_offsets: BTreeMap::new() };
+        let start = self.traffic.cursors.entry((client, shard)).or_insert_with(new_cursor).start;
+        let sender = self.traffic.sender.clone();
+        let sink =
+            Box::new(move |result| drop(sender.send(Completion::Chunk { client, shard, result })));
+        let credit_bytes = self.world.scheduler.draw_item(&[100, 1 << 20]);
+        let subscription = ShardSubscription {
+            shard,
+            app: APP,
+            key_prefix: String::new(),
+            start,
+            credit_bytes,
+            sink,
+        };
+        if let Some((core, _)) = self.world.access_client(client) {
+            core.subscribe(SubscriptionId(shard.0.into()), subscription);
+        }
+    }
+
+    pub fn start_due_operation(&mut self) {
+        let scheduler = &mut self.world.scheduler;
+        if self.traffic.next_operation_at.is_none_or(|time| time > scheduler.now) {
+            return;
+        }
+        let gap =
+            scheduler.draw_duration(Duration::from_micros(200), self.profile.max_operation_gap);
+        self.traffic.next_operation_at = Some(scheduler.now + gap);
+        let client = scheduler.draw_item(&Traffic::CLIENTS);
+        // The lower of two draws makes the first workloads hot and the last ones dormant.
+        let [first, second] =
+            [(); 2].map(|()| scheduler.random.random_range(0..self.profile.workload_count));
+        let workload = first.min(second);
+        match scheduler.random.random_range(0..10) {
+            0..5 => {
+                let mut behaviors = vec![
+                    Behavior::EmitNothing,
+                    Behavior::EmitNothing,
+                    Behavior::EmitOnce,
+                    Behavior::EmitOnce,
+                    Behavior::EmitTwice,
+                ];
+                behaviors.extend(scheduler.random.random_bool(0.3).then_some(Behavior::Trap));
+                let count = scheduler.draw_item(&[1, 1, 2, 5]);
+                let behaviors: Vec<_> =
+                    (0..count).map(|_| scheduler.draw_item(&behaviors)).collect();
+                self.append_inputs(client, workload, &behaviors);
+            }
+            5 => self.retry_appends(client),
+            _ => self.start_random_read(client, workload),
+        }
+    }
+
+    /// Appends one new input for each behavior, and returns their ids.
+    pub fn append_inputs(
+        &mut self,
+        client: NodeId,
+        workload: usize,
+        behaviors: &[Behavior],
+    ) -> Vec<u64> {
+        let mut ids = Vec::new();
+        for behavior in behaviors {
+            let scheduler = &mut self.world.scheduler;
+            let id = self.history.appends.len() as u64;
+            let input = Input {
+                id,
+                behavior: *behavior,
+                padding_bytes: scheduler.draw_item(&[0, 20, 200]),
+            };
+            // An input with an unknown outcome can be trimmed before any read sees it. With a key,
+            // a retry reports its offset.
+            let has_key =
+                self.profile.short_audit_horizon.is_some() || scheduler.random.random_bool(0.3);
+            self.history.record_append(workload, input, has_key, self.get_true_time());
+            ids.push(id);
+        }
+        self.send_append(client, ids.clone());
+        ids
+    }
+
+    /// Resends every failed append that is safe to resend.
+    pub fn retry_appends(&mut self, client: NodeId) {
+        for id in 0..self.history.appends.len() {
+            let append = &self.history.appends[id];
+            if append.state == AppendState::Failed && append.has_idempotency_key {
+                self.send_append(client, vec![id as u64]);
+            }
+        }
+    }
+
+    /// `ids` belong to one workload.
+    fn send_append(&mut self, client: NodeId, ids: Vec<u64>) {
+        let shard = self.locate_shard(self.history.appends[ids[0] as usize].workload);
+        let Some((core, now)) = self.world.access_client(client) else { return };
+        let mut records = AppendBatch::default();
+        for id in &ids {
+            let append = &mut self.history.appends[*id as usize];
+            append.state = AppendState::InFlight { client };
+            let idempotency_key =
+                if append.has_idempotency_key { &id.to_le_bytes()[..] } else { &[] };
+            let (key, data) = (&self.traffic.keys[append.workload], &append.input.encode());
+            records.push(&AppendRecord { app: APP, key, idempotency_key, data });
+        }
+        let (sender, record_count) = (self.traffic.sender.clone(), ids.len());
+        let callback =
+            Box::new(move |result| drop(sender.send(Completion::Append { ids, result })));
+        core.submit_append(
+            now,
+            shard,
+            ShardAppend { records, record_count, failure_flag: None, callback },
+        );
+    }
+
+    fn start_random_read(&mut self, client: NodeId, workload: usize) {
+        let (tails, now, shard) = (
+            self.history.workloads[workload].tails,
+            self.get_true_time(),
+            self.locate_shard(workload),
+        );
+        let log_nodes = self.world.list_nodes(Role::Log);
+        let scheduler = &mut self.world.scheduler;
+        let (distance, limit) =
+            (scheduler.draw_item(&[1, 1, 10, 1_000]), scheduler.draw_item(&[1, 20]));
+        let query = match scheduler.random.random_range(0..5) {
+            0 => WorkloadQuery::Inputs {
+                from: InputOffset(tails.input.0.saturating_sub(distance)),
+                limit,
+            },
+            1 => {
+                let wait = Duration::from_millis(scheduler.draw_item(&[0, 50]));
+                WorkloadQuery::Outputs {
+                    from: OutputOffset(tails.output.0.saturating_sub(distance)),
+                    limit,
+                    wait,
+                }
+            }
+            2 => {
+                let age =
+                    scheduler.draw_duration(Duration::from_millis(1), Duration::from_secs(30));
+                WorkloadQuery::OffsetAtTime { time: Some(now.saturating_sub(age)) }
+            }
+            _ => WorkloadQuery::Describe,
+        };
+        // A client that follows announcements would rarely ask a deposed leader.
+        let replica = Recipient::Replica(shard, scheduler.draw_item(&log_nodes));
+        let recipient = scheduler.draw_item(&[replica, Recipient::Leader(shard)]);
+        let (read, request) = self.prepare_read(workload, query);
+        let sender = self.traffic.sender.clone();
+        let callback = Box::new(move |result| drop(sender.send(Completion::Read(read, result))));
+        if let Some((core, now)) = self.world.access_client(client) {
+            core.submit_request(now, recipient, request, self.profile.client_timeout, callback);
+        }
+    }
+
+    pub fn prepare_read(&self, workload: usize, query: WorkloadQuery) -> (Read, Request) {
+        let reference = WorkloadRef::Key { app: APP, key: self.traffic.keys[workload].clone() };
+        let request =
+            Request::Shard(ShardRequest::Read { workload: reference, query: query.clone() });
+        let earlier_tails = self.history.workloads[workload].tails;
+        (Read { workload, query, earlier_tails, sent_at: self.get_true_time() }, request)
+    }
+
+    pub fn handle_completions(&mut self) -> Result<(), Violation> {
+        while let Ok(completion) = self.traffic.completions.try_recv() {
+            match completion {
+                Completion::Append { ids, result } => {
+                    for (position, id) in ids.into_iter().enumerate() {
+                        let result = result
+                            .as_ref()
+                            .map(|result| (result.outcomes[position], result.timestamp));
+                        tracing::debug!(id, ?result, "append completed");
+                        self.history.observe_append(id, result, self.get_true_time())?;
+                    }
+                }
+                Completion::Read(read, result) => self.observe_read(&read, &result)?,
+                Completion::Chunk { client, shard, result: Ok(chunk) } => {
+                    self.observe_chunk(client, shard, &chunk)?
+                }
+                Completion::Chunk { client, shard, result: Err(error) } => {
+                    if matches!(error, Error::Trimmed { .. }) {
+                        ensure!(
+                            self.profile.short_audit_horizon.is_some(),
+                            Audit,
+                            "a subscription failed: {error}"
+                        );
+                        self.traffic.cursors.remove(&(client, shard));
+                    }
+                    ensure!(
+                        !matches!(error, Error::InvalidRequest(_)),
+                        Durability,
+                        "a subscription failed: {error}"
+                    );
+                    self.subscribe(client, shard);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn observe_chunk(
+        &mut self,
+        client: NodeId,
+        shard: GroupId,
+        chunk: &OutputChunk,
+    ) -> Result<(), Violation> {
+        let cursor =
+            self.traffic.cursors.get_mut(&(client, shard)).expect("a subscription has a cursor");
+        cursor.start = SubscriptionStart::At(chunk.next_sequence);
+        for output in chunk.outputs.iter() {
+            let output = output.expect("a node sends well-formed batches");
+            let Some(workload) = self.traffic.keys.iter().position(|key| key == output.key) else {
+                fail!(Outputs, "{client} received {output:?} of an unknown workload");
+            };
+            let first_offset =
+                self.profile.short_audit_horizon.map_or(OutputOffset(0), |_| output.offset);
+            let expected =
+                cursor.next_offsets.insert(workload, output.offset + 1).unwrap_or(first_offset);
+            ensure!(
+                output.offset == expected,
+                Outputs,
+                "{client} received {output:?}, expected offset {expected}"
+            );
+            self.history.observe_output(
+                workload,
+                output.offset,
+                output.input_offset,
+                output.body,
+            )?;
+        }
+        if let Some((core, _)) = self.world.access_client(client) {
+            core.add_credit(SubscriptionId(shard.0.into()), chunk.outputs.get_size_bytes() as u32);
+        }
+        Ok(())
+    }
+
+    pub fn observe_read(
+        &mut self,
+        read: &Read,
+        result: &Result<Response, Error>,
+    ) -> Result<(), Violation> {
+        let (now, history) = (self.get_true_time(), &mut self.history);
+        let &Read { workload, earlier_tails, sent_at, ref query } = read;
+        let result = result.as_ref().map(|response| match response {
+            Response::Shard(response) => response,
+            other => panic!("a read returned {other:?}"),
+        });
+        match (query, result) {
+            (&WorkloadQuery::Inputs { from, .. }, Ok(ShardResponse::Inputs(batch))) => {
+                history.observe_inputs(workload, from, earlier_tails, batch, now)
+            }
+            (WorkloadQuery::Inputs { .. }, Err(&Error::Trimmed { first, .. })) => {
+                let horizon_start = history.get_max_horizon_start(now);
+                history.workloads[workload].trims.push((InputOffset(first), horizon_start));
+                Ok(())
+            }
+            (&WorkloadQuery::Outputs { from, .. }, Ok(ShardResponse::Outputs(batch))) => {
+                history.observe_outputs(workload, from, earlier_tails, batch)
+            }
+            (WorkloadQuery::Describe, Ok(ShardResponse::Workload(info))) => {
+                let tails = info.as_ref().map(|info| Tails {
+                    input: info.input_tail,
+                    output: info.position.output_tail,
+                });
+                history.observe_tails(workload, earlier_tails, tails.unwrap_or_default())
+            }
+            (
+                &WorkloadQuery::OffsetAtTime { time: Some(time) },
+                Ok(&ShardResponse::Offset(offset)),
+            ) => history.observe_offset_at_time(workload, time, sent_at, Ok(offset), now),
+            (&WorkloadQuery::OffsetAtTime { time: Some(time) }, Err(error)) => {
+                history.observe_offset_at_time(workload, time, sent_at, Err(error), now)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A machine: its disks and clock, and the production state machines of the process that it runs.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use tailfold_agent::{Agent, AgentConfig};
+use tailfold_client::core::{ClientCore, CoreConfig};
+use tailfold_log::{
+    Lane, LogConfig, NodeError, ReplicationConfig, Resources, dispatch::DispatchConfig, open_lanes,
+};
+use tailfold_protocol::{
+    MonotonicTime, NodeId, Now, Role, Timestamp,
+    cluster::ClusterMap,
+    machine::{Executor, StateMachine},
+};
+use tailfold_runtime::Runtime;
+use tailfold_storage::{
+    ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem, wal::WalConfig,
+};
+
+use super::scheduler::{LoopId, Task};
+
+pub const DATA_DIRECTORY: &str = "/data";
+
+/// The true wall time at the start of a run: 2027-01-01.
+const START_TIME: Timestamp = Timestamp(1_798_761_600_000_000);
+
+pub fn get_true_time(now: MonotonicTime) -> Timestamp {
+    Timestamp(START_TIME.0 + now.0 as i64)
+}
+
+/// What every process of a run starts with.
+pub struct ProcessConfig {
+    pub initial_map: Arc<ClusterMap>,
+    pub runtime: Runtime,
+    pub agent: AgentConfig,
+    pub client: CoreConfig,
+    pub dispatch: DispatchConfig,
+    pub replication: ReplicationConfig,
+    pub store: StoreConfig,
+    pub wal: WalConfig,
+}
+
+pub enum Machine {
+    Lane(Box<Lane>),
+    Agent(Box<Agent>),
+    Client(Box<ClientCore>),
+}
+
+impl Machine {
+    pub fn as_state_machine(&mut self) -> &mut dyn StateMachine {
+        match self {
+            Self::Lane(lane) => &mut **lane,
+            Self::Agent(agent) => &mut **agent,
+            Self::Client(client) => &mut **client,
+        }
+    }
+}
+
+pub struct EventLoop {
+    pub machine: Machine,
+    pub executor: Arc<ManualExecutor>,
+    /// The earliest scheduled poll. Other scheduled polls are obsolete.
+    pub poll_at: Option<MonotonicTime>,
+}
+
+pub struct Process {
+    pub event_loops: Vec<EventLoop>,
+    /// Set while the process is frozen: the tasks that became due.
+    pub deferred_tasks: Option<Vec<(LoopId, Task)>>,
+    /// Set during a graceful stop.
+    pub stop_deadline: Option<MonotonicTime>,
+}
+
+#[derive(Default)]
+pub struct Host {
+    pub process: Option<Process>,
+    pub disk: MemoryFileSystem,
+    /// The tmpfs that holds the high-water marks.
+    pub mark_disk: MemoryFileSystem,
+    pub clock_offset_us: i64,
+    pub is_disk_slow: bool,
+    pub is_disk_full: bool,
+    /// Whether an injected fault permits the process to exit with an error.
+    pub may_fail: bool,
+    /// Whether the next crash is a power loss.
+    pub is_power_failing: bool,
+}
+
+impl Host {
+    pub fn read_clocks(&self, now: MonotonicTime) -> Now {
+        Now { monotonic: now, wall: Timestamp(get_true_time(now).0 + self.clock_offset_us) }
+    }
+
+    pub fn get_max_write_latency(&self) -> Duration {
+        Duration::from_millis(if self.is_disk_slow { 300 } else { 3 })
+    }
+
+    pub fn create_process(
+        &self,
+        node: NodeId,
+        config: &ProcessConfig,
+        seed: u64,
+    ) -> Result<Process, NodeError> {
+        let loop_count = if node.role == Role::Log { config.initial_map.lane_count + 1 } else { 1 };
+        let executors: Vec<_> = (0..loop_count).map(|_| ManualExecutor::new()).collect();
+        let machines = match node.role {
+            Role::Log => {
+                let log_config = LogConfig {
+                    node,
+                    cluster_id: "simulation".into(),
+                    data_directory: DATA_DIRECTORY.into(),
+                    mark_directory: PathBuf::from("/marks"),
+                    initial_map: config.initial_map.clone(),
+                    wal: config.wal.clone(),
+                    dispatch: config.dispatch,
+                    replication: config.replication.clone(),
+                };
+                let resources = Resources {
+                    file_system: Arc::new(self.disk.clone()),
+                    mark_file_system: Arc::new(self.mark_disk.clone()),
+                    storage: Storage::new(config.store.clone(), Arc::new(self.disk.clone())),
+                    executors: executors
+                        .iter()
+                        .map(|executor| executor.clone() as Arc<dyn Executor>)
+                        .collect(),
+                    seed,
+                };
+                open_lanes(log_config, resources)?
+                    .into_iter()
+                    .map(|lane| Machine::Lane(lane.into()))
+                    .collect()
+            }
+            Role::Agent => {
+                let agent =
+                    Agent::new(config.agent, config.runtime.clone(), executors[0].clone(), seed);
+                vec![Machine::Agent(agent.into())]
+            }
+            Role::Gateway | Role::Client => {
+                vec![Machine::Client(
+                    ClientCore::new(config.client.clone(), config.initial_map.clone()).into(),
+                )]
+            }
+        };
+        let create_loop = |(machine, executor)| EventLoop { machine, executor, poll_at: None };
+        let event_loops = std::iter::zip(machines, executors).map(create_loop).collect();
+        Ok(Process { event_loops, deferred_tasks: None, stop_deadline: None })
+    }
+}

@@ -1,0 +1,31 @@
+//! A fixed set of simulation seeds. `tailfold-sim` runs larger ranges.
+
+use tailfold_sim::{run_old_disk_scenario, run_seed};
+
+#[test]
+fn keeps_every_promise_under_random_faults() {
+    for seed in 0..200 {
+        if let Err(violation) = run_seed(seed) {
+            panic!(
+                "{violation}\nreplay with: cargo run -p tailfold-sim -- --first-seed {seed} --log info"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_seed_reproduces_its_run_exactly() {
+    let run_seeds = || (1_000..1_030).map(run_seed).collect::<Vec<_>>();
+    let (first, second) = (run_seeds(), std::thread::spawn(run_seeds).join().unwrap());
+    assert_eq!(first, second);
+    let hashes: std::collections::BTreeSet<_> =
+        first.iter().flatten().map(|run| run.trace_hash).collect();
+    assert_eq!(hashes.len(), first.len());
+}
+
+#[test]
+fn an_old_disk_and_a_lagging_replica_form_no_majority() {
+    for seed in 0..10 {
+        assert_eq!(run_old_disk_scenario(seed), Ok(()), "seed={seed}");
+    }
+}
