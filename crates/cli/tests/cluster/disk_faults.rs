@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Makes the log nodes write segments within the first seconds.
-const SMALL_SEGMENTS: &str = "--tuning store.seal_threshold_bytes=16384";
+const SMALL_SEGMENTS: &str = "--tuning store.seal_size_bytes=16384";
 
 /// Copies the data directory of `node` while it is down, and returns the copy's path.
 async fn take_disk_image(scenario: &Scenario<'_>, node: NodeId) -> anyhow::Result<PathBuf> {

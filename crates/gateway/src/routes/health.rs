@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, response::Response};
 use futures_util::{FutureExt, future::select_ok};
-use tailfold_protocol::{AppId, Error, access::Action};
+use tailfold_protocol::{Error, access::Action};
 
 use crate::{
     access::Caller,
@@ -76,12 +76,7 @@ pub(super) async fn check_readiness(
     let client = gateway.client.with_timeout(READINESS_TIMEOUT);
     let probe_shards = async {
         let Some(map) = client.wait_for_cluster_map(0).now_or_never() else { return false };
-        let probes = map.list_shards().map(|shard| {
-            Box::pin(client.list_deployments(shard, AppId(0))).map(|result| match result {
-                Err(Error::UnknownApplication(_)) => Ok(()),
-                result => result.map(drop),
-            })
-        });
+        let probes = map.list_shards().map(|shard| Box::pin(client.fetch_shard_status(shard)));
         select_ok(probes).await.is_ok()
     };
     match gateway.readiness_probe.run_shared(probe_shards).await {
