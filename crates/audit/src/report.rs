@@ -191,7 +191,7 @@ pub struct DeploymentReport {
 #[derive(Clone, Debug)]
 pub struct DryRunOptions {
     pub limits: GuestLimits,
-    /// The workloads to replay. If empty, the first `workload_limit` of the application.
+    /// The workloads to replay. If empty, the `workload_limit` with the most inputs.
     pub keys: Vec<String>,
     pub workload_limit: usize,
     /// The number of latest inputs to replay in each workload.

@@ -1,0 +1,110 @@
+//! The resources that audit requests share: concurrency limits and compiled programs.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tailfold_protocol::{Error, deployment::Deployment};
+use tailfold_runtime::{Program, Runtime};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::AuditError;
+
+/// State queries and explanations.
+const MAX_CONCURRENT_QUERIES: usize = 16;
+/// Verifications, exports and dry runs. They have their own limit because they can run for hours.
+const MAX_CONCURRENT_SCANS: usize = 4;
+const MAX_REPLAY_THREADS: usize = 8;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+const PROGRAM_CACHE_COUNT: usize = 32;
+
+/// A program and the instrumented module that it was compiled from.
+#[derive(Clone)]
+pub(crate) struct LoadedProgram {
+    pub program: Program,
+    pub module: Bytes,
+}
+
+struct Resources {
+    runtime: Runtime,
+    query_permits: Semaphore,
+    scan_permits: Semaphore,
+    thread_permits: Arc<Semaphore>,
+    /// Oldest first.
+    programs: Mutex<VecDeque<LoadedProgram>>,
+}
+
+/// Answers audit requests with bounded concurrency. Clones share the limits and the module cache.
+/// Every method needs a Tokio runtime, and replays on its blocking threads.
+#[derive(Clone)]
+pub struct Auditor(Arc<Resources>);
+
+impl Auditor {
+    pub fn new(runtime: Runtime) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self(Arc::new(Resources {
+            runtime,
+            query_permits: Semaphore::new(MAX_CONCURRENT_QUERIES),
+            scan_permits: Semaphore::new(MAX_CONCURRENT_SCANS),
+            thread_permits: Semaphore::new((core_count / 2).clamp(2, MAX_REPLAY_THREADS)).into(),
+            programs: Mutex::default(),
+        }))
+    }
+
+    pub(crate) fn get_runtime(&self) -> Runtime {
+        self.0.runtime.clone()
+    }
+
+    pub(crate) async fn admit_query(&self) -> Result<SemaphorePermit<'_>, Error> {
+        acquire_permit(&self.0.query_permits, "state queries").await
+    }
+
+    pub(crate) async fn admit_scan(&self) -> Result<SemaphorePermit<'_>, Error> {
+        acquire_permit(&self.0.scan_permits, "verifications, exports and dry runs").await
+    }
+
+    /// Runs `job` on one of a limited number of threads.
+    pub(crate) async fn run_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T, AuditError> + Send + 'static,
+    ) -> Result<T, AuditError> {
+        let permit = self.0.thread_permits.clone().acquire_owned().await;
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            job()
+        });
+        task.await.map_err(std::io::Error::from)?
+    }
+
+    /// Returns the cached program of `deployment`, or awaits `module` and compiles it.
+    pub(crate) async fn load_program(
+        &self,
+        deployment: &Deployment,
+        module: impl Future<Output = Result<Bytes, Error>>,
+    ) -> Result<LoadedProgram, AuditError> {
+        let lock_cache = || self.0.programs.lock().expect("no panic holds the lock");
+        let is_match = |loaded: &&LoadedProgram| loaded.program.get_deployment() == deployment;
+        if let Some(loaded) = lock_cache().iter().find(is_match) {
+            return Ok(loaded.clone());
+        }
+        let (runtime, deployment, module) = (self.get_runtime(), deployment.clone(), module.await?);
+        let compile = move || Ok(LoadedProgram { program: runtime.load_program(&deployment, &module)?, module });
+        let loaded = self.run_job(compile).await?;
+        let mut programs = lock_cache();
+        if programs.len() >= PROGRAM_CACHE_COUNT {
+            programs.pop_front();
+        }
+        programs.push_back(loaded.clone());
+        Ok(loaded)
+    }
+}
+
+async fn acquire_permit<'a>(permits: &'a Semaphore, kind: &str) -> Result<SemaphorePermit<'a>, Error> {
+    match tokio::time::timeout(ADMISSION_TIMEOUT, permits.acquire()).await {
+        Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
+        Err(_) => Err(Error::Overloaded(format!("too many {kind} are running; retry later"))),
+    }
+}

@@ -1,0 +1,132 @@
+//! Writes one workload's period to a self-contained file, and verifies such a file.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Read, Write},
+};
+
+use tailfold_client::Client;
+use tailfold_protocol::{deployment::Boundary, step::Position};
+use tailfold_runtime::{Runtime, Workload};
+
+use crate::{
+    AuditError, Auditor, Period, WorkloadVerification,
+    export_file::{Frame, FrameReader, FrameWriter},
+    history::History,
+    replay::{PendingMigration, Replay, create_mismatch},
+    span::WorkloadSource,
+    verify::check_key,
+};
+
+fn describe_replay(app: String, key: String, start: Position, replay: &mut Replay) -> WorkloadVerification {
+    let end = replay.workload.get_position();
+    WorkloadVerification {
+        app,
+        key,
+        from_offset: start.next_input_offset,
+        to_offset: end.next_input_offset,
+        output_count: end.output_tail.0 - start.output_tail.0,
+        snapshot_count: replay.snapshot_count,
+        chain_hash: end.chain_hash,
+        state_digest: replay.workload.compute_state_digest(),
+    }
+}
+
+/// Takes no replay thread, because a slow reader of the export can block the write.
+async fn write_frames<W: Write + Send + 'static>(mut writer: FrameWriter<W>, frames: Vec<Frame>) -> io::Result<FrameWriter<W>> {
+    let write = move || frames.iter().try_for_each(|frame| writer.write_frame(frame)).map(|()| writer);
+    tokio::task::spawn_blocking(write).await?
+}
+
+impl Auditor {
+    /// Verifies `period` and writes it to `writer` on a blocking thread. A refusal of the period
+    /// precedes the first write.
+    pub async fn export_period(
+        &self,
+        client: &Client,
+        app: &str,
+        key: &str,
+        period: Period,
+        writer: impl Write + Send + 'static,
+    ) -> Result<WorkloadVerification, AuditError> {
+        let _permit = self.admit_scan().await?;
+        let source = WorkloadSource::open(client, app, key).await?;
+        check_key(client, source.app, key).await?;
+        let start_replay = || async {
+            let history = History::open(self, &source, period).await?;
+            Ok((history.start_replay().await?, history))
+        };
+        let (mut replay, history) = source.retry_after_trim(start_replay).await?;
+        let (snapshot, mut replay) =
+            self.run_job(move || Ok((replay.workload.capture_snapshot().encode(), replay))).await?;
+
+        let start = snapshot.manifest.position;
+        let is_in_period = |boundary: &&Boundary| history.range.contains(&boundary.input_offset);
+        let boundaries: Vec<_> = history.boundaries.iter().filter(is_in_period).cloned().collect();
+        let mut deployment_ids = vec![snapshot.manifest.running_deployment];
+        deployment_ids.extend(boundaries.iter().map(|boundary| boundary.deployment));
+        let (app, key) = (app.to_owned(), key.to_owned());
+        let mut frames =
+            vec![Frame::Header { app: app.clone(), key: key.clone(), snapshot: snapshot.manifest, boundaries }];
+        for id in deployment_ids {
+            let loaded = history.load_program(id).await?;
+            frames.push(Frame::Module { deployment: loaded.program.get_deployment().clone(), module: loaded.module });
+        }
+        frames.extend(snapshot.chunks.into_iter().map(Frame::Chunk));
+        let mut writer = write_frames(FrameWriter::new(writer), frames).await?;
+
+        let mut reader = history.create_reader(history.range.clone(), true);
+        while let Some(mut span) = reader.read_span().await? {
+            (replay, span) = self.run_job(move || replay.replay_span(&span).map(|()| (replay, span))).await?;
+            writer = write_frames(writer, vec![Frame::Span(span)]).await?;
+        }
+        history.check_committed_position(&replay)?;
+        let position = replay.workload.get_position();
+        let report = self.run_job(move || Ok(describe_replay(app, key, start, &mut replay))).await?;
+        write_frames(writer, vec![Frame::End { position, state_digest: report.state_digest }]).await?;
+        Ok(report)
+    }
+}
+
+/// Verifies an export with no cluster. Blocks.
+pub fn verify_export(runtime: &Runtime, reader: impl Read) -> Result<WorkloadVerification, AuditError> {
+    let create_error = |expected: &str| AuditError::InvalidExport(format!("{expected} is missing"));
+    let mut reader = FrameReader::new(reader)?;
+    let Frame::Header { app, key, snapshot, boundaries } = reader.read_frame()? else {
+        return Err(create_error("the header"));
+    };
+    let mut read_program = || match reader.read_frame()? {
+        Frame::Module { deployment, module } => Ok(runtime.load_program(&deployment, &module)?),
+        _ => Err(create_error("a module")),
+    };
+    let program = read_program()?;
+    let mut migrations = VecDeque::new();
+    for Boundary { input_offset, verdict, .. } in boundaries {
+        let verdict = verdict.ok_or_else(|| create_error("a migration verdict"))?;
+        migrations.push_back(PendingMigration { input_offset, target: read_program()?, verdict });
+    }
+    let chunks = snapshot.chunk_hashes.iter().map(|_| match reader.read_frame()? {
+        Frame::Chunk(chunk) => Ok(chunk),
+        _ => Err(create_error("a snapshot chunk")),
+    });
+    let workload = Workload::restore(&program, &snapshot, &chunks.collect::<Result<Vec<_>, _>>()?)?;
+
+    let mut replay = Replay::new(workload, migrations);
+    loop {
+        match reader.read_frame()? {
+            Frame::Span(span) if span.outputs.is_some() => replay.replay_span(&span)?,
+            Frame::End { position, state_digest } => {
+                replay.check_position(&position, "the end of the file")?;
+                let report = describe_replay(app, key, snapshot.position, &mut replay);
+                if report.state_digest != state_digest {
+                    return Err(create_mismatch(report.to_offset, "the final state digest differs"));
+                }
+                return Ok(report);
+            }
+            _ => return Err(create_error("a span with its outputs")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,119 @@
+//! The framing of an export file.
+//!
+//! A file is [`MAGIC`], a version byte and a sequence of frames. A frame is its length (4 bytes,
+//! little-endian), a Zstandard-compressed [`Frame`] and a checksum: the BLAKE3 hash of every
+//! earlier byte of the file. An altered, moved or missing frame therefore fails its checksum.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    Digest,
+    codec::{decode_value, encode_value},
+    deployment::{Boundary, Deployment},
+    step::{Position, SnapshotManifest},
+};
+
+use crate::{AuditError, span::Span};
+
+const MAGIC: &[u8; 15] = b"tailfold export";
+const FORMAT_VERSION: u8 = 1;
+const MAX_FRAME_BYTES: usize = 32 << 20;
+const COMPRESSION_LEVEL: i32 = 3;
+
+/// A file has `Header`, `Module`s, `Chunk`s, `Span`s and `End`, in that order.
+#[derive(Serialize, Deserialize)]
+pub enum Frame {
+    Header {
+        app: String,
+        key: String,
+        /// The state at the start of the period.
+        snapshot: SnapshotManifest,
+        /// The deployment boundaries within the period.
+        boundaries: Vec<Boundary>,
+    },
+    /// One for the snapshot's running deployment, then one for each boundary.
+    Module { deployment: Deployment, module: Bytes },
+    Chunk(Bytes),
+    Span(Span),
+    End { position: Position, state_digest: Digest },
+}
+
+pub struct FrameWriter<W> {
+    writer: W,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> FrameWriter<W> {
+    pub fn new(writer: W) -> Self {
+        Self { writer, hasher: blake3::Hasher::new() }
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.hasher.update(bytes);
+        self.writer.write_all(bytes)
+    }
+
+    /// Flushes after `Frame::End`.
+    pub fn write_frame(&mut self, frame: &Frame) -> io::Result<()> {
+        if self.hasher.count() == 0 {
+            self.write_bytes(MAGIC)?;
+            self.write_bytes(&[FORMAT_VERSION])?;
+        }
+        let compressed = zstd::bulk::compress(&encode_value(frame), COMPRESSION_LEVEL)?;
+        self.write_bytes(&(compressed.len() as u32).to_le_bytes())?;
+        self.write_bytes(&compressed)?;
+        self.write_bytes(self.hasher.finalize().as_bytes())?;
+        if matches!(frame, Frame::End { .. }) { self.writer.flush() } else { Ok(()) }
+    }
+}
+
+pub struct FrameReader<R> {
+    reader: R,
+    hasher: blake3::Hasher,
+}
+
+impl<R: Read> FrameReader<R> {
+    pub fn new(reader: R) -> Result<Self, AuditError> {
+        let mut reader = Self { reader, hasher: blake3::Hasher::new() };
+        if reader.read_bytes(MAGIC.len())? != MAGIC {
+            return Err(AuditError::InvalidExport("it was not written by `tailfold export`".into()));
+        }
+        match reader.read_bytes(1)?[0] {
+            FORMAT_VERSION => Ok(reader),
+            version => Err(AuditError::InvalidExport(format!("version={version}, supported_version={FORMAT_VERSION}"))),
+        }
+    }
+
+    fn read_bytes(&mut self, length: usize) -> Result<Vec<u8>, AuditError> {
+        let mut bytes = Vec::new();
+        self.reader.by_ref().take(length as u64).read_to_end(&mut bytes)?;
+        self.hasher.update(&bytes);
+        if bytes.len() < length {
+            let size_bytes = self.hasher.count();
+            return Err(AuditError::InvalidExport(format!("it is truncated or altered: it ends at byte {size_bytes}")));
+        }
+        Ok(bytes)
+    }
+
+    pub fn read_frame(&mut self) -> Result<Frame, AuditError> {
+        let start = self.hasher.count();
+        let create_error = |problem: String| AuditError::InvalidExport(format!("the frame at byte {start} {problem}"));
+        let length = u32::from_le_bytes(self.read_bytes(4)?.try_into().expect("4 bytes were read")) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(create_error(format!("was altered: size_bytes={length}, limit_bytes={MAX_FRAME_BYTES}")));
+        }
+        let compressed = self.read_bytes(length)?;
+        if self.hasher.finalize() != self.read_bytes(blake3::OUT_LEN)?[..] {
+            return Err(create_error("was altered: its checksum does not match".into()));
+        }
+        let content = zstd::bulk::decompress(&compressed, MAX_FRAME_BYTES)
+            .map_err(|error| create_error(format!("is malformed: {error}")))?;
+        let frame = decode_value(&content).map_err(|error| create_error(format!("has a {error}")))?;
+        if matches!(frame, Frame::End { .. }) && self.reader.read(&mut [0])? > 0 {
+            return Err(create_error("is the last, and other bytes follow it".into()));
+        }
+        Ok(frame)
+    }
+}

@@ -1,0 +1,220 @@
+//! One workload's committed history: which states it has, and the replay that reaches one.
+
+use std::{collections::VecDeque, ops::Range, time::Duration};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tailfold_client::Client;
+use tailfold_protocol::{
+    ChunkOffset, DeploymentId, Error, InputOffset, Timestamp,
+    deployment::{Boundary, Deployment},
+    shard::{ShardResponse, WorkloadQuery},
+    step::{Position, SnapshotRecord},
+};
+use tailfold_runtime::{RuntimeError, Workload};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    AuditError, Auditor, Period, StatePoint,
+    auditor::LoadedProgram,
+    replay::{PendingMigration, Replay, create_mismatch},
+    span::{ReadOptions, SpanReader, WorkloadSource, create_response_error},
+};
+
+/// Longer than a takeover may take.
+const PROCESSING_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const CONCURRENT_CHUNK_READS: usize = 8;
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+impl WorkloadSource {
+    pub async fn open(client: &Client, app: &str, key: &str) -> Result<Self, Error> {
+        Ok(Self { client: client.clone(), app: client.find_application(app).await?, key: key.into() })
+    }
+
+    /// Counts the inputs stamped at or before `time`, or before the audit horizon for `None`.
+    async fn count_inputs(&self, time: Option<Timestamp>) -> Result<InputOffset, Error> {
+        match self.send_query(WorkloadQuery::OffsetAtTime { time }).await? {
+            ShardResponse::Offset(offset) => Ok(offset),
+            _ => Err(create_response_error()),
+        }
+    }
+
+    pub async fn list_deployments(&self) -> Result<Vec<Deployment>, Error> {
+        self.client.list_deployments(self.client.locate_shard(self.app, &self.key), self.app).await
+    }
+
+    async fn read_chunk(&self, offset: ChunkOffset) -> Result<Bytes, Error> {
+        match self.send_query(WorkloadQuery::Chunk { offset }).await? {
+            ShardResponse::Bytes(chunk) => Ok(chunk),
+            _ => Err(create_response_error()),
+        }
+    }
+
+    /// Repeats `attempt` if trimming or thinning removed data while it ran. The next attempt
+    /// starts from a retained snapshot, or is refused because the horizon has moved.
+    pub async fn retry_after_trim<T, F: Future<Output = Result<T, AuditError>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, AuditError> {
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match attempt().await {
+                Err(AuditError::Cluster(Error::Trimmed { .. })) => {}
+                // Trimmed outputs are omitted from a read, which then looks like a mismatch.
+                Err(AuditError::Mismatch { offset, .. }) if offset < self.count_inputs(None).await? => {}
+                result => return result,
+            }
+        }
+        attempt().await
+    }
+}
+
+pub struct History {
+    pub auditor: Auditor,
+    pub source: WorkloadSource,
+    /// The requested period, as input offsets.
+    pub range: Range<InputOffset>,
+    /// The offset of the oldest state that may be requested.
+    pub first_offset: InputOffset,
+    pub committed: Position,
+    pub boundaries: Vec<Boundary>,
+    initial_deployment: DeploymentId,
+    deployments: Vec<Deployment>,
+}
+
+impl History {
+    /// Resolves `period`, after waiting until the inputs before its times are processed.
+    pub async fn open(auditor: &Auditor, source: &WorkloadSource, period: Period) -> Result<Self, AuditError> {
+        let count_inputs = async |point| match point {
+            StatePoint::Time(time) => source.count_inputs(Some(time)).await.map(Some),
+            _ => Ok(None),
+        };
+        // The latest state is always inside the horizon, and reading it needs no commit.
+        let is_latest = (period.from, period.to) == (StatePoint::Latest, StatePoint::Latest);
+        let (horizon_offset, from_count, to_count) = tokio::try_join!(
+            async { if is_latest { Ok(InputOffset(u64::MAX)) } else { source.count_inputs(None).await } },
+            count_inputs(period.from),
+            async { if period.to == period.from { Ok(None) } else { count_inputs(period.to).await } },
+        )?;
+        let to_count = if period.to == period.from { from_count } else { to_count };
+
+        let required = from_count.max(to_count).unwrap_or_default();
+        let (deadline, mut poll_interval) = (Instant::now() + PROCESSING_TIMEOUT, Duration::from_millis(1));
+        let info = loop {
+            let info = source.client.describe_workload(source.app, &source.key).await?;
+            let processed = info.as_ref().map(|info| info.position.next_input_offset).unwrap_or_default();
+            if processed >= required {
+                break info;
+            } else if Instant::now() >= deadline {
+                return Err(AuditError::ProcessingTimeout { required, processed });
+            }
+            sleep(poll_interval).await;
+            poll_interval = (poll_interval * 2).min(MAX_POLL_INTERVAL);
+        };
+        // Read after `info`, so that it has every deployment that `info` names.
+        let deployments = source.list_deployments().await?;
+        let (committed, initial_deployment, boundaries) = match (info, deployments.last()) {
+            (Some(info), _) => (info.position, info.initial_deployment, info.boundaries),
+            (None, Some(latest)) => (Position::new_initial(latest), latest.id, Vec::new()),
+            (None, None) => {
+                return Err(Error::Unavailable("the application is still being deployed".into()).into());
+            }
+        };
+
+        let last = committed.next_input_offset;
+        let first = horizon_offset.min(last);
+        let resolve_point = |point, input_count: Option<InputOffset>| match point {
+            StatePoint::Earliest => Ok(first),
+            StatePoint::Latest => Ok(last),
+            StatePoint::Time(_) => Ok(input_count.expect("each time was counted")),
+            StatePoint::Offset(requested) if requested < first => {
+                Err(AuditError::OffsetBeforeHorizon { requested, first, last })
+            }
+            StatePoint::Offset(requested) if requested > last => {
+                Err(AuditError::OffsetNotProcessed { requested, first, last })
+            }
+            StatePoint::Offset(requested) => Ok(requested),
+        };
+        let range = resolve_point(period.from, from_count)?..resolve_point(period.to, to_count)?;
+        if range.start > range.end {
+            let message = format!("the period ends before it starts: from_offset={}, to_offset={}", range.start, range.end);
+            return Err(Error::InvalidRequest(message).into());
+        }
+        let (auditor, source, first_offset) = (auditor.clone(), source.clone(), first.min(range.start));
+        Ok(Self { auditor, source, range, first_offset, committed, boundaries, initial_deployment, deployments })
+    }
+
+    pub async fn load_program(&self, id: DeploymentId) -> Result<LoadedProgram, AuditError> {
+        let WorkloadSource { client, app, key } = &self.source;
+        let deployment = self.deployments.iter().find(|deployment| deployment.id == id);
+        let deployment = deployment.ok_or_else(|| Error::NotFound(format!("deployment {id}")))?;
+        let module = client.read_module(client.locate_shard(*app, key), *app, id);
+        self.auditor.load_program(deployment, module).await
+    }
+
+    pub fn create_reader(&self, range: Range<InputOffset>, includes_snapshots: bool) -> SpanReader {
+        let (first_compared_offset, output_tail) = (self.first_offset, self.committed.output_tail);
+        let options = ReadOptions { first_compared_offset, output_tail, includes_snapshots };
+        SpanReader::new(self.source.clone(), range, options)
+    }
+
+    async fn restore_workload(&self, snapshot: Option<SnapshotRecord>) -> Result<Workload, AuditError> {
+        let Some(SnapshotRecord { manifest, chunk_offsets, .. }) = snapshot else {
+            let program = self.load_program(self.initial_deployment).await?.program;
+            return self.auditor.run_job(move || Ok(Workload::new(&program)?)).await;
+        };
+        let program = self.load_program(manifest.running_deployment).await?.program;
+        let reads = stream::iter(chunk_offsets).map(|offset| self.source.read_chunk(offset));
+        let chunks: Vec<Bytes> = reads.buffered(CONCURRENT_CHUNK_READS).try_collect().await?;
+        let restore = move || match Workload::restore(&program, &manifest, &chunks) {
+            Err(error @ (RuntimeError::InvalidSnapshot(_) | RuntimeError::ModuleMismatch { .. })) => {
+                Err(create_mismatch(manifest.position.next_input_offset, error.to_string()))
+            }
+            result => Ok(result?),
+        };
+        self.auditor.run_job(restore).await
+    }
+
+    /// Returns a replay at `range.start` that has the migrations up to `range.end`.
+    pub async fn start_replay(&self) -> Result<Replay, AuditError> {
+        let offset = self.range.start;
+        let snapshot = self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
+        let start = snapshot.as_ref().map(|found| found.manifest.position.next_input_offset).unwrap_or_default();
+        let mut reader = self.create_reader(start..offset, false);
+        reader.fill_pipeline().await?;
+
+        let mut migrations = VecDeque::new();
+        for Boundary { deployment, input_offset, verdict } in self.boundaries.clone() {
+            if let Some(verdict) = verdict.filter(|_| (start..self.range.end).contains(&input_offset)) {
+                let target = self.load_program(deployment).await?.program;
+                migrations.push_back(PendingMigration { input_offset, target, verdict });
+            }
+        }
+        let replay = Replay::new(self.restore_workload(snapshot).await?, migrations);
+        self.continue_replay(replay, reader, &|_| {}).await
+    }
+
+    /// Replays the spans of `reader`, and passes each span's input count to `report_progress`.
+    pub async fn continue_replay(
+        &self,
+        mut replay: Replay,
+        mut reader: SpanReader,
+        report_progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Replay, AuditError> {
+        while let Some(span) = reader.read_span().await? {
+            let start = replay.get_offset();
+            replay = self.auditor.run_job(move || replay.replay_span(&span).map(|()| replay)).await?;
+            report_progress(replay.get_offset().0 - start.0);
+        }
+        self.check_committed_position(&replay)?;
+        Ok(replay)
+    }
+
+    /// Compares the whole chain hash if `replay` has reached the last processed input.
+    pub fn check_committed_position(&self, replay: &Replay) -> Result<(), AuditError> {
+        if replay.get_offset() < self.committed.next_input_offset {
+            return Ok(());
+        }
+        replay.check_position(&self.committed, "the shard")
+    }
+}

@@ -1,0 +1,166 @@
+//! Folds spans of history and compares the result with what was committed. Performs no I/O.
+
+use std::collections::VecDeque;
+
+use tailfold_protocol::{
+    Error, InputOffset,
+    codec::decode_sequence,
+    deployment::MigrationVerdict,
+    records::{InputRecord, OutputBody, OutputRecord},
+    step::{Position, StepOutput},
+};
+use tailfold_runtime::{InputOutcome, Program, Workload};
+
+use crate::{AuditError, MigrationReport, Output, span::Span};
+
+/// A deployment boundary that a replay has not reached yet.
+pub struct PendingMigration {
+    pub input_offset: InputOffset,
+    pub target: Program,
+    pub verdict: MigrationVerdict,
+}
+
+pub struct Replay {
+    pub workload: Workload,
+    /// In order.
+    pub migrations: VecDeque<PendingMigration>,
+    pub snapshot_count: u64,
+    /// The `StepOutput` encodings of the last input.
+    outputs: Vec<u8>,
+}
+
+pub fn create_mismatch(offset: InputOffset, description: impl Into<String>) -> AuditError {
+    AuditError::Mismatch { offset, description: description.into() }
+}
+
+/// Calls `visit` with each input of `span` and its committed outputs, until it returns `false`.
+pub fn visit_inputs<'a>(
+    span: &'a Span,
+    mut visit: impl FnMut(&InputRecord<'a>, Option<&[OutputRecord<'a>]>) -> Result<bool, AuditError>,
+) -> Result<(), AuditError> {
+    let outputs = span.outputs.iter().flat_map(|outputs| outputs.iter());
+    let outputs: Vec<_> = outputs.collect::<Result<_, _>>().map_err(Error::from)?;
+    let mut remaining = &outputs[..];
+    for input in span.inputs.iter() {
+        let input = input.map_err(Error::from)?;
+        let count = remaining.iter().take_while(|output| output.input_offset == input.offset).count();
+        let committed;
+        (committed, remaining) = remaining.split_at(count);
+        if !visit(&input, span.outputs.is_some().then_some(committed))? {
+            return Ok(());
+        }
+    }
+    match remaining.first() {
+        Some(output) => Err(create_mismatch(output.input_offset, format!("output {} is out of order", output.offset))),
+        None => Ok(()),
+    }
+}
+
+impl Replay {
+    pub fn new(workload: Workload, migrations: VecDeque<PendingMigration>) -> Self {
+        Self { workload, migrations, snapshot_count: 0, outputs: Vec::new() }
+    }
+
+    pub fn get_offset(&self) -> InputOffset {
+        self.workload.get_position().next_input_offset
+    }
+
+    /// Runs the migrations that precede the next input.
+    #[inline]
+    pub fn run_migrations(&mut self) -> Result<Vec<MigrationReport>, AuditError> {
+        let (offset, mut reports) = (self.get_offset(), Vec::new());
+        while let Some(migration) = self.migrations.pop_front_if(|next| next.input_offset == offset) {
+            let (deployment, committed) = (migration.target.get_deployment().id, migration.verdict);
+            let replayed = self.workload.migrate_to(&migration.target)?;
+            if replayed != committed {
+                let description =
+                    format!("migration to deployment {deployment}: committed={committed:?}, replayed={replayed:?}");
+                return Err(create_mismatch(offset, description));
+            }
+            reports.push(MigrationReport { deployment, failure: get_failure(replayed) });
+        }
+        Ok(reports)
+    }
+
+    /// Folds `input`, and compares its outputs and the chain hash with `committed`, if given.
+    #[inline]
+    pub fn apply_input(
+        &mut self,
+        input: &InputRecord<'_>,
+        committed: Option<&[OutputRecord<'_>]>,
+    ) -> Result<InputOutcome, AuditError> {
+        let before = self.workload.get_position();
+        if input.offset != before.next_input_offset {
+            let description = format!("the next stored input is {}", input.offset);
+            return Err(create_mismatch(before.next_input_offset, description));
+        }
+        self.outputs.clear();
+        let outcome = self.workload.apply_input(input, 0, &mut self.outputs)?;
+        let Some(committed) = committed else { return Ok(outcome) };
+        let description = if committed.len() != outcome.output_count as usize {
+            format!("committed_output_count={}, replayed_output_count={}", committed.len(), outcome.output_count)
+        } else if !self.has_outputs(committed) {
+            format!("the outputs from offset {} differ", before.output_tail)
+        } else if (0..).zip(committed).any(|(index, output)| output.offset != before.output_tail + index) {
+            format!("the committed outputs are not numbered from {}", before.output_tail)
+        } else if let Some(check) = committed.last().and_then(|output| output.chain_check)
+            && check != self.workload.get_position().chain_hash.get_prefix()
+        {
+            "the chain hash differs".into()
+        } else {
+            return Ok(outcome);
+        };
+        Err(create_mismatch(input.offset, description))
+    }
+
+    fn list_bodies(&self) -> impl Iterator<Item = OutputBody<'_>> {
+        decode_sequence::<StepOutput<'_>>(&self.outputs).flatten().map(|output| output.body)
+    }
+
+    /// Returns whether the last input produced exactly `committed`.
+    #[inline]
+    pub fn has_outputs(&self, committed: &[OutputRecord<'_>]) -> bool {
+        self.list_bodies().eq(committed.iter().map(|output| output.body))
+    }
+
+    /// Returns the encoded size of the outputs of the last input.
+    pub fn get_output_bytes(&self) -> usize {
+ self.outputs.len()
+ }
+
+    /// Returns the outputs of the last input.
+    pub fn list_outputs(&self) -> Vec<Output> {
+        self.list_bodies().map(Output::from).collect()
+    }
+
+    pub fn replay_span(&mut self, span: &Span) -> Result<(), AuditError> {
+        visit_inputs(span, |input, committed| {
+            self.run_migrations()?;
+            self.apply_input(input, committed).map(|_| true)
+        })?;
+        let Some(snapshot) = &span.snapshot else { return Ok(()) };
+        self.check_position(&snapshot.position, "the snapshot")?;
+        let (stored, replayed) = (snapshot.state_digest, self.workload.compute_state_digest());
+        if stored != replayed {
+            let description = format!("the snapshot's state_digest={stored}, replayed_digest={replayed}");
+            return Err(create_mismatch(self.get_offset(), description));
+        }
+        self.snapshot_count += 1;
+        Ok(())
+    }
+
+    pub fn check_position(&self, expected: &Position, origin: &str) -> Result<(), AuditError> {
+        let replayed = self.workload.get_position();
+        if replayed == *expected {
+            return Ok(());
+        }
+        Err(create_mismatch(self.get_offset(), format!("{origin} has {expected:?}, and the replay has {replayed:?}")))
+    }
+}
+
+pub fn get_failure(verdict: MigrationVerdict) -> Option<String> {
+    match verdict {
+        MigrationVerdict::Migrated => None,
+        MigrationVerdict::Failed { reason } => Some(reason),
+    }
+}

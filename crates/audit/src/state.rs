@@ -1,0 +1,82 @@
+//! Past states and the deployment history.
+
+use serde_json::value::RawValue;
+use tailfold_client::Client;
+use tailfold_runtime::{QueryError, Workload};
+
+use crate::{
+    AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport, history::History,
+    replay::get_failure, span::WorkloadSource,
+};
+
+impl StateReport {
+    /// Runs the guest's `query` on the current state of `workload`. Blocks.
+    pub fn from_workload(workload: &mut Workload, query_argument: &[u8]) -> Result<Self, AuditError> {
+        let state = match workload.run_query(query_argument) {
+            Ok(json) => Some(serde_json::from_slice::<Box<RawValue>>(&json).map_err(|error| {
+                AuditError::QueryFailed { reason: format!("its result is not JSON: {error}") }
+            })?),
+            Err(QueryError::NotExported) => None,
+            Err(QueryError::Failed { reason }) => return Err(AuditError::QueryFailed { reason }),
+            Err(QueryError::Runtime(error)) => return Err(error.into()),
+        };
+        let (position, digest) = (workload.get_position(), workload.compute_state_digest());
+        let deployment = workload.get_program().get_deployment();
+        Ok(Self {
+            offset: position.next_input_offset,
+            digest,
+            state,
+            chain_hash: position.chain_hash,
+            deployment: deployment.id,
+            module_hash: deployment.module_hash,
+        })
+    }
+}
+
+impl Auditor {
+    /// Replays the state at `point`. A workload without inputs has its module's initial state.
+    pub async fn fetch_state(
+        &self,
+        client: &Client,
+        app: &str,
+        key: &str,
+        point: StatePoint,
+        query_argument: &[u8],
+    ) -> Result<StateReport, AuditError> {
+        let _permit = self.admit_query().await?;
+        let source = WorkloadSource::open(client, app, key).await?;
+        let period = Period { from: point, to: point };
+        let attempt = || async { History::open(self, &source, period).await?.start_replay().await };
+        let (mut replay, argument) = (source.retry_after_trim(attempt).await?, query_argument.to_vec());
+        self.run_job(move || StateReport::from_workload(&mut replay.workload, &argument)).await
+    }
+
+    /// Lists the deployments of `app`, oldest first, and their effect on the workload `key`.
+    pub async fn list_deployments(
+        &self,
+        client: &Client,
+        app: &str,
+        key: Option<&str>,
+    ) -> Result<Vec<DeploymentReport>, AuditError> {
+        let source = WorkloadSource::open(client, app, key.unwrap_or_default()).await?;
+        let info = match key {
+            Some(key) => client.describe_workload(source.app, key).await?,
+            None => None,
+        };
+        let reports = source.list_deployments().await?.into_iter().map(|deployment| {
+            let mut boundaries = info.iter().flat_map(|info| &info.boundaries);
+            let boundary = boundaries.find(|boundary| boundary.deployment == deployment.id);
+            let is_initial = info.as_ref().is_some_and(|info| info.initial_deployment == deployment.id);
+            DeploymentReport {
+                id: deployment.id,
+                created_at: deployment.created_at,
+                module_hash: deployment.module_hash,
+                source_hash: deployment.source_hash,
+                limits: deployment.limits,
+                input_offset: boundary.map(|found| found.input_offset).or(is_initial.then(Default::default)),
+                migration_failure: boundary.and_then(|found| get_failure(found.verdict.clone()?)),
+            }
+        });
+        Ok(reports.collect())
+    }
+}

@@ -1,0 +1,75 @@
+//! Replays everything inside the audit horizon and compares it with the stored history.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tailfold_client::Client;
+use tailfold_protocol::{AppId, Error};
+
+use crate::{AuditError, Auditor, Mismatch, Period, Verification, history::History, span::WorkloadSource};
+
+pub(crate) const CONCURRENT_WORKLOADS: usize = 16;
+
+impl Auditor {
+    /// Verifies one workload, or all of them if `key` is `None`. `report_progress` receives the
+    /// number of inputs replayed since its last call.
+    pub async fn verify_history(
+        &self,
+        client: &Client,
+        app: &str,
+        key: Option<&str>,
+        report_progress: impl Fn(u64) + Send + Sync + 'static,
+    ) -> Result<Verification, AuditError> {
+        let _permit = self.admit_scan().await?;
+        let app = client.find_application(app).await?;
+        let keys = match key {
+            Some(key) => vec![check_key(client, app, key).await?],
+            None => client.list_workloads(app, "").await?.into_iter().map(|info| info.key).collect(),
+        };
+        let report_progress = &report_progress;
+        let verify_key = |key| async move {
+            let source = WorkloadSource { client: client.clone(), app, key };
+            match source.retry_after_trim(|| self.verify_workload(&source, report_progress)).await {
+                Err(AuditError::Mismatch { offset, description }) => {
+                    let mismatches = vec![Mismatch { key: source.key, offset, description }];
+                    Ok(Verification { mismatches, ..Verification::default() })
+                }
+                result => result,
+            }
+        };
+        let mut results = stream::iter(keys).map(verify_key).buffer_unordered(CONCURRENT_WORKLOADS);
+        let mut total = Verification::default();
+        while let Some(result) = results.try_next().await? {
+            total.workload_count += 1;
+            total.input_count += result.input_count;
+            total.output_count += result.output_count;
+            total.snapshot_count += result.snapshot_count;
+            total.mismatches.extend(result.mismatches);
+        }
+        total.mismatches.sort_by(|left, right| left.key.cmp(&right.key));
+        Ok(total)
+    }
+
+    async fn verify_workload(
+        &self,
+        source: &WorkloadSource,
+        report_progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Verification, AuditError> {
+        let history = History::open(self, source, Period::HORIZON).await?;
+        let replay = history.start_replay().await?;
+        let start = replay.workload.get_position();
+        let reader = history.create_reader(history.range.clone(), true);
+        let replay = history.continue_replay(replay, reader, report_progress).await?;
+        let end = replay.workload.get_position();
+        Ok(Verification {
+            input_count: end.next_input_offset.0 - start.next_input_offset.0,
+            output_count: end.output_tail.0 - start.output_tail.0,
+            snapshot_count: replay.snapshot_count,
+            ..Verification::default()
+        })
+    }
+}
+
+/// Refuses a key without inputs, so that a mistyped key is never reported as verified.
+pub(crate) async fn check_key(client: &Client, app: AppId, key: &str) -> Result<String, Error> {
+    let info = client.describe_workload(app, key).await?;
+    info.map(|info| info.key).ok_or_else(|| Error::NotFound(format!("workload {key:?}")))
+}
