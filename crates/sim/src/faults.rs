@@ -115,6 +115,11 @@ impl Simulation {
         repairs.into_iter().try_for_each(|(_, repair)| self.apply_repair(repair))
     }
 
+    /// Runs until the packets that were delayed before [`Self::stop_faults`] have arrived.
+    pub fn wait_for_delayed_packets(&mut self) -> Result<(), Violation> {
+        self.run_for(self.world.network.last_arrival_at.duration_since(self.world.scheduler.now))
+    }
+
     pub fn apply_due_faults(&mut self) -> Result<(), Violation> {
         let now = self.world.scheduler.now;
         while let Some(position) = self.faults.repairs.iter().position(|(time, _)| *time <= now) {

@@ -51,6 +51,7 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
 
     simulation.require_progress()?;
     simulation.verify_histories()?;
+    simulation.wait_for_delayed_packets()?;
     simulation.require_convergence()?;
 
     simulation.stop_minority()?;

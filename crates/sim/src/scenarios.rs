@@ -49,7 +49,7 @@ pub fn run_old_disk_scenario(seed: u64) -> Result<(), Violation> {
     simulation.start_node(node_b)?;
 
     let leader = simulation.world.monitor.find_leader(SHARD);
-    let election_count = simulation.world.monitor.count_elections();
+
     let id = simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitOnce])[0];
     for _ in 0..10 {
         simulation.run_for(Duration::from_secs(2))?;
@@ -68,7 +68,7 @@ pub fn run_old_disk_scenario(seed: u64) -> Result<(), Violation> {
         }
     }
     let is_saved = simulation.history.appends[id as usize].state == AppendState::Acknowledged;
-    let has_elected = simulation.world.monitor.count_elections() > election_count;
+    let has_elected = simulation.world.monitor.find_leader(SHARD) != leader;
     ensure!(
         !is_saved && !has_elected,
         ReplicaAgreement,

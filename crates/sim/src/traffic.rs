@@ -53,6 +53,8 @@ struct Cursor {
 pub struct Traffic {
     /// `None` while no random operations start.
     pub next_operation_at: Option<MonotonicTime>,
+    /// How often a subscriber had to skip trimmed outputs.
+    pub skip_count: u64,
     cursors: BTreeMap<(NodeId, GroupId), Cursor>,
     sender: Sender<Completion>,
     completions: Receiver<Completion>,
@@ -65,7 +67,14 @@ impl Traffic {
     pub fn new(workload_count: usize) -> Self {
         let (sender, completions) = mpsc::channel();
         let keys = (0..workload_count).map(|workload| format!("{KEY_PREFIX}{workload}")).collect();
-        Self { next_operation_at: None, cursors: BTreeMap::new(), sender, completions, keys }
+        Self {
+            next_operation_at: None,
+            skip_count: 0,
+            cursors: BTreeMap::new(),
+            sender,
+            completions,
+            keys,
+        }
     }
 
     /// Returns whether every subscriber that has an output of `workload` has all below `tail`.
@@ -280,6 +289,7 @@ impl Simulation {
                             "a subscription failed: {error}"
                         );
                         self.traffic.cursors.remove(&(client, shard));
+                        self.traffic.skip_count += 1;
                     }
                     ensure!(
                         !matches!(error, Error::InvalidRequest(_)),

@@ -56,8 +56,13 @@ impl Simulation {
                     })
                 })
             };
+            let skip_count = self.traffic.skip_count;
             self.run_for(POLL_INTERVAL)?;
             let Some(workload) = find_stalled_workload(self) else { return Ok(()) };
+            if self.traffic.skip_count > skip_count {
+                // The outputs were trimmed before a subscriber had reconnected.
+                probe_ids.fill(None);
+            }
             if self.world.scheduler.now >= deadline {
                 let (shard, state) = (
                     self.locate_shard(workload),
@@ -162,8 +167,9 @@ impl Simulation {
         let Some(map) = self.fetch_cluster_map()? else {
             fail!(Liveness, "the metadata group does not answer")
         };
+        let placements = map.shards.iter().chain([&map.metadata_group]);
         let replica_count =
-            map.shards.iter().chain([&map.metadata_group]).map(|group| group.replicas.len()).min();
+            placements.map(|group| group.replicas.len()).fold(map.replica_count.into(), usize::min);
         let random = &mut self.world.scheduler.random;
         let [mut log_nodes, mut agents] = [Role::Log, Role::Agent].map(|role| {
             let mut nodes: Vec<_> = map.list_nodes(role).map(|(node, _)| node).collect();
@@ -171,7 +177,7 @@ impl Simulation {
             nodes
         });
         agents.sort_by_key(|agent| map.nodes[agent].is_draining);
-        let remaining_log_nodes = log_nodes.split_off(replica_count.unwrap_or(0) / 2);
+        let remaining_log_nodes = log_nodes.split_off(replica_count / 2);
         for node in log_nodes.into_iter().chain(agents.split_off(1)) {
             tracing::info!(time = self.world.scheduler.now.0, %node, "stopping permanently");
             match self.world.scheduler.random.random_range(0..3) {

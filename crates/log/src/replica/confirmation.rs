@@ -31,14 +31,21 @@ use crate::lane::{LaneState, Mark};
 
 /// A comparison that takes longer also asks to rejoin under a new id.
 const REJOIN_DELAY_TICKS: u64 = 40;
+const RECOMPARISON_INTERVAL_TICKS: u64 = 20;
 const MAX_RECORDED_PEERS: usize = 16;
 
 pub enum Confirmation {
     Comparing(Box<Comparison>),
-    CatchingUp { floor: LogPosition },
+    /// `comparison` is repeated while there is no leader. The floor can be an uncommitted entry
+    /// whose only holder has since lost its disk, and a later comparison is as valid as the first.
+    CatchingUp {
+        floor: LogPosition,
+        comparison: Box<Comparison>,
+    },
     Confirmed,
 }
 
+#[derive(Clone)]
 pub struct Comparison {
     nonce: u64,
     generation: u64,
@@ -47,6 +54,8 @@ pub struct Comparison {
     required: BTreeSet<NodeId>,
     replied: BTreeSet<NodeId>,
     highest_term: Term,
+    /// The last position that the replica's own mark vouches for.
+    marked_position: LogPosition,
     floor: LogPosition,
     start_tick: u64,
     rejoin_id: ReplicaId,
@@ -130,6 +139,7 @@ impl Replica {
             required: BTreeSet::new(),
             replied: BTreeSet::new(),
             highest_term: Term(0),
+            marked_position: floor,
             floor,
             start_tick: self.tick_count,
             rejoin_id: generate_replica_id(lane),
@@ -140,7 +150,20 @@ impl Replica {
 
     pub(super) fn tick_confirmation(&mut self, lane: &mut LaneState) {
         self.complete_comparison();
-        let Confirmation::Comparing(comparison) = &self.confirmation else { return };
+        let is_due =
+            self.is_leaderless() && self.tick_count.is_multiple_of(RECOMPARISON_INTERVAL_TICKS);
+        let comparison = match &mut self.confirmation {
+            Confirmation::Comparing(comparison) => comparison,
+            Confirmation::CatchingUp { comparison, .. } if is_due => {
+                if comparison.list_missing_nodes().next().is_none() {
+                    comparison.replied.clear();
+                    comparison.floor = comparison.marked_position;
+                    comparison.merge_summary(lane.get_node_id(), self.raft.build_summary());
+                }
+                comparison
+            }
+            _ => return,
+        };
         let Comparison { nonce, generation, .. } = **comparison;
         for node in comparison.list_missing_nodes() {
             let replica = self.raft.get_replica_id();
@@ -191,7 +214,8 @@ impl Replica {
     }
 
     pub(super) fn handle_summary(&mut self, peer: NodeId, nonce: u64, summary: ReplicaSummary) {
-        if let Confirmation::Comparing(comparison) = &mut self.confirmation
+        if let Confirmation::Comparing(comparison) | Confirmation::CatchingUp { comparison, .. } =
+            &mut self.confirmation
             && comparison.nonce == nonce
         {
             comparison.merge_summary(peer, summary);
@@ -206,8 +230,10 @@ impl Replica {
         generation: u64,
     ) {
         let (is_superseded, floor) = match &self.confirmation {
-            Confirmation::Comparing(it) => (generation >= it.generation, it.floor),
-            Confirmation::CatchingUp { floor } => (generation > self.generation, *floor),
+            Confirmation::Comparing(it) => (generation >= it.generation, it.marked_position),
+            Confirmation::CatchingUp { comparison, .. } => {
+                (generation > self.generation, comparison.marked_position)
+            }
             Confirmation::Confirmed => (generation > self.generation, LogPosition::default()),
         };
         if is_superseded && replica == self.raft.get_replica_id() {
@@ -222,13 +248,23 @@ impl Replica {
         {
             self.generation = comparison.generation;
             self.raft.forfeit_votes(comparison.highest_term);
-            self.confirmation = Confirmation::CatchingUp { floor: comparison.floor };
+            self.confirmation = Confirmation::CatchingUp {
+                floor: comparison.floor,
+                comparison: comparison.clone(),
+            };
+            self.is_dirty = true;
+        } else if let Confirmation::CatchingUp { floor, comparison } = &mut self.confirmation
+            && comparison.list_missing_nodes().next().is_none()
+            && comparison.floor < *floor
+        {
+            *floor = comparison.floor;
+            // The replica is confirmed when this write is durable.
             self.is_dirty = true;
         }
     }
 
     pub(super) fn complete_catch_up(&mut self) {
-        if let Confirmation::CatchingUp { floor } = self.confirmation
+        if let Confirmation::CatchingUp { floor, .. } = self.confirmation
             && let Some(mark) = self.durable_mark
             && mark.generation == self.generation
             && mark.last_position >= floor
@@ -269,7 +305,7 @@ impl Replica {
             }
             (Confirmation::Comparing(_), _) => false,
             _ if message.to != self.raft.get_replica_id() => false,
-            (Confirmation::CatchingUp { floor }, RaftBody::Vote { last_position, .. }) => {
+            (Confirmation::CatchingUp { floor, .. }, RaftBody::Vote { last_position, .. }) => {
                 last_position >= floor
             }
             _ => true,
@@ -282,7 +318,7 @@ impl Replica {
             comparison.required.clear();
             self.complete_comparison();
         }
-        if let Confirmation::CatchingUp { floor } = &mut self.confirmation {
+        if let Confirmation::CatchingUp { floor, .. } = &mut self.confirmation {
             tracing::warn!(group = %self.group, "an operator confirmed the replica");
             *floor = LogPosition::default();
             self.complete_catch_up();
@@ -302,7 +338,7 @@ impl Replica {
                     nodes.join(", ")
                 ))
             }
-            Confirmation::CatchingUp { floor } => Some(format!(
+            Confirmation::CatchingUp { floor, .. } => Some(format!(
                 "the log ends at index {} and must reach term {}, index {} from a leader. If no \
                  replica holds that entry, {OVERRIDE}",
                 self.raft.get_log().get_last_position().index,

@@ -77,7 +77,7 @@ impl Replica {
         self.raft.get_membership().version != MembershipVersion::default()
     }
 
-    fn is_leaderless(&self) -> bool {
+    pub(super) fn is_leaderless(&self) -> bool {
         !self.raft.is_leader()
             && self.raft.get_leaderless_ticks().is_none_or(|it| it >= JOIN_AFTER_LEADERLESS_TICKS)
     }

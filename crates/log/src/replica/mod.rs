@@ -134,9 +134,12 @@ impl Replica {
         self.raft.handle_disconnection(peer);
     }
 
-    /// The limit is twice the leader's, so that a follower can always accept the uncommitted suffix.
+    /// Counts only committed entries. The others wait for a commit that can require this follower
+    /// to accept a further one.
     fn is_backlogged(&self, lane: &LaneState) -> bool {
-        self.raft.get_unapplied_bytes() > 2 * lane.get_config().max_unapplied_bytes
+        let uncommitted_bytes = self.raft.get_log().count_bytes_after(self.raft.get_commit_index());
+        self.raft.get_unapplied_bytes() - uncommitted_bytes
+            > 2 * lane.get_config().max_unapplied_bytes
     }
 
     fn can_campaign(&self, lane: &LaneState) -> bool {

@@ -107,6 +107,8 @@ impl World {
 
     /// Ends the process without letting it write or send anything more.
     pub fn kill_process(&mut self, node: NodeId) {
+        // The kernel refuses the connections that a frozen process had not accepted.
+        self.resume_process(node);
         let host = self.hosts.entry(node).or_default();
         let is_power_loss = std::mem::take(&mut host.is_power_failing);
         if host.process.is_some() {

@@ -70,6 +70,7 @@ pub struct SimulatedNetwork {
     pub max_latency: Duration,
     /// The probability that a packet is delayed by up to a second.
     pub delay_probability: f64,
+    pub last_arrival_at: MonotonicTime,
     /// Covers the time and content of every delivered message.
     pub trace_hash: u64,
 }
@@ -128,6 +129,7 @@ impl SimulatedNetwork {
         let is_delayed = scheduler.random.random_bool(self.delay_probability);
         let max_latency = if is_delayed { Duration::from_secs(1) } else { self.max_latency };
         let arrival_time = scheduler.now + scheduler.draw_duration(MIN_LATENCY, max_latency);
+        self.last_arrival_at = self.last_arrival_at.max(arrival_time);
         let endpoint = self.get_endpoint(destination);
         let arrival_time =
             endpoint.inbox.back().map_or(arrival_time, |(time, _)| arrival_time.max(*time));

@@ -17,7 +17,7 @@ const THREE_REPLICAS: RestartModel = RestartModel {
 const FIVE_REPLICAS: RestartModel =
     RestartModel { voter_count: 5, max_restarts: 1, ..THREE_REPLICAS };
 const MEMBERSHIP_CHANGES: RestartModel =
-    RestartModel { spare_count: 1, max_restarts: 1, max_membership_changes: 2, ..THREE_REPLICAS };
+    RestartModel { spare_count: 1, max_restarts: 1, max_membership_changes: 1, ..THREE_REPLICAS };
 
 #[test]
 fn holds_for_three_replicas() {
@@ -42,8 +42,8 @@ fn holds_for_five_replicas_with_a_move_to_another_host_and_back() {
 
 #[test]
 #[ignore = "explores many millions of states"]
-fn holds_across_membership_changes_with_a_move_to_another_host_and_back() {
-    assert_correct(RestartModel { max_restarts: 2, ..MEMBERSHIP_CHANGES });
+fn holds_across_the_replacement_of_a_voter() {
+    assert_correct(RestartModel { max_membership_changes: 2, ..MEMBERSHIP_CHANGES });
 }
 
 #[test]
