@@ -91,7 +91,9 @@ impl Auditor {
             return Ok(loaded.clone());
         }
         let (runtime, deployment, module) = (self.get_runtime(), deployment.clone(), module.await?);
-        let compile = move || Ok(LoadedProgram { program: runtime.load_program(&deployment, &module)?, module });
+        let compile = move || {
+            Ok(LoadedProgram { program: runtime.load_program(&deployment, &module)?, module })
+        };
         let loaded = self.run_job(compile).await?;
         let mut programs = lock_cache();
         if programs.len() >= PROGRAM_CACHE_COUNT {
@@ -102,7 +104,10 @@ impl Auditor {
     }
 }
 
-async fn acquire_permit<'a>(permits: &'a Semaphore, kind: &str) -> Result<SemaphorePermit<'a>, Error> {
+async fn acquire_permit<'a>(
+    permits: &'a Semaphore,
+    kind: &str,
+) -> Result<SemaphorePermit<'a>, Error> {
     match tokio::time::timeout(ADMISSION_TIMEOUT, permits.acquire()).await {
         Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
         Err(_) => Err(Error::Overloaded(format!("too many {kind} are running; retry later"))),

@@ -7,7 +7,8 @@ use tailfold_protocol::{DeploymentId, InputOffset};
 use tailfold_runtime::Program;
 
 use crate::{
-    AuditError, Auditor, DryRunOptions, DryRunReport, FailedMigration, OutputDifference, Payload, Period,
+    AuditError, Auditor, DryRunOptions, DryRunReport, FailedMigration, OutputDifference, Payload,
+    Period,
     history::History,
     replay::{Replay, get_failure, visit_inputs},
     span::{Span, WorkloadSource},
@@ -17,7 +18,12 @@ use crate::{
 const MAX_DIFFERENCES_PER_WORKLOAD: usize = 3;
 const MAX_DIFFERENCES: usize = 100;
 
-fn compare_span(replay: &mut Replay, span: &Span, key: &str, report: &mut DryRunReport) -> Result<(), AuditError> {
+fn compare_span(
+    replay: &mut Replay,
+    span: &Span,
+    key: &str,
+    report: &mut DryRunReport,
+) -> Result<(), AuditError> {
     visit_inputs(span, |input, committed| {
         let committed = committed.expect("the period is inside the horizon");
         replay.apply_input(input, None)?;
@@ -50,7 +56,9 @@ impl Auditor {
         let _permit = self.admit_scan().await?;
         let app = client.find_application(app).await?;
         let (runtime, limits) = (self.get_runtime(), options.limits);
-        let candidate = &self.run_job(move || Ok(runtime.load_source(&source, DeploymentId(u32::MAX), limits)?)).await?;
+        let candidate = &self
+            .run_job(move || Ok(runtime.load_source(&source, DeploymentId(u32::MAX), limits)?))
+            .await?;
         let mut keys = Vec::new();
         for key in &options.keys {
             keys.push(check_key(client, app, key).await?);
@@ -88,7 +96,11 @@ impl Auditor {
         let mut history = History::open(self, source, Period::HORIZON).await?;
         let end = history.range.end;
         // Only the inputs that the current deployment processed are comparable.
-        let last_upgrade = history.boundaries.iter().map(|boundary| boundary.input_offset).rfind(|&offset| offset < end);
+        let last_upgrade = history
+            .boundaries
+            .iter()
+            .map(|boundary| boundary.input_offset)
+            .rfind(|&offset| offset < end);
         let start = InputOffset(end.0.saturating_sub(input_limit)).max(history.first_offset);
         let start = start.max(last_upgrade.unwrap_or_default());
 
@@ -109,7 +121,9 @@ impl Auditor {
             let mut reader = history.create_reader(offset..end, false);
             while let Some(span) = reader.read_span().await? {
                 let key = source.key.clone();
-                let compare = move || compare_span(&mut replay, &span, &key, &mut report).map(|()| (replay, report));
+                let compare = move || {
+                    compare_span(&mut replay, &span, &key, &mut report).map(|()| (replay, report))
+                };
                 (replay, report) = self.run_job(compare).await?;
             }
         }

@@ -46,12 +46,20 @@ impl Explainer {
         self.examined_bytes >= MAX_EXAMINED_BYTES && !self.inputs.is_empty()
     }
 
-    fn explain_input(&mut self, input: &InputRecord<'_>, committed: Option<&[OutputRecord<'_>]>) -> Result<(), AuditError> {
+    fn explain_input(
+        &mut self,
+        input: &InputRecord<'_>,
+        committed: Option<&[OutputRecord<'_>]>,
+    ) -> Result<(), AuditError> {
         let migrations = self.replay.run_migrations()?;
         let output_offset = self.replay.workload.get_position().output_tail;
         let gas_used = self.replay.apply_input(input, committed)?.gas_used;
         let state = self.query_state()?;
-        let changes = self.state.as_ref().zip(state.as_ref()).map(|(before, after)| list_changes(before, after));
+        let changes = self
+            .state
+            .as_ref()
+            .zip(state.as_ref())
+            .map(|(before, after)| list_changes(before, after));
         self.state = state;
         self.examined_bytes += input.data.len() + self.replay.get_output_bytes();
         let deployment = self.replay.workload.get_program().get_deployment();
@@ -86,7 +94,12 @@ impl Auditor {
         source.retry_after_trim(|| self.explain_once(&source, period, input_limit.max(1))).await
     }
 
-    async fn explain_once(&self, source: &WorkloadSource, period: Period, input_limit: u32) -> Result<Explanation, AuditError> {
+    async fn explain_once(
+        &self,
+        source: &WorkloadSource,
+        period: Period,
+        input_limit: u32,
+    ) -> Result<Explanation, AuditError> {
         let mut history = History::open(self, source, period).await?;
         let (from_offset, to_offset) = (history.range.start, history.range.end);
         history.range.end = to_offset.min(from_offset + u64::from(input_limit));

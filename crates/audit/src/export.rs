@@ -18,7 +18,12 @@ use crate::{
     verify::check_key,
 };
 
-fn describe_replay(app: String, key: String, start: Position, replay: &mut Replay) -> WorkloadVerification {
+fn describe_replay(
+    app: String,
+    key: String,
+    start: Position,
+    replay: &mut Replay,
+) -> WorkloadVerification {
     let end = replay.workload.get_position();
     WorkloadVerification {
         app,
@@ -33,8 +38,12 @@ fn describe_replay(app: String, key: String, start: Position, replay: &mut Repla
 }
 
 /// Takes no replay thread, because a slow reader of the export can block the write.
-async fn write_frames<W: Write + Send + 'static>(mut writer: FrameWriter<W>, frames: Vec<Frame>) -> io::Result<FrameWriter<W>> {
-    let write = move || frames.iter().try_for_each(|frame| writer.write_frame(frame)).map(|()| writer);
+async fn write_frames<W: Write + Send + 'static>(
+    mut writer: FrameWriter<W>,
+    frames: Vec<Frame>,
+) -> io::Result<FrameWriter<W>> {
+    let write =
+        move || frames.iter().try_for_each(|frame| writer.write_frame(frame)).map(|()| writer);
     tokio::task::spawn_blocking(write).await?
 }
 
@@ -66,30 +75,43 @@ impl Auditor {
         let mut deployment_ids = vec![snapshot.manifest.running_deployment];
         deployment_ids.extend(boundaries.iter().map(|boundary| boundary.deployment));
         let (app, key) = (app.to_owned(), key.to_owned());
-        let mut frames =
-            vec![Frame::Header { app: app.clone(), key: key.clone(), snapshot: snapshot.manifest, boundaries }];
+        let mut frames = vec![Frame::Header {
+            app: app.clone(),
+            key: key.clone(),
+            snapshot: snapshot.manifest,
+            boundaries,
+        }];
         for id in deployment_ids {
             let loaded = history.load_program(id).await?;
-            frames.push(Frame::Module { deployment: loaded.program.get_deployment().clone(), module: loaded.module });
+            frames.push(Frame::Module {
+                deployment: loaded.program.get_deployment().clone(),
+                module: loaded.module,
+            });
         }
         frames.extend(snapshot.chunks.into_iter().map(Frame::Chunk));
         let mut writer = write_frames(FrameWriter::new(writer), frames).await?;
 
         let mut reader = history.create_reader(history.range.clone(), true);
         while let Some(mut span) = reader.read_span().await? {
-            (replay, span) = self.run_job(move || replay.replay_span(&span).map(|()| (replay, span))).await?;
+            (replay, span) =
+                self.run_job(move || replay.replay_span(&span).map(|()| (replay, span))).await?;
             writer = write_frames(writer, vec![Frame::Span(span)]).await?;
         }
         history.check_committed_position(&replay)?;
         let position = replay.workload.get_position();
-        let report = self.run_job(move || Ok(describe_replay(app, key, start, &mut replay))).await?;
-        write_frames(writer, vec![Frame::End { position, state_digest: report.state_digest }]).await?;
+        let report =
+            self.run_job(move || Ok(describe_replay(app, key, start, &mut replay))).await?;
+        write_frames(writer, vec![Frame::End { position, state_digest: report.state_digest }])
+            .await?;
         Ok(report)
     }
 }
 
 /// Verifies an export with no cluster. Blocks.
-pub fn verify_export(runtime: &Runtime, reader: impl Read) -> Result<WorkloadVerification, AuditError> {
+pub fn verify_export(
+    runtime: &Runtime,
+    reader: impl Read,
+) -> Result<WorkloadVerification, AuditError> {
     let create_error = |expected: &str| AuditError::InvalidExport(format!("{expected} is missing"));
     let mut reader = FrameReader::new(reader)?;
     let Frame::Header { app, key, snapshot, boundaries } = reader.read_frame()? else {
@@ -119,7 +141,10 @@ pub fn verify_export(runtime: &Runtime, reader: impl Read) -> Result<WorkloadVer
                 replay.check_position(&position, "the end of the file")?;
                 let report = describe_replay(app, key, snapshot.position, &mut replay);
                 if report.state_digest != state_digest {
-                    return Err(create_mismatch(report.to_offset, "the final state digest differs"));
+                    return Err(create_mismatch(
+                        report.to_offset,
+                        "the final state digest differs",
+                    ));
                 }
                 return Ok(report);
             }

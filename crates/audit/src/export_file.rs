@@ -34,10 +34,16 @@ pub enum Frame {
         boundaries: Vec<Boundary>,
     },
     /// One for the snapshot's running deployment, then one for each boundary.
-    Module { deployment: Deployment, module: Bytes },
+    Module {
+        deployment: Deployment,
+        module: Bytes,
+    },
     Chunk(Bytes),
     Span(Span),
-    End { position: Position, state_digest: Digest },
+    End {
+        position: Position,
+        state_digest: Digest,
+    },
 }
 
 pub struct FrameWriter<W> {
@@ -78,11 +84,15 @@ impl<R: Read> FrameReader<R> {
     pub fn new(reader: R) -> Result<Self, AuditError> {
         let mut reader = Self { reader, hasher: blake3::Hasher::new() };
         if reader.read_bytes(MAGIC.len())? != MAGIC {
-            return Err(AuditError::InvalidExport("it was not written by `tailfold export`".into()));
+            return Err(AuditError::InvalidExport(
+                "it was not written by `tailfold export`".into(),
+            ));
         }
         match reader.read_bytes(1)?[0] {
             FORMAT_VERSION => Ok(reader),
-            version => Err(AuditError::InvalidExport(format!("version={version}, supported_version={FORMAT_VERSION}"))),
+            version => Err(AuditError::InvalidExport(format!(
+                "version={version}, supported_version={FORMAT_VERSION}"
+            ))),
         }
     }
 
@@ -92,17 +102,24 @@ impl<R: Read> FrameReader<R> {
         self.hasher.update(&bytes);
         if bytes.len() < length {
             let size_bytes = self.hasher.count();
-            return Err(AuditError::InvalidExport(format!("it is truncated or altered: it ends at byte {size_bytes}")));
+            return Err(AuditError::InvalidExport(format!(
+                "it is truncated or altered: it ends at byte {size_bytes}"
+            )));
         }
         Ok(bytes)
     }
 
     pub fn read_frame(&mut self) -> Result<Frame, AuditError> {
         let start = self.hasher.count();
-        let create_error = |problem: String| AuditError::InvalidExport(format!("the frame at byte {start} {problem}"));
-        let length = u32::from_le_bytes(self.read_bytes(4)?.try_into().expect("4 bytes were read")) as usize;
+        let create_error = |problem: String| {
+            AuditError::InvalidExport(format!("the frame at byte {start} {problem}"))
+        };
+        let length =
+            u32::from_le_bytes(self.read_bytes(4)?.try_into().expect("4 bytes were read")) as usize;
         if length > MAX_FRAME_BYTES {
-            return Err(create_error(format!("was altered: size_bytes={length}, limit_bytes={MAX_FRAME_BYTES}")));
+            return Err(create_error(format!(
+                "was altered: size_bytes={length}, limit_bytes={MAX_FRAME_BYTES}"
+            )));
         }
         let compressed = self.read_bytes(length)?;
         if self.hasher.finalize() != self.read_bytes(blake3::OUT_LEN)?[..] {
@@ -110,7 +127,8 @@ impl<R: Read> FrameReader<R> {
         }
         let content = zstd::bulk::decompress(&compressed, MAX_FRAME_BYTES)
             .map_err(|error| create_error(format!("is malformed: {error}")))?;
-        let frame = decode_value(&content).map_err(|error| create_error(format!("has a {error}")))?;
+        let frame =
+            decode_value(&content).map_err(|error| create_error(format!("has a {error}")))?;
         if matches!(frame, Frame::End { .. }) && self.reader.read(&mut [0])? > 0 {
             return Err(create_error("is the last, and other bytes follow it".into()));
         }

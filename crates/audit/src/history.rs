@@ -29,7 +29,11 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 
 impl WorkloadSource {
     pub async fn open(client: &Client, app: &str, key: &str) -> Result<Self, Error> {
-        Ok(Self { client: client.clone(), app: client.find_application(app).await?, key: key.into() })
+        Ok(Self {
+            client: client.clone(),
+            app: client.find_application(app).await?,
+            key: key.into(),
+        })
     }
 
     /// Counts the inputs stamped at or before `time`, or before the audit horizon for `None`.
@@ -61,7 +65,8 @@ impl WorkloadSource {
             match attempt().await {
                 Err(AuditError::Cluster(Error::Trimmed { .. })) => {}
                 // Trimmed outputs are omitted from a read, which then looks like a mismatch.
-                Err(AuditError::Mismatch { offset, .. }) if offset < self.count_inputs(None).await? => {}
+                Err(AuditError::Mismatch { offset, .. })
+                    if offset < self.count_inputs(None).await? => {}
                 result => return result,
             }
         }
@@ -84,7 +89,11 @@ pub struct History {
 
 impl History {
     /// Resolves `period`, after waiting until the inputs before its times are processed.
-    pub async fn open(auditor: &Auditor, source: &WorkloadSource, period: Period) -> Result<Self, AuditError> {
+    pub async fn open(
+        auditor: &Auditor,
+        source: &WorkloadSource,
+        period: Period,
+    ) -> Result<Self, AuditError> {
         let count_inputs = async |point| match point {
             StatePoint::Time(time) => source.count_inputs(Some(time)).await.map(Some),
             _ => Ok(None),
@@ -92,17 +101,23 @@ impl History {
         // The latest state is always inside the horizon, and reading it needs no commit.
         let is_latest = (period.from, period.to) == (StatePoint::Latest, StatePoint::Latest);
         let (horizon_offset, from_count, to_count) = tokio::try_join!(
-            async { if is_latest { Ok(InputOffset(u64::MAX)) } else { source.count_inputs(None).await } },
+            async {
+                if is_latest { Ok(InputOffset(u64::MAX)) } else { source.count_inputs(None).await }
+            },
             count_inputs(period.from),
-            async { if period.to == period.from { Ok(None) } else { count_inputs(period.to).await } },
+            async {
+                if period.to == period.from { Ok(None) } else { count_inputs(period.to).await }
+            },
         )?;
         let to_count = if period.to == period.from { from_count } else { to_count };
 
         let required = from_count.max(to_count).unwrap_or_default();
-        let (deadline, mut poll_interval) = (Instant::now() + PROCESSING_TIMEOUT, Duration::from_millis(1));
+        let (deadline, mut poll_interval) =
+            (Instant::now() + PROCESSING_TIMEOUT, Duration::from_millis(1));
         let info = loop {
             let info = source.client.describe_workload(source.app, &source.key).await?;
-            let processed = info.as_ref().map(|info| info.position.next_input_offset).unwrap_or_default();
+            let processed =
+                info.as_ref().map(|info| info.position.next_input_offset).unwrap_or_default();
             if processed >= required {
                 break info;
             } else if Instant::now() >= deadline {
@@ -117,7 +132,9 @@ impl History {
             (Some(info), _) => (info.position, info.initial_deployment, info.boundaries),
             (None, Some(latest)) => (Position::new_initial(latest), latest.id, Vec::new()),
             (None, None) => {
-                return Err(Error::Unavailable("the application is still being deployed".into()).into());
+                return Err(
+                    Error::Unavailable("the application is still being deployed".into()).into()
+                );
             }
         };
 
@@ -137,11 +154,24 @@ impl History {
         };
         let range = resolve_point(period.from, from_count)?..resolve_point(period.to, to_count)?;
         if range.start > range.end {
-            let message = format!("the period ends before it starts: from_offset={}, to_offset={}", range.start, range.end);
+            let message = format!(
+                "the period ends before it starts: from_offset={}, to_offset={}",
+                range.start, range.end
+            );
             return Err(Error::InvalidRequest(message).into());
         }
-        let (auditor, source, first_offset) = (auditor.clone(), source.clone(), first.min(range.start));
-        Ok(Self { auditor, source, range, first_offset, committed, boundaries, initial_deployment, deployments })
+        let (auditor, source, first_offset) =
+            (auditor.clone(), source.clone(), first.min(range.start));
+        Ok(Self {
+            auditor,
+            source,
+            range,
+            first_offset,
+            committed,
+            boundaries,
+            initial_deployment,
+            deployments,
+        })
     }
 
     pub async fn load_program(&self, id: DeploymentId) -> Result<LoadedProgram, AuditError> {
@@ -158,7 +188,10 @@ impl History {
         SpanReader::new(self.source.clone(), range, options)
     }
 
-    async fn restore_workload(&self, snapshot: Option<SnapshotRecord>) -> Result<Workload, AuditError> {
+    async fn restore_workload(
+        &self,
+        snapshot: Option<SnapshotRecord>,
+    ) -> Result<Workload, AuditError> {
         let Some(SnapshotRecord { manifest, chunk_offsets, .. }) = snapshot else {
             let program = self.load_program(self.initial_deployment).await?.program;
             return self.auditor.run_job(move || Ok(Workload::new(&program)?)).await;
@@ -167,9 +200,9 @@ impl History {
         let reads = stream::iter(chunk_offsets).map(|offset| self.source.read_chunk(offset));
         let chunks: Vec<Bytes> = reads.buffered(CONCURRENT_CHUNK_READS).try_collect().await?;
         let restore = move || match Workload::restore(&program, &manifest, &chunks) {
-            Err(error @ (RuntimeError::InvalidSnapshot(_) | RuntimeError::ModuleMismatch { .. })) => {
-                Err(create_mismatch(manifest.position.next_input_offset, error.to_string()))
-            }
+            Err(
+                error @ (RuntimeError::InvalidSnapshot(_) | RuntimeError::ModuleMismatch { .. }),
+            ) => Err(create_mismatch(manifest.position.next_input_offset, error.to_string())),
             result => Ok(result?),
         };
         self.auditor.run_job(restore).await
@@ -178,14 +211,20 @@ impl History {
     /// Returns a replay at `range.start` that has the migrations up to `range.end`.
     pub async fn start_replay(&self) -> Result<Replay, AuditError> {
         let offset = self.range.start;
-        let snapshot = self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
-        let start = snapshot.as_ref().map(|found| found.manifest.position.next_input_offset).unwrap_or_default();
+        let snapshot =
+            self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
+        let start = snapshot
+            .as_ref()
+            .map(|found| found.manifest.position.next_input_offset)
+            .unwrap_or_default();
         let mut reader = self.create_reader(start..offset, false);
         reader.fill_pipeline().await?;
 
         let mut migrations = VecDeque::new();
         for Boundary { deployment, input_offset, verdict } in self.boundaries.clone() {
-            if let Some(verdict) = verdict.filter(|_| (start..self.range.end).contains(&input_offset)) {
+            if let Some(verdict) =
+                verdict.filter(|_| (start..self.range.end).contains(&input_offset))
+            {
                 let target = self.load_program(deployment).await?.program;
                 migrations.push_back(PendingMigration { input_offset, target, verdict });
             }
@@ -203,7 +242,8 @@ impl History {
     ) -> Result<Replay, AuditError> {
         while let Some(span) = reader.read_span().await? {
             let start = replay.get_offset();
-            replay = self.auditor.run_job(move || replay.replay_span(&span).map(|()| replay)).await?;
+            replay =
+                self.auditor.run_job(move || replay.replay_span(&span).map(|()| replay)).await?;
             report_progress(replay.get_offset().0 - start.0);
         }
         self.check_committed_position(&replay)?;

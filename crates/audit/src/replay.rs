@@ -43,7 +43,8 @@ pub fn visit_inputs<'a>(
     let mut remaining = &outputs[..];
     for input in span.inputs.iter() {
         let input = input.map_err(Error::from)?;
-        let count = remaining.iter().take_while(|output| output.input_offset == input.offset).count();
+        let count =
+            remaining.iter().take_while(|output| output.input_offset == input.offset).count();
         let committed;
         (committed, remaining) = remaining.split_at(count);
         if !visit(&input, span.outputs.is_some().then_some(committed))? {
@@ -51,7 +52,10 @@ pub fn visit_inputs<'a>(
         }
     }
     match remaining.first() {
-        Some(output) => Err(create_mismatch(output.input_offset, format!("output {} is out of order", output.offset))),
+        Some(output) => Err(create_mismatch(
+            output.input_offset,
+            format!("output {} is out of order", output.offset),
+        )),
         None => Ok(()),
     }
 }
@@ -69,12 +73,14 @@ impl Replay {
     #[inline]
     pub fn run_migrations(&mut self) -> Result<Vec<MigrationReport>, AuditError> {
         let (offset, mut reports) = (self.get_offset(), Vec::new());
-        while let Some(migration) = self.migrations.pop_front_if(|next| next.input_offset == offset) {
+        while let Some(migration) = self.migrations.pop_front_if(|next| next.input_offset == offset)
+        {
             let (deployment, committed) = (migration.target.get_deployment().id, migration.verdict);
             let replayed = self.workload.migrate_to(&migration.target)?;
             if replayed != committed {
-                let description =
-                    format!("migration to deployment {deployment}: committed={committed:?}, replayed={replayed:?}");
+                let description = format!(
+                    "migration to deployment {deployment}: committed={committed:?}, replayed={replayed:?}"
+                );
                 return Err(create_mismatch(offset, description));
             }
             reports.push(MigrationReport { deployment, failure: get_failure(replayed) });
@@ -98,10 +104,17 @@ impl Replay {
         let outcome = self.workload.apply_input(input, 0, &mut self.outputs)?;
         let Some(committed) = committed else { return Ok(outcome) };
         let description = if committed.len() != outcome.output_count as usize {
-            format!("committed_output_count={}, replayed_output_count={}", committed.len(), outcome.output_count)
+            format!(
+                "committed_output_count={}, replayed_output_count={}",
+                committed.len(),
+                outcome.output_count
+            )
         } else if !self.has_outputs(committed) {
             format!("the outputs from offset {} differ", before.output_tail)
-        } else if (0..).zip(committed).any(|(index, output)| output.offset != before.output_tail + index) {
+        } else if (0..)
+            .zip(committed)
+            .any(|(index, output)| output.offset != before.output_tail + index)
+        {
             format!("the committed outputs are not numbered from {}", before.output_tail)
         } else if let Some(check) = committed.last().and_then(|output| output.chain_check)
             && check != self.workload.get_position().chain_hash.get_prefix()
@@ -125,8 +138,8 @@ impl Replay {
 
     /// Returns the encoded size of the outputs of the last input.
     pub fn get_output_bytes(&self) -> usize {
- self.outputs.len()
- }
+        self.outputs.len()
+    }
 
     /// Returns the outputs of the last input.
     pub fn list_outputs(&self) -> Vec<Output> {
@@ -142,7 +155,8 @@ impl Replay {
         self.check_position(&snapshot.position, "the snapshot")?;
         let (stored, replayed) = (snapshot.state_digest, self.workload.compute_state_digest());
         if stored != replayed {
-            let description = format!("the snapshot's state_digest={stored}, replayed_digest={replayed}");
+            let description =
+                format!("the snapshot's state_digest={stored}, replayed_digest={replayed}");
             return Err(create_mismatch(self.get_offset(), description));
         }
         self.snapshot_count += 1;
@@ -154,7 +168,10 @@ impl Replay {
         if replayed == *expected {
             return Ok(());
         }
-        Err(create_mismatch(self.get_offset(), format!("{origin} has {expected:?}, and the replay has {replayed:?}")))
+        Err(create_mismatch(
+            self.get_offset(),
+            format!("{origin} has {expected:?}, and the replay has {replayed:?}"),
+        ))
     }
 }
 

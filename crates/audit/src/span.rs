@@ -42,11 +42,17 @@ pub fn create_response_error() -> Error {
 }
 
 impl WorkloadSource {
-    pub fn send_query(&self, query: WorkloadQuery) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
+    pub fn send_query(
+        &self,
+        query: WorkloadQuery,
+    ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
         self.client.read_workload(self.app, &self.key, query)
     }
 
-    pub async fn find_snapshot(&self, query: WorkloadQuery) -> Result<Option<SnapshotRecord>, Error> {
+    pub async fn find_snapshot(
+        &self,
+        query: WorkloadQuery,
+    ) -> Result<Option<SnapshotRecord>, Error> {
         match self.send_query(query).await? {
             ShardResponse::Snapshot(snapshot) => Ok(snapshot),
             _ => Err(create_response_error()),
@@ -71,7 +77,8 @@ impl WorkloadSource {
             for output in page.iter() {
                 let output = output?;
                 let input = output.input_offset.0;
-                let is_full = outputs.get_size_bytes() > MAX_SPAN_OUTPUT_BYTES && input > previous_input;
+                let is_full =
+                    outputs.get_size_bytes() > MAX_SPAN_OUTPUT_BYTES && input > previous_input;
                 if input >= range.end || is_full {
                     return Ok((outputs, input.min(range.end)));
                 }
@@ -82,30 +89,46 @@ impl WorkloadSource {
                 return Ok((outputs, range.end));
             }
             limit = limit.saturating_mul(2);
-            page = self.client.read_outputs(self.app, &self.key, next_offset, limit, Duration::ZERO).await?;
+            page = self
+                .client
+                .read_outputs(self.app, &self.key, next_offset, limit, Duration::ZERO)
+                .await?;
         }
     }
 
     /// Reads a non-empty prefix of `range`, with its outputs if `output_tail` is given.
-    async fn read_span(self, range: Range<u64>, output_tail: Option<OutputOffset>) -> Result<(Span, u64), Error> {
+    async fn read_span(
+        self,
+        range: Range<u64>,
+        output_tail: Option<OutputOffset>,
+    ) -> Result<(Span, u64), Error> {
         let (from, limit) = (InputOffset(range.start), (range.end - range.start) as u32);
         let read_outputs = async {
             let Some(output_tail) = output_tail else { return Ok((None, range.end)) };
             let (outputs, end) = self.read_outputs(range.clone(), output_tail).await?;
             Ok((Some(outputs), end))
         };
-        let (mut inputs, (mut outputs, output_end)) =
-            tokio::try_join!(self.client.read_inputs(self.app, &self.key, from, limit), read_outputs)?;
-        let last_input = inputs.iter().last().ok_or_else(|| Error::NotFound(format!("input {from}")))??;
+        let (mut inputs, (mut outputs, output_end)) = tokio::try_join!(
+            self.client.read_inputs(self.app, &self.key, from, limit),
+            read_outputs
+        )?;
+        let last_input =
+            inputs.iter().last().ok_or_else(|| Error::NotFound(format!("input {from}")))??;
         let input_end = last_input.offset.0 + 1;
         if output_end < input_end {
             let mut prefix = InputBatch::default();
-            inputs.iter().flatten().filter(|input| input.offset.0 < output_end).for_each(|input| prefix.push(&input));
+            inputs
+                .iter()
+                .flatten()
+                .filter(|input| input.offset.0 < output_end)
+                .for_each(|input| prefix.push(&input));
             inputs = prefix;
         } else if let Some(outputs) = outputs.as_mut().filter(|_| input_end < output_end) {
             let mut prefix = OutputBatch::default();
             let records = outputs.iter().flatten();
-            records.filter(|output| output.input_offset.0 < input_end).for_each(|output| prefix.push(&output));
+            records
+                .filter(|output| output.input_offset.0 < input_end)
+                .for_each(|output| prefix.push(&output));
             *outputs = prefix;
         }
         Ok((Span { inputs, outputs, snapshot: None }, input_end.min(output_end)))
@@ -152,7 +175,10 @@ impl SpanReader {
 
     fn request_span(&self, range: Range<u64>, snapshot: Option<SnapshotManifest>) -> PendingSpan {
         let is_compared = range.start >= self.options.first_compared_offset.0;
-        let read = self.source.clone().read_span(range.clone(), is_compared.then_some(self.options.output_tail));
+        let read = self
+            .source
+            .clone()
+            .read_span(range.clone(), is_compared.then_some(self.options.output_tail));
         PendingSpan { range, snapshot, task: tokio::spawn(read) }
     }
 
@@ -162,13 +188,19 @@ impl SpanReader {
             let start = self.unrequested.start;
             if self.next_snapshot.is_none() {
                 let query = WorkloadQuery::SnapshotAtOrAfter { offset: InputOffset(start + 1) };
-                self.next_snapshot = Some(self.source.find_snapshot(query).await?.map(|found| found.manifest));
+                self.next_snapshot =
+                    Some(self.source.find_snapshot(query).await?.map(|found| found.manifest));
             }
-            let snapshot_offset =
-                self.next_snapshot.iter().flatten().next().map(|next| next.position.next_input_offset.0);
+            let snapshot_offset = self
+                .next_snapshot
+                .iter()
+                .flatten()
+                .next()
+                .map(|next| next.position.next_input_offset.0);
             let boundaries = [self.options.first_compared_offset.0, start + self.span_input_count];
             let boundaries = boundaries.into_iter().chain(snapshot_offset);
-            let end = boundaries.filter(|&offset| offset > start).fold(self.unrequested.end, u64::min);
+            let end =
+                boundaries.filter(|&offset| offset > start).fold(self.unrequested.end, u64::min);
             let snapshot = self.next_snapshot.take_if(|_| snapshot_offset == Some(end)).flatten();
             self.pending.push_back(self.request_span(start..end, snapshot));
             self.unrequested.start = end;
@@ -182,9 +214,11 @@ impl SpanReader {
         let Some(PendingSpan { range, snapshot, task }) = self.pending.pop_front() else {
             return Ok(None);
         };
-        let (mut span, end) = task.await.map_err(|error| Error::Unavailable(error.to_string()))??;
+        let (mut span, end) =
+            task.await.map_err(|error| Error::Unavailable(error.to_string()))??;
         let input_bytes = span.inputs.get_size_bytes() as u64;
-        self.span_input_count = (TARGET_SPAN_BYTES * (end - range.start) / input_bytes).clamp(1, MAX_SPAN_INPUTS);
+        self.span_input_count =
+            (TARGET_SPAN_BYTES * (end - range.start) / input_bytes).clamp(1, MAX_SPAN_INPUTS);
         if end < range.end {
             self.pending.push_front(self.request_span(end..range.end, snapshot));
         } else {

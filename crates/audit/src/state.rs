@@ -11,7 +11,10 @@ use crate::{
 
 impl StateReport {
     /// Runs the guest's `query` on the current state of `workload`. Blocks.
-    pub fn from_workload(workload: &mut Workload, query_argument: &[u8]) -> Result<Self, AuditError> {
+    pub fn from_workload(
+        workload: &mut Workload,
+        query_argument: &[u8],
+    ) -> Result<Self, AuditError> {
         let state = match workload.run_query(query_argument) {
             Ok(json) => Some(serde_json::from_slice::<Box<RawValue>>(&json).map_err(|error| {
                 AuditError::QueryFailed { reason: format!("its result is not JSON: {error}") }
@@ -47,7 +50,8 @@ impl Auditor {
         let source = WorkloadSource::open(client, app, key).await?;
         let period = Period { from: point, to: point };
         let attempt = || async { History::open(self, &source, period).await?.start_replay().await };
-        let (mut replay, argument) = (source.retry_after_trim(attempt).await?, query_argument.to_vec());
+        let (mut replay, argument) =
+            (source.retry_after_trim(attempt).await?, query_argument.to_vec());
         self.run_job(move || StateReport::from_workload(&mut replay.workload, &argument)).await
     }
 
@@ -66,14 +70,17 @@ impl Auditor {
         let reports = source.list_deployments().await?.into_iter().map(|deployment| {
             let mut boundaries = info.iter().flat_map(|info| &info.boundaries);
             let boundary = boundaries.find(|boundary| boundary.deployment == deployment.id);
-            let is_initial = info.as_ref().is_some_and(|info| info.initial_deployment == deployment.id);
+            let is_initial =
+                info.as_ref().is_some_and(|info| info.initial_deployment == deployment.id);
             DeploymentReport {
                 id: deployment.id,
                 created_at: deployment.created_at,
                 module_hash: deployment.module_hash,
                 source_hash: deployment.source_hash,
                 limits: deployment.limits,
-                input_offset: boundary.map(|found| found.input_offset).or(is_initial.then(Default::default)),
+                input_offset: boundary
+                    .map(|found| found.input_offset)
+                    .or(is_initial.then(Default::default)),
                 migration_failure: boundary.and_then(|found| get_failure(found.verdict.clone()?)),
             }
         });

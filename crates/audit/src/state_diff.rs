@@ -10,11 +10,17 @@ pub fn list_changes(before: &Value, after: &Value) -> Vec<StateChange> {
     changes
 }
 
-fn append_changes(path: &str, before: Option<&Value>, after: Option<&Value>, changes: &mut Vec<StateChange>) {
+fn append_changes(
+    path: &str,
+    before: Option<&Value>,
+    after: Option<&Value>,
+    changes: &mut Vec<StateChange>,
+) {
     match (before, after) {
         _ if before == after => {}
         (Some(Value::Object(before)), Some(Value::Object(after))) => {
-            for name in before.keys().chain(after.keys().filter(|name| !before.contains_key(*name))) {
+            for name in before.keys().chain(after.keys().filter(|name| !before.contains_key(*name)))
+            {
                 if before.get(name) != after.get(name) {
                     let path = format!("{path}/{}", name.replace('~', "~0").replace('/', "~1"));
                     append_changes(&path, before.get(name), after.get(name), changes);
@@ -25,14 +31,24 @@ fn append_changes(path: &str, before: Option<&Value>, after: Option<&Value>, cha
         (Some(Value::Array(before)), Some(Value::Array(after))) => {
             let pairs = before.iter().rev().zip(after.iter().rev());
             let suffix_length = pairs.take_while(|(before, after)| before == after).count();
-            let [before, after] = [before, after].map(|array| &array[..array.len() - suffix_length]);
+            let [before, after] =
+                [before, after].map(|array| &array[..array.len() - suffix_length]);
             for index in 0..before.len().max(after.len()) {
                 if before.get(index) != after.get(index) {
-                    append_changes(&format!("{path}/{index}"), before.get(index), after.get(index), changes);
+                    append_changes(
+                        &format!("{path}/{index}"),
+                        before.get(index),
+                        after.get(index),
+                        changes,
+                    );
                 }
             }
         }
-        _ => changes.push(StateChange { path: path.into(), before: before.cloned(), after: after.cloned() }),
+        _ => changes.push(StateChange {
+            path: path.into(),
+            before: before.cloned(),
+            after: after.cloned(),
+        }),
     }
 }
 

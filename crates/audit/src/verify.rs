@@ -4,7 +4,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{AppId, Error};
 
-use crate::{AuditError, Auditor, Mismatch, Period, Verification, history::History, span::WorkloadSource};
+use crate::{
+    AuditError, Auditor, Mismatch, Period, Verification, history::History, span::WorkloadSource,
+};
 
 pub(crate) const CONCURRENT_WORKLOADS: usize = 16;
 
@@ -22,7 +24,9 @@ impl Auditor {
         let app = client.find_application(app).await?;
         let keys = match key {
             Some(key) => vec![check_key(client, app, key).await?],
-            None => client.list_workloads(app, "").await?.into_iter().map(|info| info.key).collect(),
+            None => {
+                client.list_workloads(app, "").await?.into_iter().map(|info| info.key).collect()
+            }
         };
         let report_progress = &report_progress;
         let verify_key = |key| async move {

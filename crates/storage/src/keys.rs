@@ -53,16 +53,22 @@ struct Filter {
 }
 
 impl Filter {
+    #[inline]
+    fn list_fingerprints(&self, bucket: usize) -> &[[u8; 2]] {
+        let ends = self.bucket_ends.as_flattened();
+        let start = bucket.checked_sub(1).map_or(0, |previous| ends[previous]);
+        self.fingerprints
+            .as_chunks()
+            .0
+            .get(start as usize..ends[bucket] as usize)
+            .unwrap_or_default()
+    }
+
     /// Returns the page that can hold `hash`.
     #[inline]
     fn find_page(&self, bucket: usize, hash: u128) -> Option<BlockHandle> {
-        let ends = self.bucket_ends.as_flattened();
-        let start = bucket.checked_sub(1).map_or(0, |previous| ends[previous]);
-        let fingerprints =
-            self.fingerprints.as_chunks().0.get(start as usize..ends[bucket] as usize)?;
-        fingerprints
-            .contains(&compute_fingerprint(hash))
-            .then(|| self.pages[bucket / BUCKETS_PER_PAGE])
+        let is_candidate = self.list_fingerprints(bucket).contains(&compute_fingerprint(hash));
+        is_candidate.then(|| self.pages[bucket / BUCKETS_PER_PAGE])
     }
 }
 
@@ -185,6 +191,19 @@ impl KeyRun {
             )
         })?;
         Ok(Self { file, root, key_count, extent, partitions: Arc::new(partitions.into()) })
+    }
+
+    /// Loads the cache lines that `find_key` needs in each of `runs`. This loop has no branch that
+    /// depends on a fingerprint, so the cache misses of the runs overlap.
+    pub fn preload_buckets(runs: &[Self], hash: u128) {
+        let load_bucket = |run: &Self| {
+            let partitions = run.partitions.get()?;
+            let bucket = compute_bucket(hash, partitions.len());
+            let (filter, _) = partitions.get(bucket / BUCKETS_PER_PARTITION)?.filter.get()?;
+            let fingerprints = filter.list_fingerprints(bucket % BUCKETS_PER_PARTITION);
+            Some(fingerprints.first()?[0] ^ fingerprints.last()?[1])
+        };
+        std::hint::black_box(runs.iter().filter_map(load_bucket).fold(0, u8::wrapping_add));
     }
 
     pub fn find_key(&self, hash: u128) -> Result<Option<KeyRecord>, StorageError> {

@@ -17,13 +17,16 @@ static RUNTIME: LazyLock<Runtime> =
 
 /// Returns an export of three inputs of the counter, after `edit_span` changes its span.
 fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
-    let prepared = RUNTIME.prepare_module(tailfold_example_modules::COUNTER, &GuestLimits::default()).unwrap();
+    let prepared =
+        RUNTIME.prepare_module(tailfold_example_modules::COUNTER, &GuestLimits::default()).unwrap();
     let deployment = prepared.create_deployment(DeploymentId(1), GuestLimits::default());
-    let mut workload = Workload::new(&RUNTIME.load_program(&deployment, &prepared.bytes).unwrap()).unwrap();
+    let mut workload =
+        Workload::new(&RUNTIME.load_program(&deployment, &prepared.bytes).unwrap()).unwrap();
     let snapshot = workload.capture_snapshot().encode();
     let (mut inputs, mut outputs) = (InputBatch::default(), OutputBatch::default());
     for offset in 0..3 {
-        let input = InputRecord { offset: InputOffset(offset), timestamp: Timestamp(9), data: b"data" };
+        let input =
+            InputRecord { offset: InputOffset(offset), timestamp: Timestamp(9), data: b"data" };
         let mut encoded = Vec::new();
         workload.apply_input(&input, 0, &mut encoded).unwrap();
         inputs.push(&input);
@@ -42,7 +45,12 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
     let mut file = Vec::new();
     let mut writer = FrameWriter::new(&mut file);
     for frame in [
-        Frame::Header { app: "a".into(), key: "k".into(), snapshot: snapshot.manifest, boundaries: Vec::new() },
+        Frame::Header {
+            app: "a".into(),
+            key: "k".into(),
+            snapshot: snapshot.manifest,
+            boundaries: Vec::new(),
+        },
         Frame::Module { deployment, module: prepared.bytes },
         Frame::Chunk(snapshot.chunks[0].clone()),
         Frame::Span(span),
@@ -58,7 +66,8 @@ fn reports_every_altered_missing_or_added_byte() {
     let file = build_export(|_| {});
     let report = verify_export(&RUNTIME, &file[..]).unwrap();
     assert_eq!((report.to_offset.0, report.output_count, report.snapshot_count), (3, 3, 1));
-    let is_reported = |file: &[u8]| matches!(verify_export(&RUNTIME, file), Err(AuditError::InvalidExport(_)));
+    let is_reported =
+        |file: &[u8]| matches!(verify_export(&RUNTIME, file), Err(AuditError::InvalidExport(_)));
     for index in 0..file.len() {
         let mut altered = file.clone();
         altered[index] ^= 1 << (index % 8);
@@ -73,10 +82,19 @@ fn reports_an_edit_whose_checksums_were_recomputed() {
     let cases: [(Edit, &str); 6] = [
         (|span| span.inputs.0[3] ^= 1, "input 1: the chain hash differs"),
         (|span| *span.inputs.0.last_mut().unwrap() ^= 1, "input 3: the snapshot has"),
-        (|span| span.outputs.as_mut().unwrap().0[10] ^= 1, "input 0: the outputs from offset 0 differ"),
-        (|span| span.outputs.as_mut().unwrap().0[0] ^= 1, "input 0: the committed outputs are not numbered"),
+        (
+            |span| span.outputs.as_mut().unwrap().0[10] ^= 1,
+            "input 0: the outputs from offset 0 differ",
+        ),
+        (
+            |span| span.outputs.as_mut().unwrap().0[0] ^= 1,
+            "input 0: the committed outputs are not numbered",
+        ),
         (|span| span.outputs.as_mut().unwrap().0.clear(), "input 0: committed_output_count=0"),
-        (|span| span.snapshot.as_mut().unwrap().state_digest.0[0] ^= 1, "input 3: the snapshot's state_digest"),
+        (
+            |span| span.snapshot.as_mut().unwrap().state_digest.0[0] ^= 1,
+            "input 3: the snapshot's state_digest",
+        ),
     ];
     for (edit_span, expected) in cases {
         let error = verify_export(&RUNTIME, &build_export(edit_span)[..]).unwrap_err().to_string();

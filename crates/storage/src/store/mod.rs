@@ -38,6 +38,7 @@ use self::{flush::SealedMemtable, jobs::Scheduler, scrub::Scrubber};
 use crate::{
     Checkpoint, KeyRecord, StorageError,
     file::Directory,
+    keys::KeyRun,
     manifest::{Manifest, Times},
     memtable::Memtable,
     record::{RecordId, Stream},
@@ -131,6 +132,7 @@ impl GroupStore {
         not_before: Timestamp,
     ) -> Result<Option<KeyRecord>, StorageError> {
         let not_before = not_before.max(self.times.key_expiry);
+        KeyRun::preload_buckets(&self.manifest.key_runs, hash);
         let mut found =
             self.list_memtables().rev().find_map(|memtable| memtable.keys.get(&hash).copied());
         let mut runs =
