@@ -14,7 +14,9 @@ use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{LocalCluster, LocalOptions, Signal};
-use tailfold_protocol::{AppId, NodeId, Role, deployment::GuestLimits};
+use tailfold_protocol::{
+    AppId, NodeId, Role, archive::ArchiveConfig, cluster::NodeInfo, deployment::GuestLimits,
+};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
 use tokio::task::block_in_place;
@@ -123,7 +125,7 @@ impl ManagedCluster {
                     || (server.role, client.role) == (Role::Agent, Role::Log);
                 requirements.has_proxies && is_dialed && **server != client
             });
-            let add_proxy = |(server, info): (&NodeId, &tailfold_protocol::cluster::NodeInfo)| {
+            let add_proxy = |(server, info): (&NodeId, &NodeInfo)| {
                 Ok((*server, network.add_proxy(client, *server, info.address.clone())?.to_string()))
             };
             servers.map(add_proxy).collect::<anyhow::Result<_>>()
@@ -307,6 +309,12 @@ impl ClusterOptions {
         settings.lane_count = self.lanes.unwrap_or(settings.lane_count);
         settings.retention.audit_horizon =
             self.audit_horizon.unwrap_or(settings.retention.audit_horizon);
+        settings.archive = self.archive_url.clone().map(|url| ArchiveConfig {
+            url,
+            endpoint: self.archive_endpoint.clone(),
+            region: None,
+            after_seconds: Some(60),
+        });
         local
     }
 }

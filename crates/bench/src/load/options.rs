@@ -180,6 +180,12 @@ pub struct ClusterOptions {
     /// A short horizon makes the log trim during the run [default: 400d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with_all = ["read_back", "catch_up"])]
     pub audit_horizon: Option<Duration>,
+    /// Move segments older than a minute to this object store, such as file:///DIRECTORY
+    #[arg(long, value_name = "URL")]
+    pub archive_url: Option<String>,
+    /// The S3-compatible server of `--archive-url`
+    #[arg(long, value_name = "URL", requires = "archive_url")]
+    pub archive_endpoint: Option<String>,
     /// Sets a value in every node's configuration, such as dispatch.takeover_policy=lease_only
     #[arg(long, value_name = "SECTION.NAME=VALUE", value_parser = parse_tuning)]
     pub tuning: Vec<Tuning>,

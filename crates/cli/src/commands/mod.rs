@@ -140,10 +140,19 @@ fn block_on_pool(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::R
     runtime.context("cannot start the async runtime")?.block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (sender, interruption) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            let _ = sender.send(tokio::select! {
+                _ = interrupt.recv() => "SIGINT",
+                _ = terminate.recv() => "SIGTERM",
+            });
+            // The command can be blocked in a wait for its nodes, which die with this process.
+            tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+            std::process::exit(1);
+        });
         tokio::select! {
             result = command => result,
-            _ = interrupt.recv() => anyhow::bail!("interrupted by SIGINT"),
-            _ = terminate.recv() => anyhow::bail!("interrupted by SIGTERM"),
+            name = interruption => anyhow::bail!("interrupted by {}", name?),
         }
     })
 }

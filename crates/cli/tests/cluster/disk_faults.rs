@@ -13,7 +13,7 @@ use tailfold_bench::{
     cluster::DiskFault,
     history::event::{AppendResult, Event, Observation},
 };
-use tailfold_protocol::{NodeId, Role};
+use tailfold_protocol::{NodeId, Role, access::Grant};
 
 use crate::{
     scenario::{Scenario, run_scenario},
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Makes the log nodes write segments within the first seconds.
-const SMALL_SEGMENTS: &str = "--tuning store.seal_size_bytes=16384";
+pub const SMALL_SEGMENTS: &str = "--tuning store.seal_size_bytes=16384";
 
 /// Copies the data directory of `node` while it is down, and returns the copy's path.
 async fn take_disk_image(scenario: &Scenario<'_>, node: NodeId) -> anyhow::Result<PathBuf> {
@@ -35,7 +35,11 @@ async fn take_disk_image(scenario: &Scenario<'_>, node: NodeId) -> anyhow::Resul
 }
 
 /// Kills `node` and starts it on `image`, or on an empty directory.
-fn replace_disk(scenario: &Scenario<'_>, node: NodeId, image: Option<&Path>) -> anyhow::Result<()> {
+pub fn replace_disk(
+    scenario: &Scenario<'_>,
+    node: NodeId,
+    image: Option<&Path>,
+) -> anyhow::Result<()> {
     let directory = scenario.cluster.get_data_directory(node)?;
     scenario.cluster.kill_nodes(&[node])?;
     fs::remove_dir_all(&directory)?;
@@ -130,6 +134,8 @@ async fn run_with_reverted_majority(is_disk_empty: bool) -> anyhow::Result<()> {
         let [current, reverted, lagging] = scenario.list_log_nodes().await?;
         let image = take_disk_image(scenario, reverted).await?;
         scenario.isolate_nodes(&[lagging]);
+        // The image must be out of date in the metadata group too.
+        scenario.recorder.client.create_token(Grant::new_admin("recent"), None).await?;
         scenario.wait_for_progress().await?;
         scenario
             .run_outage(async || {

@@ -9,6 +9,7 @@ mod log_faults;
 mod membership;
 mod native_access;
 mod overload;
+mod random_faults;
 mod scenario;
 mod startup;
 mod support;

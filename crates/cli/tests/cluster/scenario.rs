@@ -135,7 +135,7 @@ impl Scenario<'_> {
                         first_saved.entry(&event.key).or_insert(*offset);
                     }
                     Observation::Delivery { output } => {
-                        drop(last_delivered.insert(&event.key, output.input_offset))
+                        last_delivered.insert(&event.key, output.input_offset);
                     }
                     _ => {}
                 }
