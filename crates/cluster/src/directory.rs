@@ -16,7 +16,7 @@ use tailfold_protocol::{
     NodeId, Role,
     access::Grant,
     archive::ArchiveConfig,
-    cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
+    cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
 };
 use tailfold_transport::{
@@ -239,17 +239,9 @@ fn build_cluster_map(
         let (address, zone) = (node.advertised_address.clone(), node.zone.clone());
         (node.id, NodeInfo { address, zone, is_draining: false })
     };
-    let mut map = ClusterMap {
-        version: 1,
-        lane_count: u32::from(lane_count).min(shard_count) as u16,
-        replica_count,
-        retention,
-        nodes: nodes.iter().map(describe_node).collect(),
-        shards: Vec::new(),
-        metadata_group: GroupPlacement { replicas: Vec::new() },
-        applications: Vec::new(),
-        tokens: BTreeMap::new(),
-    };
+    let lane_count = u32::from(lane_count).min(shard_count) as u16;
+    let mut map = ClusterMap::new(lane_count, replica_count, retention);
+    map.nodes = nodes.iter().map(describe_node).collect();
     assign_initial_placements(&mut map, shard_count);
     Ok(map)
 }

@@ -65,6 +65,21 @@ pub struct Application {
 }
 
 impl ClusterMap {
+    /// Returns the first version of a map, without nodes or groups.
+    pub fn new(lane_count: u16, replica_count: u8, retention: Retention) -> Self {
+        Self {
+            version: 1,
+            lane_count,
+            replica_count,
+            retention,
+            nodes: BTreeMap::new(),
+            shards: Vec::new(),
+            metadata_group: GroupPlacement { replicas: Vec::new() },
+            applications: Vec::new(),
+            tokens: BTreeMap::new(),
+        }
+    }
+
     /// Returns the shard whose hash range contains the workload.
     #[inline]
     pub fn locate_shard(&self, app: AppId, key: &str) -> GroupId {

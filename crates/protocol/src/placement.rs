@@ -78,17 +78,8 @@ mod tests {
             let info = NodeInfo { address: String::new(), zone, is_draining: false };
             (NodeId::new(Role::Log, index), info)
         };
-        let mut map = ClusterMap {
-            version: 1,
-            lane_count: 4,
-            replica_count: 3,
-            retention: Default::default(),
-            nodes: (0..node_count).map(create_node).collect(),
-            shards: Vec::new(),
-            metadata_group: GroupPlacement { replicas: Vec::new() },
-            applications: Vec::new(),
-            tokens: BTreeMap::new(),
-        };
+        let mut map = ClusterMap::new(4, 3, Default::default());
+        map.nodes = (0..node_count).map(create_node).collect();
         assign_initial_placements(&mut map, 24);
         map
     }

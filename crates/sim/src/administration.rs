@@ -21,7 +21,7 @@ use crate::{
 const MAX_LOG_NODE_COUNT: usize = 6;
 
 impl Simulation {
-    fn build_change_request(&mut self, change: Change) -> Request {
+    pub fn build_change_request(&mut self, change: Change) -> Request {
         let change_id = self.world.scheduler.random.random();
         Request::Metadata(MetadataRequest::Change { change_id, actor: None, change })
     }

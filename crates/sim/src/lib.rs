@@ -14,6 +14,8 @@ mod check;
 mod faults;
 mod guest;
 mod profile;
+#[cfg(test)]
+mod replication_tests;
 mod scenarios;
 mod simulation;
 mod traffic;

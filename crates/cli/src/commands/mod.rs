@@ -12,6 +12,7 @@ mod dev;
 mod init;
 mod inspect;
 mod node;
+mod node_overrides;
 mod read;
 mod retention;
 mod serve;

@@ -2,14 +2,17 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tailfold_client::{Client, ClusterStatus};
 use tailfold_cluster::{ClusterDirectory, NodeSpec};
 use tailfold_protocol::{GroupId, NodeId, Role, metadata::Change};
 
-use super::init::finish_creation;
+use super::{
+    init::finish_creation,
+    node_overrides::{OverrideArguments, force_confirm, force_sole_voter},
+};
 use crate::{
     connection::ClusterArguments,
     node_address::{NodeAddress, VALUE_NAME},
@@ -64,15 +67,9 @@ enum Command {
     /// Set the number of replicas of each group
     SetReplicas { count: u8 },
     /// Make a log node's unconfirmed replicas trust their disk; this can lose saved inputs
-    ForceConfirm {
-        node: NodeId,
-        /// Only this shard [default: every unconfirmed replica on the node]
-        #[arg(long, value_name = "N")]
-        shard: Option<u32>,
-        /// Confirm that inputs saved after this disk's last write may be lost
-        #[arg(long)]
-        accept_data_loss: bool,
-    },
+    ForceConfirm(OverrideArguments),
+    /// Continue groups that lost their majority from one log node alone; this can lose saved inputs
+    ForceSoleVoter(OverrideArguments),
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -85,9 +82,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let nodes = add_nodes(&client, &directory, role, &addresses).await?;
             return finish_creation(&directory, nodes, output);
         }
-        Command::ForceConfirm { node, shard, accept_data_loss } => {
-            return force_confirm(&client, node, shard.map(GroupId), accept_data_loss, output)
-                .await;
+        Command::ForceConfirm(arguments) => return force_confirm(&client, arguments, output).await,
+        Command::ForceSoleVoter(arguments) => {
+            return force_sole_voter(&client, arguments, output).await;
         }
         Command::Drain { node, no_wait } => {
             let map =
@@ -253,38 +250,5 @@ async fn list_nodes(client: &Client, output: OutputArguments) -> anyhow::Result<
             ["NODE", "ADDRESS", "ZONE", "STATE", "GROUPS", "LEADS"],
             rows.iter().map(format_row),
         )
-    })
-}
-
-async fn force_confirm(
-    client: &Client,
-    node: NodeId,
-    shard: Option<GroupId>,
-    accept_data_loss: bool,
-    output: OutputArguments,
-) -> anyhow::Result<()> {
-    ensure!(node.role == Role::Log, "{node} is not a log node");
-    let status = client.fetch_log_node_status(node).await?;
-    let groups: Vec<_> = (status.lanes.iter().flat_map(|lane| &lane.replicas))
-        .filter(|replica| {
-            replica.unconfirmed_reason.is_some() && shard.is_none_or(|shard| shard == replica.group)
-        })
-        .map(|replica| replica.group)
-        .collect();
-    ensure!(!groups.is_empty(), "{node} has no matching unconfirmed replica");
-    ensure!(
-        accept_data_loss,
-        "{node} has {} unconfirmed replicas. If its disk is out of date, confirming them loses \
-         saved inputs. Restart the missing log nodes instead, or pass --accept-data-loss",
-        groups.len()
-    );
-    for group in &groups {
-        client
-            .force_confirm(node, *group)
-            .await
-            .with_context(|| format!("cannot confirm group {group}"))?;
-    }
-    output.print_result(&json!({ "confirmed_groups": groups }), |_| {
-        format!("Confirmed {} replicas on {node}.", groups.len())
     })
 }

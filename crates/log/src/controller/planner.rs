@@ -212,3 +212,7 @@ impl<'a> Planner<'a> {
         select_best_move(moves)
     }
 }
+
+#[cfg(test)]
+#[path = "planner_tests.rs"]
+mod tests;

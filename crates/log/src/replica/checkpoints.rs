@@ -53,9 +53,9 @@ impl CheckpointState {
         self.apply_failure.is_none() && self.installing.is_none()
     }
 
-    pub fn require_checkpoint(&mut self, index: LogIndex) {
+    pub fn require_checkpoint(&mut self, index: LogIndex, commit_index: LogIndex) {
         // An earlier index is kept: it converges even if the leader's log keeps moving.
-        if self.required_index <= self.sealed_index {
+        if self.required_index <= commit_index {
             self.required_index = index;
         }
     }

@@ -126,7 +126,7 @@ impl Replica {
             _ => false,
         };
         if !is_refused && let Some(index) = self.raft.handle_message(message) {
-            self.checkpoints.require_checkpoint(index);
+            self.checkpoints.require_checkpoint(index, self.raft.get_commit_index());
         }
     }
 

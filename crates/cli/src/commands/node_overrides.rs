@@ -1,0 +1,81 @@
+//! The `tailfold node` commands with which an operator overrides a safety rule of replication.
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tailfold_client::Client;
+use tailfold_protocol::{GroupId, NodeId, Role, replication::ReplicaStatus};
+
+use crate::output::OutputArguments;
+
+#[derive(clap::Args)]
+pub struct OverrideArguments {
+    node: NodeId,
+    /// Only this shard [default: every affected replica on the node]
+    #[arg(long, value_name = "N")]
+    shard: Option<u32>,
+    /// Confirm that saved inputs that this node's disk lacks may be lost
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+impl OverrideArguments {
+    /// Returns the groups to override. `condition` describes `is_affected` in messages.
+    async fn select_groups(
+        &self,
+        client: &Client,
+        condition: &str,
+        is_affected: impl Fn(&ReplicaStatus) -> bool,
+    ) -> anyhow::Result<Vec<GroupId>> {
+        let node = self.node;
+        ensure!(node.role == Role::Log, "{node} is not a log node");
+        let status = client.fetch_log_node_status(node).await?;
+        let groups: Vec<_> = (status.lanes.iter().flat_map(|lane| &lane.replicas))
+            .filter(|it| is_affected(it) && self.shard.is_none_or(|shard| shard == it.group.0))
+            .map(|replica| replica.group)
+            .collect();
+        ensure!(!groups.is_empty(), "{node} has no matching {condition} replica");
+        ensure!(
+            self.accept_data_loss,
+            "{node} has {} {condition} replicas. If its disk is out of date, this command loses \
+             saved inputs. Restart the missing log nodes instead, or pass --accept-data-loss",
+            groups.len()
+        );
+        Ok(groups)
+    }
+}
+
+pub async fn force_confirm(
+    client: &Client,
+    arguments: OverrideArguments,
+    output: OutputArguments,
+) -> anyhow::Result<()> {
+    let is_unconfirmed = |replica: &ReplicaStatus| replica.unconfirmed_reason.is_some();
+    let groups = arguments.select_groups(client, "unconfirmed", is_unconfirmed).await?;
+    for group in &groups {
+        let result = client.force_confirm(arguments.node, *group).await;
+        result.with_context(|| format!("cannot confirm group {group}"))?;
+    }
+    output.print_result(&json!({ "confirmed_groups": groups }), |_| {
+        format!("Confirmed {} replicas on {}.", groups.len(), arguments.node)
+    })
+}
+
+pub async fn force_sole_voter(
+    client: &Client,
+    arguments: OverrideArguments,
+    output: OutputArguments,
+) -> anyhow::Result<()> {
+    let groups = arguments.select_groups(client, "leaderless", |it| it.leader.is_none()).await?;
+    for group in &groups {
+        let result = client.force_sole_voter(arguments.node, *group).await;
+        result.with_context(|| format!("cannot override the membership of group {group}"))?;
+    }
+    output.print_result(&json!({ "overridden_groups": groups }), |_| {
+        format!(
+            "{} is now the only voter of {} groups. Empty the data directories of the lost nodes \
+             before starting them.",
+            arguments.node,
+            groups.len()
+        )
+    })
+}

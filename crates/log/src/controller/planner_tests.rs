@@ -1,0 +1,174 @@
+use std::collections::BTreeSet;
+
+use tailfold_protocol::{Role, cluster::NodeInfo, placement::assign_initial_placements};
+
+use super::*;
+
+const BUSY_BYTES_PER_SECOND: u64 = 2 << 20;
+
+struct Cluster {
+    map: ClusterMap,
+    conditions: BTreeMap<NodeId, NodeCondition>,
+    reports: BTreeMap<GroupId, GroupReport>,
+}
+
+fn create_node_id(index: u32) -> NodeId {
+    NodeId::new(Role::Log, index)
+}
+
+impl Cluster {
+    /// Returns 24 shards on `node_count` nodes in three zones.
+    fn new(node_count: u32) -> Self {
+        let map = ClusterMap::new(4, 3, Default::default());
+        let mut cluster = Self { map, conditions: BTreeMap::new(), reports: BTreeMap::new() };
+        (0..node_count).for_each(|index| cluster.add_node(index));
+        assign_initial_placements(&mut cluster.map, 24);
+        cluster.complete_moves();
+        cluster
+    }
+
+    fn add_node(&mut self, index: u32) {
+        let zone = format!("zone-{}", index % 3);
+        let info = NodeInfo { address: String::new(), zone, is_draining: false };
+        self.map.nodes.insert(create_node_id(index), info);
+        self.set_condition(index, NodeCondition::Healthy);
+    }
+
+    fn set_condition(&mut self, index: u32, condition: NodeCondition) {
+        self.conditions.insert(create_node_id(index), condition);
+    }
+
+    fn complete_moves(&mut self) {
+        for group in self.map.list_shards().chain([GroupId::METADATA]) {
+            let voters = self.map.get_placement(group).unwrap().replicas.clone();
+            let bytes_per_second = self.reports.get(&group).map_or(0, |it| it.bytes_per_second);
+            self.reports.insert(group, GroupReport { voters, bytes_per_second });
+        }
+    }
+
+    /// Applies changes until the planner waits for a move to complete. Returns their count.
+    fn start_moves(&mut self) -> usize {
+        for change_count in 0..200 {
+            let reports = self.reports.iter().map(|(group, report)| (*group, report)).collect();
+            let observation =
+                Observation { map: &self.map, conditions: self.conditions.clone(), reports };
+            match plan_placement(&observation) {
+                Some((GroupId::METADATA, placement)) => self.map.metadata_group = placement,
+                Some((shard, placement)) => self.map.shards[shard.0 as usize] = placement,
+                None => return change_count,
+            }
+        }
+        panic!("the planner does not converge");
+    }
+
+    fn converge(&mut self) {
+        let has_converged = (0..200).any(|_| {
+            self.complete_moves();
+            self.start_moves() == 0
+        });
+        assert!(has_converged);
+    }
+
+    fn count_replicas(&self, index: u32) -> usize {
+        self.map.shards.iter().filter(|it| it.replicas.contains(&create_node_id(index))).count()
+    }
+
+    fn count_leaders(&self, index: u32) -> usize {
+        self.map.shards.iter().filter(|it| it.replicas[0] == create_node_id(index)).count()
+    }
+
+    fn assert_shape(&self, replica_count: usize, zone_count: usize) {
+        for GroupPlacement { replicas } in self.map.shards.iter().chain([&self.map.metadata_group])
+        {
+            let zones: BTreeSet<_> = replicas.iter().map(|it| &self.map.nodes[it].zone).collect();
+            let nodes: BTreeSet<_> = replicas.iter().collect();
+            assert_eq!(
+                (replicas.len(), nodes.len(), zones.len()),
+                (replica_count, replica_count, zone_count)
+            );
+        }
+    }
+}
+
+#[test]
+fn leaves_a_new_cluster_unchanged() {
+    for node_count in [1, 2, 3, 6, 9, 12, 24] {
+        assert_eq!(Cluster::new(node_count).start_moves(), 0, "node_count={node_count}");
+    }
+}
+
+#[test]
+fn tolerates_the_load_of_a_zipf_distribution() {
+    let mut cluster = Cluster::new(3);
+    // The three busiest of 40,000 workloads carry 9%, 4.5% and 3% of the inputs, all on one leader.
+    for (group, report) in &mut cluster.reports {
+        let percent = [(0, 120), (3, 80), (6, 65)].into_iter().find(|(shard, _)| *shard == group.0);
+        report.bytes_per_second = BUSY_BYTES_PER_SECOND * percent.map_or(35, |it| it.1) / 35;
+    }
+    assert_eq!(cluster.start_moves(), 0);
+}
+
+#[test]
+fn gives_new_nodes_their_share_at_a_bounded_rate() {
+    let mut cluster = Cluster::new(3);
+    (3..6).for_each(|index| cluster.add_node(index));
+    assert_eq!(cluster.start_moves(), MAX_BALANCING_MOVES);
+    cluster.converge();
+    cluster.assert_shape(3, 3);
+    for index in 0..6 {
+        assert!(cluster.count_replicas(index).abs_diff(12) <= 1);
+        assert!(cluster.count_leaders(index).abs_diff(4) <= 1);
+    }
+}
+
+#[test]
+fn replaces_a_dead_node_but_not_a_silent_one() {
+    let mut cluster = Cluster::new(6);
+    cluster.set_condition(0, NodeCondition::Impaired);
+    assert_eq!(cluster.start_moves(), 0);
+    cluster.set_condition(0, NodeCondition::Leaving);
+    assert_eq!(cluster.start_moves(), MAX_REPAIR_MOVES);
+    cluster.converge();
+    assert_eq!(cluster.count_replicas(0), 0);
+    cluster.assert_shape(3, 3);
+}
+
+#[test]
+fn moves_only_leaders_from_a_leaving_node_without_a_spare() {
+    let mut cluster = Cluster::new(3);
+    cluster.set_condition(0, NodeCondition::Leaving);
+    cluster.converge();
+    assert_eq!((cluster.count_replicas(0), cluster.count_leaders(0)), (24, 0));
+}
+
+#[test]
+fn returns_to_three_zones_after_a_zone_outage() {
+    let mut cluster = Cluster::new(6);
+    for (condition, zone_count) in [(NodeCondition::Leaving, 2), (NodeCondition::Healthy, 3)] {
+        [0, 3].into_iter().for_each(|index| cluster.set_condition(index, condition));
+        cluster.converge();
+        cluster.assert_shape(3, zone_count);
+    }
+}
+
+#[test]
+fn follows_the_replica_count() {
+    let mut cluster = Cluster::new(6);
+    for replica_count in [5, 3] {
+        cluster.map.replica_count = replica_count;
+        cluster.converge();
+        cluster.assert_shape(replica_count.into(), 3);
+    }
+}
+
+#[test]
+fn separates_the_leaders_of_hot_shards() {
+    let mut cluster = Cluster::new(3);
+    assert_eq!(cluster.map.shards[0].replicas[0], cluster.map.shards[3].replicas[0]);
+    for shard in [0, 3] {
+        cluster.reports.get_mut(&GroupId(shard)).unwrap().bytes_per_second =
+            20 * BUSY_BYTES_PER_SECOND;
+    }
+    cluster.converge();
+    assert_ne!(cluster.map.shards[0].replicas[0], cluster.map.shards[3].replicas[0]);
+}

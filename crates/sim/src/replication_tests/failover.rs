@@ -1,0 +1,138 @@
+//! How long clients wait, and how many elections occur, when a replica fails or degrades.
+
+use super::*;
+
+#[test]
+fn replaces_a_frozen_leader_within_a_second() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.world.freeze_process(nodes[0]);
+        simulation.require_append_latency(2 * SECOND, 1_000)?;
+        simulation.world.resume_process(nodes[0]);
+        simulation.require_append_latency(8 * SECOND, 100)?;
+        assert_eq!(simulation.get_leader(), nodes[0], "the preferred leader returns");
+        Ok(())
+    });
+}
+
+#[test]
+fn replaces_a_killed_leader_without_waiting_for_its_lease() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.world.kill_process(nodes[0]);
+        simulation.require_append_latency(2 * SECOND, 700)
+    });
+}
+
+#[test]
+fn restarts_every_node_gracefully_without_a_stall() {
+    run_scenario(3, 3, |simulation, nodes| {
+        for node in nodes {
+            simulation.world.stop_gracefully(*node);
+            simulation.require_append_latency(SECOND, 100)?;
+            assert!(simulation.world.get_host(*node).process.is_none());
+            simulation.start_node(*node)?;
+            simulation.require_append_latency(3 * SECOND, 100)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_frozen_or_slow_follower_causes_neither_a_stall_nor_an_election() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let term = simulation.fetch_term(nodes[0])?;
+        simulation.world.freeze_process(nodes[1]);
+        simulation.require_append_latency(10 * SECOND, 50)?;
+        simulation.world.resume_process(nodes[1]);
+        simulation.require_append_latency(5 * SECOND, 50)?;
+        // Commits now depend on the follower that was frozen.
+        simulation.world.get_host(nodes[2]).is_disk_slow = true;
+        simulation.require_append_latency(5 * SECOND, 50)?;
+        assert_eq!(simulation.fetch_term(nodes[0])?, term);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_hands_over_once() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let term = simulation.fetch_term(nodes[1])?;
+        simulation.world.get_host(nodes[0]).is_disk_slow = true;
+        simulation.measure_append_latency(3 * SECOND)?;
+        simulation.require_append_latency(40 * SECOND, 50)?;
+        assert_eq!(simulation.fetch_term(nodes[1])?, term + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_one_way_partition_of_the_leader_causes_one_election() {
+    for is_sending_blocked in [false, true] {
+        run_scenario(3, 3, |simulation, nodes| {
+            let term = simulation.fetch_term(nodes[1])?;
+            let side = if is_sending_blocked { &nodes[..1] } else { &nodes[1..] };
+            simulation.block_paths(side, nodes, true);
+            simulation.require_append_latency(15 * SECOND, 2_000)?;
+            // A split vote costs one more term.
+            assert!(simulation.fetch_term(nodes[1])? <= term + 2);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_follower_that_loses_only_its_leader_causes_no_election() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let term = simulation.fetch_term(nodes[0])?;
+        simulation.block_paths(&nodes[..1], &nodes[..2], true);
+        simulation.require_append_latency(10 * SECOND, 50)?;
+        simulation.heal_network();
+        simulation.require_append_latency(5 * SECOND, 50)?;
+        assert_eq!(simulation.fetch_term(nodes[0])?, term);
+        Ok(())
+    });
+}
+
+/// The history check fails on a timestamp that is far from the true time.
+#[test]
+fn a_leader_whose_clock_is_wrong_by_years_stamps_the_majority_time() {
+    const YEAR_US: i64 = 365 * 24 * 3_600_000_000;
+    run_scenario(3, 3, |simulation, nodes| {
+        for offset_us in [10 * YEAR_US, -10 * YEAR_US] {
+            simulation.world.get_host(nodes[0]).clock_offset_us = offset_us;
+            simulation.require_append_latency(2 * SECOND, 50)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_full_disk_refuses_inputs_only_if_the_majority_needs_it() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let fill_disk = |simulation: &mut Simulation, node| {
+            let disk = &simulation.world.get_host(node).disk;
+            disk.set_capacity_bytes(Some(disk.get_used_bytes()));
+            simulation.run_for(2 * SECOND)
+        };
+        fill_disk(simulation, nodes[0])?;
+        simulation.require_append_latency(SECOND, 100)?;
+        fill_disk(simulation, nodes[1])?;
+        assert_eq!(simulation.append_one_input(MAX_STALL)?, AppendState::Failed);
+        nodes
+            .iter()
+            .for_each(|node| simulation.world.get_host(*node).disk.set_capacity_bytes(None));
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+fn a_failed_fsync_stops_the_node() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let host = simulation.world.get_host(nodes[0]);
+        host.may_fail = true;
+        host.disk.fail_next_sync();
+        simulation.require_append_latency(2 * SECOND, 1_000)?;
+        assert!(simulation.world.get_host(nodes[0]).process.is_none());
+        simulation.start_node(nodes[0])?;
+        simulation.require_convergence()
+    });
+}

@@ -1,0 +1,133 @@
+//! Scripted replication scenarios. Durations are virtual, so a seed reproduces each one exactly.
+
+mod failover;
+mod membership;
+mod restart;
+
+use std::time::Duration;
+
+use tailfold_client::core::Recipient;
+use tailfold_protocol::{
+    Error, GroupId, NodeId, Role,
+    message::{Request, Response},
+    replication::ReplicaStatus,
+};
+
+use crate::{
+    check::{AppendState, Violation},
+    guest::Behavior,
+    profile::Profile,
+    simulation::{MAX_STALL, Simulation},
+    traffic::Traffic,
+    world::Scheduler,
+};
+
+const SHARD: GroupId = GroupId(0);
+const SEED_COUNT: u64 = 5;
+const SECOND: Duration = Duration::from_secs(1);
+const APPEND_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Runs `scenario` for several seeds on a cluster with one shard, whose replicas it receives with
+/// the leader first. Afterward, every history must equal the reference.
+fn run_scenario(
+    log_node_count: u32,
+    replica_count: u8,
+    scenario: impl Fn(&mut Simulation, &[NodeId]) -> Result<(), Violation>,
+) {
+    for seed in 0..SEED_COUNT {
+        let run_seed = || {
+            let mut scheduler = Scheduler::new(seed);
+            let profile = Profile {
+                log_node_count,
+                replica_count,
+                shard_count: 1,
+                lane_count: 1,
+                short_audit_horizon: None,
+                client_timeout: 2 * MAX_STALL,
+                max_network_latency: Duration::from_millis(1),
+                ..Profile::draw(&mut scheduler)
+            };
+            let mut simulation = Simulation::start(profile, scheduler)?;
+            simulation.require_progress()?;
+            simulation.require_convergence()?;
+            simulation.measure_append_latency(6 * SECOND)?;
+            let replicas = simulation.world.config.initial_map.shards[0].replicas.clone();
+            assert_eq!(simulation.get_leader(), replicas[0]);
+            scenario(&mut simulation, &replicas)?;
+            simulation.require_progress()?;
+            simulation.verify_histories()
+        };
+        eprintln!("seed {seed}");
+        run_seed().unwrap_or_else(|violation: Violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+impl Simulation {
+    fn get_leader(&self) -> NodeId {
+        self.world.monitor.find_leader(SHARD).expect("the shard has had a leader").get_node()
+    }
+
+    /// Returns the term of the shard on `node`.
+    fn fetch_term(&mut self, node: NodeId) -> Result<u64, Violation> {
+        Ok(self.fetch_status(node)?.expect("the node has a replica").term.0)
+    }
+
+    fn fetch_status(&mut self, node: NodeId) -> Result<Option<ReplicaStatus>, Violation> {
+        match self.send_to_replica(SHARD, node, Request::GetLaneStatus)? {
+            Ok(Response::LaneStatus(mut status)) => Ok(status.replicas.pop()),
+            other => panic!("{node} did not report its status: {other:?}"),
+        }
+    }
+
+    fn send_to_replica(
+        &mut self,
+        group: GroupId,
+        node: NodeId,
+        request: Request,
+    ) -> Result<Result<Response, Error>, Violation> {
+        self.send_request(Recipient::Replica(group, node), request, 5 * SECOND)
+    }
+
+    /// Appends one input, and returns its state after its result or `timeout`.
+    fn append_one_input(&mut self, timeout: Duration) -> Result<AppendState, Violation> {
+        let id = self.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitOnce])[0] as usize;
+        let initial_state = self.history.appends[id].state;
+        self.run_until(timeout, |simulation| {
+            simulation.history.appends[id].state != initial_state
+        })?;
+        Ok(self.history.appends[id].state)
+    }
+
+    /// Appends inputs one after another for `duration`, and returns the longest acknowledgement time.
+    fn measure_append_latency(&mut self, duration: Duration) -> Result<Duration, Violation> {
+        let deadline = self.world.scheduler.now + duration;
+        let mut max_latency = Duration::ZERO;
+        while self.world.scheduler.now < deadline {
+            let start = self.world.scheduler.now;
+            assert_eq!(self.append_one_input(MAX_STALL)?, AppendState::Acknowledged);
+            max_latency = max_latency.max(self.world.scheduler.now.duration_since(start));
+            self.run_for(APPEND_INTERVAL)?;
+        }
+        Ok(max_latency)
+    }
+
+    #[track_caller]
+    fn require_append_latency(
+        &mut self,
+        duration: Duration,
+        limit_ms: u64,
+    ) -> Result<(), Violation> {
+        let latency = self.measure_append_latency(duration)?;
+        eprintln!("longest append: {latency:?}");
+        assert!(latency <= Duration::from_millis(limit_ms), "an append took {latency:?}");
+        Ok(())
+    }
+
+    fn list_log_nodes(&self) -> Vec<NodeId> {
+        self.world.list_nodes(Role::Log)
+    }
+
+    fn heal_network(&mut self) {
+        self.world.network.unblock_paths(&mut self.world.scheduler, |_| true);
+    }
+}
