@@ -177,7 +177,7 @@ impl Simulation {
             nodes
         });
         agents.sort_by_key(|agent| map.nodes[agent].is_draining);
-        let remaining_log_nodes = log_nodes.split_off(replica_count / 2);
+        let remaining_log_nodes = log_nodes.split_off((replica_count - 1) / 2);
         for node in log_nodes.into_iter().chain(agents.split_off(1)) {
             tracing::info!(time = self.world.scheduler.now.0, %node, "stopping permanently");
             match self.world.scheduler.random.random_range(0..3) {

@@ -191,8 +191,8 @@ impl MemoryFileSystem {
         self.0.lock().should_fail_write = true;
     }
 
-    /// Fails the next file sync or synchronous write. Its sectors stay readable, but only a new
-    /// write makes them durable.
+    /// Fails the next file sync or synchronous write. Buffered sectors stay readable, but only a
+    /// new write makes them durable.
     pub fn fail_next_sync(&self) {
         self.0.lock().should_fail_sync = true;
     }
@@ -332,7 +332,10 @@ impl File for MemoryFile {
         let mut disk = self.file_system.lock_running()?;
         disk.count_operation()?;
         if std::mem::take(&mut disk.should_fail_sync) {
-            self.inode.lock().fail_sync();
+            // Direct writes leave no dirty page that the kernel could drop.
+            if self.mode == WriteMode::Buffered {
+                self.inode.lock().fail_sync();
+            }
             return Err(io::Error::other("injected fault: the sync failed"));
         }
         self.inode.lock().complete_sync();

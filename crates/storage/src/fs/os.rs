@@ -27,7 +27,12 @@ fn open_with_mode(path: &Path, mode: WriteMode, should_create: bool) -> io::Resu
     };
     let file = open_with_flags(flags, true).or_else(|error| match error.kind() {
         // Some file systems lack O_DIRECT. Durability depends only on O_DSYNC and fdatasync.
-        io::ErrorKind::InvalidInput => open_with_flags(flags - OFlags::DIRECT, true),
+        io::ErrorKind::InvalidInput => {
+            let file = open_with_flags(flags - OFlags::DIRECT, true)?;
+            // After a failed sync the page cache can hold data that never reached the disk.
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+            Ok(file)
+        }
         // A read-only copy of a data directory can still be inspected.
         io::ErrorKind::ReadOnlyFilesystem if !should_create => open_with_flags(flags, false),
         _ => Err(error),
