@@ -119,7 +119,10 @@ impl LocalCluster {
 
     /// Returns the configuration of a client with the administrator's token.
     pub fn get_client_config(&self) -> ClientConfig {
-        self.client_config.clone()
+        let mut config = self.client_config.clone();
+        // Clients update the file when the log nodes change.
+        config.cluster_map = config.node.load_cluster_map().unwrap_or(config.cluster_map);
+        config
     }
 
     pub fn get_token(&self) -> Token {

@@ -44,7 +44,7 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
 /// Registers the node in the background if its address or zone was edited after its creation.
 /// Otherwise a start sends nothing to the metadata group, and a removed node stays removed.
 fn start_registration(config: &NodeConfig) -> anyhow::Result<()> {
-    let client_config = ClientConfig::from_node(config)?;
+    let mut client_config = ClientConfig::from_node(config)?;
     let NodeConfig { id, advertised_address: address, zone, .. } = config.clone();
     let path = config.directory.join(REGISTRATION_FILE);
     let created = client_config.cluster_map.nodes.get(&id);
@@ -53,6 +53,8 @@ fn start_registration(config: &NodeConfig) -> anyhow::Result<()> {
     if files::read_json(&path).ok().or(created).is_none_or(|registered| registered == location) {
         return Ok(());
     }
+    // A log node's own map is current, also if the log nodes in its file have been replaced.
+    client_config.node.address_overrides.insert(id, address.clone());
     let client = Client::start(client_config)?;
     std::thread::spawn(move || {
         while let Err(error) = block_on(client.register_node(id, &address, &zone)) {
