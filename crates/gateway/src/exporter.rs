@@ -24,6 +24,9 @@ use crate::{
 pub fn install_exporter(config: &NodeConfig) -> Result<(), GatewayError> {
     let Some(address) = config.metrics_address else { return Ok(()) };
     install_recorder(config);
+    if config.id.role == Role::Log {
+        register_rare_counters();
+    }
     let listener = TcpListener::bind(address)
         .map_err(|source| GatewayError::Listen { address: address.to_string(), source })?;
     listener.set_nonblocking(true)?;
@@ -49,6 +52,22 @@ pub(crate) fn install_recorder(config: &NodeConfig) {
     let version = env!("CARGO_PKG_VERSION");
     metrics::gauge!("tailfold_node_info", "node" => node, "role" => role, "version" => version)
         .set(1.0);
+}
+
+/// Exports a zero for each counter of rare events. Prometheus sees no increase in a series that
+/// starts at 1, so an alert would miss the first event.
+fn register_rare_counters() {
+    for name in [
+        "tailfold_archive_errors_total",
+        "tailfold_corrupt_files_total",
+        "tailfold_elections_total",
+        "tailfold_wal_damaged_files_total",
+    ] {
+        metrics::counter!(name).increment(0);
+    }
+    for reason in ["disconnection", "drain", "hedge", "lease_expiry", "load"] {
+        metrics::counter!("tailfold_takeovers_total", "reason" => reason).increment(0);
+    }
 }
 
 pub(crate) fn create_metrics_response(text: String) -> Response {

@@ -5,6 +5,7 @@ mod clock_faults;
 mod disk_faults;
 mod end_to_end;
 mod gateway_faults;
+mod interface;
 mod log_faults;
 mod membership;
 mod native_access;

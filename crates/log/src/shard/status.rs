@@ -22,6 +22,7 @@ impl Describer<'_, '_> {
     pub fn describe_workload(&self, index: WorkloadIndex) -> Option<WorkloadInfo> {
         let workload = self.state.get_workload(index)?;
         let (owner, standby) = self.dispatcher.get_assignment(index);
+        let majority_time = self.context.consensus.get_majority_time(self.context.now);
         Some(WorkloadInfo {
             app: workload.app,
             key: workload.key.to_string(),
@@ -32,7 +33,8 @@ impl Describer<'_, '_> {
             boundaries: workload.boundaries.clone(),
             snapshot_offset: workload.snapshots.latest_offset,
             last_progress_at: workload.last_progress_at,
-            shard_time: self.state.time,
+            // The committed time stands still in a shard whose agents are all down.
+            shard_time: majority_time.unwrap_or_default().max(self.state.time),
             owner,
             standby,
             log_leader: self.context.node,

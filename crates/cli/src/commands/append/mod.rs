@@ -22,12 +22,12 @@ const MAX_PENDING_BATCH_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
-  tailfold append ledger 4711 --data '{"type":"void","id":1}'
+  tailfold append ledger 4711 --data '{"type":"fee","payment_id":1,"amount":50}'
   tailfold append ledger 4711 --file payments.jsonl --idempotency-prefix import-1
   tailfold append ledger --file payments.jsonl --key-field merchant --idempotency-field event_id
 
 Without KEY and --key-field, each line names its workload and has `json`, `text` or base64 `data`:
-  {"key": "4711", "json": {"type": "void", "id": 1}, "idempotency_key": "optional"}"#)]
+  {"key": "4711", "json": {"type": "void", "payment_id": 1}, "idempotency_key": "optional"}"#)]
 #[command(group = clap::ArgGroup::new("workload").args(["key", "key_field"]))]
 pub struct Arguments {
     app: String,

@@ -1,0 +1,208 @@
+//! Tokens, their refusals, and HTTPS.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    sync::Arc,
+};
+
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use serde_json::{Value, json};
+use tailfold_protocol::Role;
+use tailfold_transport::credentials::TRUSTED_AUTHORITIES_FILE;
+
+use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
+use crate::support::wait_until;
+
+async fn create_token(fixture: &Fixture, grant: Value) -> String {
+    let created = fixture.send("POST /v1/tokens", grant.to_string()).await.parse_json();
+    created["token"].as_str().unwrap().to_owned()
+}
+
+/// The roles other than admin that may call each operation of the OpenAPI description.
+fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
+    match (method, path.rsplit('/').next().unwrap()) {
+        ("post", "inputs") => &["producer"],
+        ("get", "outputs") => &["consumer", "auditor"],
+        ("get", "inputs" | "state" | "explain" | "verify" | "export" | "admin-log") => &["auditor"],
+        ("get", "apps" | "deployments" | "{key}" | "status" | "metrics" | "retention") => {
+            &["producer", "consumer", "auditor"]
+        }
+        _ => &[],
+    }
+}
+
+#[tokio::test]
+async fn every_operation_checks_the_token_and_its_role() {
+    let mut fixture = Fixture::start().await;
+    fixture.append("a").await;
+    let mut tokens = vec![("unknown", "tf_unknown".to_owned())];
+    for role in ["producer", "consumer", "auditor"] {
+        tokens.push((role, create_token(&fixture, json!({"name": role, "role": role})).await));
+    }
+    let description = fixture.get("/openapi.json").await.parse_json();
+    let paths = description["paths"].as_object().unwrap();
+    assert!(paths.contains_key("/v1/apps/{app}/workloads/{key}/state"));
+    for (path, operations) in
+        paths.iter().filter(|(path, _)| !["/healthz", "/readyz"].contains(&path.as_str()))
+    {
+        let url_path =
+            path.replace("{app}", "echo").replace("{key}", "m1").replace("{name}", "auditor");
+        for method in operations.as_object().unwrap().keys() {
+            let target = format!("{} {url_path}", method.to_uppercase());
+            let (http, request) = fixture.build_request(&target).build_split();
+            let mut request = request.unwrap();
+            request.headers_mut().clear();
+            assert_eq!(
+                http.execute(request).await.unwrap().status(),
+                401,
+                "{target} without a token"
+            );
+            for (role, token) in &tokens {
+                fixture.token = token.clone();
+                let expected_status = match *role {
+                    "unknown" => 401,
+                    role if list_permitted_roles(method, path).contains(&role) => 200,
+                    _ => 403,
+                };
+                let reply = fixture.send(&target, "").await;
+                assert_eq!(reply.status, expected_status, "{target} as {role}: {reply:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn scope_limits_applications_and_keys() {
+    let mut fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/other", ECHO_MODULE).await.parse_json();
+    fixture.append("hidden").await;
+    fixture.send("POST /v1/apps/echo/workloads/eu-1/inputs", "visible").await.parse_json();
+    fixture.wait_until_processed().await;
+    fixture.token = create_token(
+        &fixture,
+        json!({"name": "eu", "role": "admin", "app": "echo", "key_prefix": "eu-"}),
+    )
+    .await;
+    for target in [
+        "POST /v1/apps/echo/workloads/m1/inputs",
+        "POST /v1/apps/other/workloads/eu-1/inputs",
+        "POST /v1/apps/missing/workloads/eu-1/inputs",
+        "GET /v1/apps/echo/workloads/m1",
+        "GET /v1/apps/echo/workloads/m1/state",
+        "GET /v1/apps/echo/outputs?key_prefix=e",
+        "GET /v1/apps/echo/deployments?key=m1",
+        "GET /v1/apps/echo/verify",
+        "POST /v1/apps/echo/dry-run",
+        "PUT /v1/apps/echo",
+        "GET /v1/status",
+        "POST /v1/tokens",
+    ] {
+        fixture.send(target, "").await.assert_error(403, "permission_denied", "\"eu\"");
+    }
+    let body = "{\"key\":\"eu-1\",\"text\":\"a\"}\n{\"key\":\"m1\",\"text\":\"a\"}";
+    fixture.send("POST /v1/apps/echo/inputs", body).await.assert_error(
+        403,
+        "permission_denied",
+        "line 2",
+    );
+    let lines = fixture.get("/v1/apps/echo/outputs?encoding=text").await.parse_lines();
+    assert_eq!(lines.iter().filter_map(|line| line.get("text")).collect::<Vec<_>>(), ["visible"]);
+    assert_eq!(
+        fixture.get("/v1/apps").await.parse_json(),
+        json!([{"name": "echo", "deployment": 1}])
+    );
+
+    assert_eq!(fixture.run_command("read echo eu-1", "").await.get_text(), "visible\n");
+    for arguments in
+        ["read echo m1", "append echo m1 --data a", "subscribe echo --no-follow", "token revoke eu"]
+    {
+        fixture.run_command(arguments, "").await.assert_command_failure("permission denied");
+    }
+}
+
+#[tokio::test]
+async fn revocation_ends_streams_and_is_logged_without_the_secret() {
+    let mut fixture = Fixture::start().await;
+    let admin_token = fixture.token.clone();
+    let token = fixture
+        .run_command("token create reader --role consumer", "")
+        .await
+        .get_text()
+        .trim()
+        .to_owned();
+    fixture.token = token.clone();
+    let streams = [
+        fixture.open_stream(&format!("{WORKLOAD}/outputs?follow=true")).await,
+        fixture.open_stream("/v1/apps/echo/outputs?follow=true").await,
+    ];
+    fixture.token = admin_token.clone();
+    assert!(fixture.run_command("token list", "").await.get_text().contains("reader"));
+    fixture.send("DELETE /v1/tokens/reader", "").await.get_text();
+    fixture.append("after the revocation").await;
+    for mut stream in streams {
+        assert_eq!(stream.read_record().await.unwrap()["error"]["code"], "unauthenticated");
+        assert_eq!(stream.read_line().await, None);
+    }
+    let entries = fixture.get("/v1/admin-log").await.parse_lines();
+    assert_eq!(entries, fixture.run_command("admin-log --json", "").await.parse_lines());
+    let revocation =
+        entries.iter().find(|entry| entry["description"] == "revoked token reader").unwrap();
+    assert!(revocation["actor"].as_str().unwrap().contains("admin"), "{revocation}");
+
+    fixture.token = token.clone();
+    fixture.get(&format!("{WORKLOAD}/outputs")).await.assert_error(
+        401,
+        "unauthenticated",
+        "revoked",
+    );
+    fixture.run_command("read echo m1", "").await.assert_command_failure("revoked");
+    for node in fixture.cluster.describe_cluster().nodes {
+        let text = std::fs::read_to_string(node.log_file).unwrap() + &node.argv.concat();
+        assert!(!text.contains(&token) && !text.contains(&admin_token), "{}", node.id);
+    }
+}
+
+#[tokio::test]
+async fn an_address_other_than_loopback_serves_only_https() {
+    let mut fixture = Fixture::start().await;
+    let gateway = fixture.cluster.list_nodes(Role::Gateway)[0];
+    let config = fixture.cluster.get_config(gateway).unwrap().clone();
+    let address = config.listen_address;
+    fixture
+        .cluster
+        .update_config(gateway, |config| {
+            config.listen_address = address.replace("127.0.0.1", "0.0.0.0")
+        })
+        .unwrap();
+    fixture.cluster.start_node(gateway, &[]).unwrap();
+    wait_until("the gateway listens", async || TcpStream::connect(&address).is_ok()).await.unwrap();
+    assert!(fixture.build_request("GET /healthz").send().await.is_err());
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots
+        .add(
+            CertificateDer::from_pem_file(config.directory.join(TRUSTED_AUTHORITIES_FILE)).unwrap(),
+        )
+        .unwrap();
+    let tls_config = rustls::ClientConfig::builder_with_provider(Arc::new(
+        rustls::crypto::aws_lc_rs::default_provider(),
+    ))
+    .with_safe_default_protocol_versions()
+    .unwrap()
+    .with_root_certificates(roots)
+    .with_no_client_auth();
+    let connection =
+        rustls::ClientConnection::new(Arc::new(tls_config), "127.0.0.1".try_into().unwrap())
+            .unwrap();
+    let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(&address).unwrap());
+    write!(
+        stream,
+        "GET /v1/apps HTTP/1.1\r\nAuthorization: Bearer {}\r\nConnection: close\r\n\r\n",
+        fixture.token
+    )
+    .unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200") && response.contains("\"echo\""), "{response}");
+}

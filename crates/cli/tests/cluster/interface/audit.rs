@@ -1,0 +1,146 @@
+//! Past states, upgrades and retention over HTTP.
+
+use serde_json::json;
+
+use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
+use crate::support::wait_until;
+
+#[tokio::test]
+async fn answers_for_past_states_and_explains_them() {
+    let fixture = Fixture::start().await;
+    let get_state = async |query: &str| fixture.get(&format!("{WORKLOAD}/state?{query}")).await;
+    let initial = get_state("").await.parse_json();
+    assert_eq!((&initial["offset"], &initial["state"]), (&json!(0), &json!({"count": 0})));
+
+    let time = fixture.append("a").await["timestamp"].as_str().unwrap().to_owned();
+    fixture.wait_until_processed().await;
+    let first = get_state("").await.parse_json();
+    assert_eq!((&first["offset"], &first["state"]), (&json!(1), &json!({"count": 1})));
+    fixture.append("!").await;
+    fixture.append("b").await;
+    fixture.wait_until_processed().await;
+    assert_eq!(get_state("offset=0").await.parse_json(), initial);
+    assert_eq!(get_state("offset=1").await.parse_json(), first);
+    assert_eq!(get_state(&format!("time={time}")).await.parse_json(), first);
+    assert_eq!(get_state("offset=2").await.parse_json()["digest"], first["digest"]);
+
+    get_state("offset=4").await.assert_error(416, "out_of_range", "0 to 3");
+    get_state("time=2999-01-01T00:00:00+01:00").await.assert_error(
+        416,
+        "out_of_range",
+        "valid range",
+    );
+    get_state("time=2001-01-01T00:00:00Z").await.assert_error(410, "before_horizon", "valid range");
+    get_state("time=2027-01-07%2010:31").await.assert_error(400, "invalid_request", "no time zone");
+    get_state(&format!("offset=1&time={time}")).await.assert_error(
+        400,
+        "invalid_request",
+        "not both",
+    );
+
+    let explanation = fixture.get(&format!("{WORKLOAD}/explain?from={time}")).await.parse_json();
+    assert!(
+        explanation["inputs"][0]["outputs"][0]["rejected"]["reason"].is_string(),
+        "{explanation}"
+    );
+    assert_eq!(
+        explanation["inputs"][1]["changes"],
+        json!([{"path": "/count", "before": 1, "after": 2}])
+    );
+    for path in [WORKLOAD, "/v1/apps/echo"] {
+        let verification = fixture.get(&format!("{path}/verify")).await.parse_json();
+        assert_eq!(
+            (&verification["input_count"], &verification["mismatches"]),
+            (&json!(3), &json!([]))
+        );
+    }
+    let export =
+        fixture.build_request(&format!("GET {WORKLOAD}/export?from=1")).send().await.unwrap();
+    let runtime = tailfold_runtime::Runtime::new(Default::default()).unwrap();
+    let verified =
+        tailfold_audit::verify_export(&runtime, &*export.bytes().await.unwrap()).unwrap();
+    assert_eq!((verified.from_offset.0, verified.to_offset.0), (1, 3));
+    fixture.get(&format!("{WORKLOAD}/export?to=9")).await.assert_error(
+        416,
+        "out_of_range",
+        "0 to 3",
+    );
+}
+
+#[tokio::test]
+async fn upgrade_keeps_limits_and_reports_a_failed_migration() {
+    let fixture = Fixture::start().await;
+    let deployed =
+        fixture.send("PUT /v1/apps/echo?gas_per_input=123456", ECHO_MODULE).await.parse_json();
+    assert_eq!(deployed["deployment"], 2);
+    fixture.append("a").await;
+    fixture.wait_until_processed().await;
+
+    // The module has no `export_state`, so no upgrade can migrate its state.
+    let candidate = ECHO_MODULE.replace("(i32.const 33)", "(i32.const 97)");
+    let report = fixture.send("POST /v1/apps/echo/dry-run", candidate.clone()).await.parse_json();
+    assert_eq!(report["failed_migrations"][0]["key"], "m1", "{report}");
+    fixture.write_file("candidate.wat", candidate);
+    assert_eq!(
+        fixture.run_command("deploy echo candidate.wat --dry-run --json", "").await.parse_json(),
+        report
+    );
+
+    let deployed = fixture.run_command("deploy echo candidate.wat --json", "").await.parse_json();
+    assert_eq!(
+        (&deployed["deployment"], &deployed["limits"]["gas_per_input"]),
+        (&json!(3), &json!(123456))
+    );
+    fixture.append("a").await;
+    fixture.wait_until_processed().await;
+    let deployments = fixture.get("/v1/apps/echo/deployments?key=m1").await.parse_json();
+    assert!(deployments[2]["migration_failure"].is_string(), "{deployments}");
+    assert!(
+        fixture
+            .run_command("deployments echo m1", "")
+            .await
+            .get_text()
+            .contains("migration failed at input 1")
+    );
+    assert!(
+        fixture
+            .run_command("status echo m1", "")
+            .await
+            .get_text()
+            .contains("migration to deployment 3 failed")
+    );
+}
+
+#[tokio::test]
+async fn shortening_the_horizon_needs_confirmation() {
+    let fixture = Fixture::start().await;
+    fixture.append("a").await;
+    fixture.append("b").await;
+    fixture.send("PUT /v1/retention", r#"{"audit_horizon":"1s"}"#).await.assert_error(
+        400,
+        "invalid_request",
+        "confirm_deletion",
+    );
+    fixture
+        .run_command("retention --audit-horizon 1s", "")
+        .await
+        .assert_command_failure("--confirm-deletion");
+    assert_eq!(fixture.get("/v1/retention").await.parse_json()["audit_horizon"], "400d");
+    assert_eq!(
+        fixture.run_command("retention --audit-horizon 500d --json", "").await.parse_json()["audit_horizon"],
+        "500d"
+    );
+
+    fixture
+        .send("PUT /v1/retention", r#"{"audit_horizon":"1s","confirm_deletion":true}"#)
+        .await
+        .parse_json();
+    let is_refused =
+        async || fixture.get(&format!("{WORKLOAD}/state?offset=1")).await.status == 410;
+    wait_until("the old state is outside the horizon", is_refused).await.unwrap();
+    fixture.wait_until_processed().await;
+    assert_eq!(
+        fixture.get(&format!("{WORKLOAD}/state")).await.parse_json()["state"],
+        json!({"count": 2})
+    );
+}

@@ -1,0 +1,115 @@
+//! `append`, `read`, `subscribe` and `deploy`.
+
+use serde_json::json;
+
+use super::fixture::{Fixture, WORKLOAD};
+
+#[tokio::test]
+async fn appends_and_reads_a_file_of_many_batches() {
+    let fixture = Fixture::start().await;
+    let lines: String = (0..100_000).map(|index| format!("record {index:040}\n")).collect();
+    fixture.write_file("records.txt", format!("\u{feff}{}\r\n", lines.replace('\n', "\r\n")));
+    for expected_duplicate_count in [0, 100_000] {
+        let arguments = "append echo m1 --file records.txt --idempotency-prefix import --json";
+        let summary = fixture.run_command(arguments, "").await.parse_json();
+        assert_eq!(
+            ["saved_count", "duplicate_count", "offset"].map(|field| &summary[field]),
+            [100_000, expected_duplicate_count, 99_999]
+        );
+    }
+    assert!(fixture.run_command("read echo m1 --inputs", "").await.get_text() == lines);
+    assert!(
+        fixture.run_command("read echo m1 --follow --limit 100000", "").await.get_text() == lines
+    );
+    let printed =
+        fixture.run_command("read echo m1 --from 7 --limit 2 --json", "").await.parse_lines();
+    assert_eq!(
+        printed,
+        fixture.get(&format!("{WORKLOAD}/outputs?from=7&limit=2")).await.parse_lines()
+    );
+
+    let receipt = fixture.run_command("append echo m1 --data last --json", "").await.parse_json();
+    fixture.wait_until_processed().await;
+    let arguments = format!("read echo m1 --from {}", receipt["timestamp"].as_str().unwrap());
+    assert_eq!(fixture.run_command(&arguments, "").await.get_text(), "last\n");
+}
+
+#[tokio::test]
+async fn appends_to_many_workloads_and_resumes_a_subscription() {
+    let fixture = Fixture::start().await;
+    let records = "{\"merchant\":4711,\"id\":\"a\"}\n{\"merchant\":\"4711\",\"id\":\"a2\"}\n";
+    for _ in 0..2 {
+        fixture
+            .run_command("append echo --key-field merchant --idempotency-field id", records)
+            .await
+            .get_text();
+    }
+    let envelopes = format!(
+        "{}\n{}",
+        json!({"key": "m\u{1b}", "text": "\u{1b}[2J\nx"}),
+        json!({"key": "m2", "data": "/wA="})
+    );
+    fixture.run_command("append echo", &envelopes).await.get_text();
+    fixture.wait_until_processed().await;
+
+    let first = fixture.run_command("subscribe echo --cursor-file cursor --limit 1", "").await;
+    let rest = fixture.run_command("subscribe echo --cursor-file cursor --no-follow", "").await;
+    let mut lines: Vec<_> = first.get_text().lines().chain(rest.get_text().lines()).collect();
+    lines.sort_by_key(|line| line.split_once('\t').unwrap().0);
+    let expected_lines = [
+        "4711\t{\"merchant\":4711,\"id\":\"a\"}",
+        "4711\t{\"merchant\":\"4711\",\"id\":\"a2\"}",
+        "m2\tbase64:/wA=",
+        "m\\u{1b}\t\\u{1b}[2J\\nx",
+    ];
+    assert_eq!(lines, expected_lines);
+    assert_eq!(
+        fixture.run_command("subscribe echo --cursor-file cursor --no-follow", "").await.get_text(),
+        ""
+    );
+}
+
+#[tokio::test]
+async fn bad_input_names_its_cause_and_what_is_saved() {
+    let fixture = Fixture::start().await;
+    let oversized = format!("a\n{}\n", "b".repeat((1 << 20) + 1));
+    fixture.write_file("oversized.txt", &oversized);
+    fixture.write_file(
+        "imports.wat",
+        r#"(module (import "env" "random" (func)) (memory (export "memory") 1))"#,
+    );
+    for (arguments, stdin, cause) in [
+        (
+            "append echo m1 --file oversized.txt",
+            "",
+            "nothing is saved: oversized.txt, line 2: the record is too large",
+        ),
+        ("append echo m1 --file missing.txt", "", "cannot open missing.txt"),
+        ("append echo m1 --idempotency-key a", "a\nb\n", "--idempotency-prefix"),
+        (
+            "append echo --key-field merchant",
+            "{\"merchant\":1.0}",
+            "line 1: field \"merchant\" is 1.0",
+        ),
+        ("append echo", "{\"type\":\"fee\"}", "without KEY or --key-field"),
+        ("append missing m1 --data a", "", "unknown application \"missing\""),
+        ("deploy echo imports.wat", "", "random"),
+        ("deploy echo oversized.txt", "", "cannot deploy oversized.txt"),
+        ("read echo m1 --from 2027-01-07T10:31", "", "no time zone"),
+        ("retention --audit-horizon 400", "", "a number and a unit"),
+        ("status --cluster missing", "", "tailfold dev"),
+    ] {
+        fixture.run_command(arguments, stdin).await.assert_command_failure(cause);
+    }
+    assert_eq!(fixture.get(WORKLOAD).await.parse_json()["input_tail"], 0);
+
+    // A pipe cannot be checked in advance.
+    let reply = fixture.run_command("append echo m1", &oversized).await;
+    reply.assert_command_failure("this line and all later ones are not saved");
+    assert!(reply.text.starts_with("Saved at offset 0"), "{reply:?}");
+    fixture.run_command("append echo m1 --data a --idempotency-key k", "").await.get_text();
+    fixture
+        .run_command("append echo m1 --data b --idempotency-key k", "")
+        .await
+        .assert_command_failure("another payload");
+}

@@ -1,0 +1,120 @@
+//! Metrics, health checks, and what `status` says while nodes are down.
+
+use tailfold_cluster::Signal;
+use tailfold_protocol::{NodeId, Role};
+
+use super::fixture::{Fixture, Reply, WORKLOAD};
+use crate::support::wait_until;
+
+async fn fetch_from_exporter(fixture: &Fixture, node: NodeId, path: &str) -> Reply {
+    let address = fixture.cluster.get_config(node).unwrap().metrics_address.unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    Reply::fetch(http.get(format!("http://{address}{path}"))).await
+}
+
+fn sum_series(exposition: &str, name: &str) -> f64 {
+    let samples = exposition.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+    samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+}
+
+#[tokio::test]
+async fn nodes_export_every_series_that_the_alerts_use() {
+    let fixture = Fixture::start().await;
+    fixture.append("a").await;
+    fixture.append("!").await;
+    fixture.wait_until_processed().await;
+    let mut exposition = fixture.get("/metrics").await.get_text().to_owned();
+    for node in
+        [Role::Log, Role::Agent].into_iter().flat_map(|role| fixture.cluster.list_nodes(role))
+    {
+        wait_until("the node is ready", async || {
+            fetch_from_exporter(&fixture, node, "/readyz").await.status == 200
+        })
+        .await
+        .unwrap();
+        exposition += fetch_from_exporter(&fixture, node, "/metrics").await.get_text();
+    }
+    for (name, expected_sum) in [
+        ("tailfold_node_info", 6.0),
+        ("tailfold_log_node_up", 3.0),
+        ("tailfold_shard_up", 4.0),
+        ("tailfold_shard_inputs_total", 2.0),
+        ("tailfold_shard_rejections_total", 1.0),
+    ] {
+        assert_eq!(sum_series(&exposition, name), expected_sum, "{name}");
+    }
+    assert!(!exposition.contains("m1"), "a label contains a workload key");
+    let rules = include_str!("../../../../../examples/prometheus/alerts.yml");
+    let words =
+        rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    let names = words.filter(|word| word.starts_with("tailfold_"));
+    let missing: Vec<_> =
+        names.filter(|name| !exposition.lines().any(|line| line.starts_with(name))).collect();
+    assert_eq!(missing, [""; 0]);
+}
+
+#[tokio::test]
+async fn status_explains_a_stall_without_agents() {
+    let mut fixture = Fixture::start().await;
+    let agents = fixture.cluster.list_nodes(Role::Agent);
+    agents.iter().for_each(|agent| fixture.cluster.kill_node(*agent).unwrap());
+    fixture.append("a").await;
+    let is_stalled =
+        async || fixture.get(WORKLOAD).await.parse_json()["stall_ms"].as_u64() >= Some(2000);
+    wait_until("the stall is reported", is_stalled).await.unwrap();
+    let reply = fixture.run_command("status echo m1 --check", "").await;
+    assert!(
+        reply.status == 1 && reply.text.starts_with("Problem:") && reply.text.contains("agent"),
+        "{reply:?}"
+    );
+    let status = fixture.run_command("status --json", "").await.parse_json();
+    assert!(
+        status["is_healthy"] == false && status["lagging_workloads"][0]["key"] == "m1",
+        "{status}"
+    );
+
+    fixture.cluster.start_node(agents[0], &[]).unwrap();
+    fixture.wait_until_processed().await;
+    assert!(
+        fixture.run_command("status echo m1 --check", "").await.get_text().contains("up to date")
+    );
+}
+
+#[tokio::test]
+async fn lost_majority_is_explained_and_appends_state_their_outcome() {
+    let fixture = Fixture::start().await;
+    fixture.append("a").await;
+    let workload = fixture.get(WORKLOAD).await.parse_json();
+    let mut followers = fixture.cluster.list_nodes(Role::Log);
+    followers.retain(|node| workload["log_leader"] != node.to_string());
+    followers.iter().for_each(|node| fixture.cluster.signal_node(*node, Signal::STOP).unwrap());
+
+    let append = || {
+        Reply::fetch(
+            fixture
+                .build_request(&format!("POST {WORKLOAD}/inputs"))
+                .header("Idempotency-Key", "k")
+                .body("b"),
+        )
+    };
+    let (failure, status) = tokio::join!(append(), fixture.run_command("status echo m1", ""));
+    assert_eq!(failure.status, 503, "{failure:?}");
+    status.assert_command_failure(&format!(
+        "Unreachable: {}, {}. Restart",
+        followers[0], followers[1]
+    ));
+    fixture.get("/readyz").await.assert_error(503, "unavailable", "no shard");
+    assert_eq!(fixture.get("/healthz").await.get_text(), "ok\n");
+
+    followers.iter().for_each(|node| fixture.cluster.signal_node(*node, Signal::CONT).unwrap());
+    fixture.wait_until_processed().await;
+    match serde_json::from_str::<serde_json::Value>(&failure.text).unwrap()["error"]["outcome"]
+        .as_str()
+    {
+        Some("not_saved") => assert_eq!(fixture.get(WORKLOAD).await.parse_json()["input_tail"], 1),
+        outcome => assert_eq!(outcome, Some("unknown")),
+    }
+    assert_eq!(append().await.parse_json()["offset"], 1);
+    assert_eq!(fixture.get(WORKLOAD).await.parse_json()["input_tail"], 2);
+    assert_eq!(fixture.get("/readyz").await.get_text(), "ok\n");
+}

@@ -1,0 +1,104 @@
+# Alert rules for a Tailfold cluster. The runbook is in docs/operations.md.
+#
+# Every gateway exports the same per-shard series, so the rules take their maximum by shard.
+groups:
+  - name: tailfold
+    rules:
+      - alert: TailfoldShardDown
+        expr: max by (shard) (tailfold_shard_up) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader. `tailfold status` names the cause."
+
+      - alert: TailfoldWorkloadStalled
+        expr: max(tailfold_shard_stall_seconds) > 15
+        labels: { severity: page }
+        annotations:
+          summary: "A workload has made no progress for {{ $value }} s. `tailfold status` names it."
+
+      - alert: TailfoldDivergence
+        expr: max by (shard) (increase(tailfold_shard_divergences_total[1h])) > 0 or increase(tailfold_agent_divergences_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "An agent computed other outputs than the committed ones. Run `tailfold verify`."
+
+      - alert: TailfoldDiskFilling
+        expr: predict_linear(tailfold_disk_available_bytes[1h], 4 * 3600) < 0 or tailfold_disk_available_bytes < 2 * 1024 ^ 3
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full. See 'Full disk'."
+
+      - alert: TailfoldNoGateway
+        expr: absent(tailfold_shard_up)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No gateway is being scraped, so the shard alerts cannot fire."
+
+      - alert: TailfoldLogNodeDown
+        expr: max by (node) (tailfold_log_node_up) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} does not answer. See 'Dead node'."
+
+      - alert: TailfoldReplicasUnconfirmed
+        expr: sum by (instance) (tailfold_unconfirmed_replicas) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replicas on {{ $labels.instance }} do not vote. `tailfold status` says why."
+
+      - alert: TailfoldHighLatency
+        expr: histogram_quantile(0.99, sum by (le) (rate(tailfold_shard_latency_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The p99 from an input to its outputs is {{ $value | humanizeDuration }}."
+
+      - alert: TailfoldManyRejections
+        expr: sum(rate(tailfold_shard_rejections_total[5m])) / sum(rate(tailfold_shard_inputs_total[5m])) > 0.01
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Guests reject {{ $value | humanizePercentage }} of the inputs."
+
+      - alert: TailfoldMigrationFailed
+        expr: sum(max by (shard) (increase(tailfold_shard_failed_migrations_total[1h]))) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Workloads stayed on an old module. `tailfold status APP` lists them."
+
+      - alert: TailfoldSnapshotsLagging
+        expr: max(tailfold_shard_snapshot_lag_inputs) > 10000000
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A takeover would replay {{ $value | humanize }} inputs. Read the agents' logs."
+
+      - alert: TailfoldFrequentTakeovers
+        expr: sum(increase(tailfold_takeovers_total{reason=~"lease_expiry|disconnection"}[15m])) > 50
+        labels: { severity: ticket }
+        annotations:
+          summary: "Agents keep losing their leases."
+
+      - alert: TailfoldFrequentElections
+        expr: sum(increase(tailfold_elections_total[15m])) > 100
+        labels: { severity: ticket }
+        annotations:
+          summary: "Leaders keep changing. Check the log nodes' disks and the network between them."
+
+      - alert: TailfoldCorruption
+        expr: increase(tailfold_corrupt_files_total[1h]) + increase(tailfold_wal_damaged_files_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found a corrupt file and repairs it from a peer. Check its disk."
+
+      - alert: TailfoldArchiveFailing
+        expr: rate(tailfold_archive_errors_total[10m]) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the archive, so its segments stay on local disk."
