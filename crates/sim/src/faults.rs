@@ -3,7 +3,7 @@
 //! Any number of nodes can crash, freeze or lose power at once. Faults that destroy data or falsify
 //! a clock affect only a fixed minority of the log nodes, because no protocol survives more.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use rand::{RngExt, seq::SliceRandom};
 use tailfold_protocol::{MonotonicTime, NodeId, Role};
@@ -52,6 +52,7 @@ define_fault_kinds! {
     /// Moves a data directory to its other host, whose tmpfs keeps its own marks.
     HostMove,
     ClockJump,
+    ArchiveOutage,
     Upgrade,
     MembershipChange,
 }
@@ -62,6 +63,7 @@ enum Repair {
     UnblockPaths(Vec<(NodeId, NodeId)>),
     RestoreDiskSpeed(NodeId),
     FreeDiskSpace(NodeId),
+    ReconnectArchive,
 }
 
 #[derive(Default)]
@@ -163,6 +165,7 @@ impl Simulation {
                 }
                 self.start_node(node)?;
             }
+            Repair::ReconnectArchive => self.set_archive_outage(false),
             Repair::Resume(node) => self.world.resume_process(node),
             Repair::UnblockPaths(paths) => {
                 tracing::info!(
@@ -183,6 +186,12 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    pub fn set_archive_outage(&self, is_down: bool) {
+        if let Some(archive) = &self.world.config.archive {
+            archive.is_down.store(is_down, Ordering::Relaxed);
+        }
     }
 
     fn schedule_repair(&mut self, repair: Repair) {
@@ -356,6 +365,10 @@ impl Simulation {
                 for node in [node].into_iter().chain((other.role != Role::Log).then_some(other)) {
                     self.world.get_host(node).clock_offset_us = offset_hours * HOUR_US;
                 }
+            }
+            ArchiveOutage => {
+                self.set_archive_outage(true);
+                self.schedule_repair(Repair::ReconnectArchive);
             }
             Upgrade => self.start_upgrade(),
             MembershipChange => self.start_membership_change()?,

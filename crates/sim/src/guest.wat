@@ -1,11 +1,11 @@
 ;; The simulation's guest. `guest.rs` replaces VERSION and holds the native reference.
 ;;
-;; The state is a hash in a global and four earlier hashes in separate pages from address 8192, so that a
-;; restore that loses either a global or a memory page changes later outputs.
+;; The state is a hash in a global and four earlier hashes 128 KiB apart from address 8192, so that a
+;; restore that loses either a global or a snapshot chunk changes later outputs.
 (module
   (import "tailfold" "read" (func $read (param i32)))
   (import "tailfold" "emit" (func $emit (param i32 i32)))
-  (memory (export "memory") 1)
+  (memory (export "memory") 7)
   (global $hash (mut i64) (i64.const 0))
 
   (func $emit_hash
@@ -18,7 +18,7 @@
     (call $read (i32.const 0))
     (local.set $behavior (i32.load8_u (i32.const 8)))
     (local.set $slot
-      (i32.add (i32.const 8192) (i32.shl (i32.and (i32.wrap_i64 (i64.load (i32.const 0))) (i32.const 3)) (i32.const 12))))
+      (i32.add (i32.const 8192) (i32.shl (i32.and (i32.wrap_i64 (i64.load (i32.const 0))) (i32.const 3)) (i32.const 17))))
     (global.set $hash
       (i64.add
         (i64.mul (i64.rotl (global.get $hash) (i64.const 23)) (i64.const 6364136223846793005))

@@ -6,8 +6,8 @@
 //! 1. Random traffic under random faults.
 //! 2. All faults end. Output must resume, every replica must recover, and the complete history is
 //!    compared with a native reference fold.
-//! 3. A minority of the log nodes and all agents but one stop for good. Output must resume, and the
-//!    history is compared again.
+//! 3. A minority of the log nodes and all agents but one stop for good, and the archive is down.
+//!    Output must resume, and the history is compared again.
 
 mod administration;
 mod check;
@@ -57,7 +57,9 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
     simulation.require_convergence()?;
 
     simulation.stop_minority()?;
+    simulation.set_archive_outage(true);
     simulation.require_progress()?;
+    simulation.set_archive_outage(false);
     simulation.verify_histories()?;
     Ok(summarize_run(&simulation))
 }
@@ -67,6 +69,10 @@ fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunS
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
     let totals = [
         ("acknowledged inputs", acknowledged.count() as u64),
+        (
+            "archived objects",
+            world.config.archive.iter().map(|archive| archive.objects.lock().len() as u64).sum(),
+        ),
         ("elections", world.monitor.count_elections() as u64),
         (
             "reads refused as trimmed",

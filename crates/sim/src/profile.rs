@@ -104,9 +104,10 @@ impl Profile {
         ProcessConfig {
             initial_map: Arc::new(self.create_cluster_map()),
             runtime: Guests::get_shared().runtime.clone(),
+            archive: scheduler.random.random_bool(0.3).then(Arc::default),
             agent: AgentConfig {
                 idle_timeout_ms: scheduler.draw_item(&[500, 600_000]),
-                max_instance_bytes: scheduler.draw_item(&[128 << 10, 1 << 30, 1 << 30]),
+                max_instance_bytes: scheduler.draw_item(&[1 << 20, 1 << 30, 1 << 30]),
                 max_buffered_input_bytes: scheduler.draw_item(&[1 << 10, 1 << 20]),
                 standby_threshold_us: scheduler.draw_item(&[0, 50_000]),
                 max_snapshot_interval_inputs: scheduler.draw_item(&[3, 20, 1_000]),
@@ -139,6 +140,9 @@ impl Profile {
                 seal_size_bytes: scheduler.draw_item(&[1 << 10, 4 << 10, 16 << 10]),
                 max_thinned_gap_inputs: scheduler.draw_item(&[10, 1_000]),
                 scrub_interval: Duration::from_secs(3),
+                archive_after: Duration::from_millis(500),
+                archive_deletion_delay: Duration::from_secs(10),
+                final_segment_size_bytes: scheduler.draw_item(&[2 << 10, 16 << 10]),
                 ..StoreConfig::new_for_tests()
             },
             wal: WalConfig {

@@ -19,7 +19,7 @@ mod segment;
 mod store;
 pub mod wal;
 
-pub use archive::Archive;
+pub use archive::{Archive, MemoryArchive};
 pub use config::StoreConfig;
 pub use error::StorageError;
 pub use file::STORE_FORMAT_VERSION;

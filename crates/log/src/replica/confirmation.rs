@@ -146,6 +146,8 @@ impl Replica {
         });
         comparison.merge_summary(lane.get_node_id(), self.build_summary());
         self.confirmation = Confirmation::Comparing(comparison);
+        // Peers record the new generation, so a restart must not resume the previous one.
+        self.is_dirty = true;
     }
 
     pub(super) fn tick_confirmation(&mut self, lane: &mut LaneState) {
@@ -168,7 +170,7 @@ impl Replica {
         for node in comparison.list_missing_nodes() {
             let replica = self.raft.get_replica_id();
             let message = GroupMessage::Compare { replica, generation, nonce };
-            lane.peers.queue_message(node, self.group, message);
+            lane.writes.defer_message(node, self.group, message);
         }
     }
 

@@ -8,7 +8,11 @@ use std::{
 };
 
 use tailfold_protocol::Role;
-use tailfold_storage::{Storage, fs::OsFileSystem, wal::WalConfig};
+use tailfold_storage::{
+    Storage,
+    fs::{OsFileSystem, open_data_file_system},
+    wal::WalConfig,
+};
 use tailfold_transport::{
     Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError, stop_on_signal,
 };
@@ -61,7 +65,7 @@ fn prepare_mark_directory(config: &NodeConfig) -> Result<PathBuf, NodeError> {
 }
 
 fn create_storage(config: &NodeConfig) -> Result<Storage, NodeError> {
-    let (store_config, file_system) = (config.get_tuning("store")?, Arc::new(OsFileSystem));
+    let (store_config, file_system) = (config.get_tuning("store")?, open_data_file_system());
     Ok(match &config.archive {
         Some(archive) => {
             Storage::with_archive_config(store_config, file_system, archive, &config.cluster_id)?
@@ -92,7 +96,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     stop_on_signal(handles.clone())?;
     let pools = JobPools::new();
     let resources = Resources {
-        file_system: Arc::new(OsFileSystem),
+        file_system: open_data_file_system(),
         mark_file_system: Arc::new(OsFileSystem),
         storage: create_storage(&config)?,
         executors: event_loops.iter().map(|it| pools.create_executor(it.get_waker())).collect(),

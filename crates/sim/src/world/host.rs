@@ -14,7 +14,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::Runtime;
 use tailfold_storage::{
-    ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem, wal::WalConfig,
+    ManualExecutor, MemoryArchive, Storage, StoreConfig, fs::MemoryFileSystem, wal::WalConfig,
 };
 
 use super::scheduler::{LoopId, Task};
@@ -32,6 +32,7 @@ pub fn get_true_time(now: MonotonicTime) -> Timestamp {
 pub struct ProcessConfig {
     pub initial_map: Arc<ClusterMap>,
     pub runtime: Runtime,
+    pub archive: Option<Arc<MemoryArchive>>,
     pub agent: AgentConfig,
     pub client: CoreConfig,
     pub dispatch: DispatchConfig,
@@ -115,10 +116,14 @@ impl Host {
                     dispatch: config.dispatch,
                     replication: config.replication.clone(),
                 };
+                let storage = Storage::new(config.store.clone(), Arc::new(self.disk.clone()));
                 let resources = Resources {
                     file_system: Arc::new(self.disk.clone()),
                     mark_file_system: Arc::new(self.mark_disk.clone()),
-                    storage: Storage::new(config.store.clone(), Arc::new(self.disk.clone())),
+                    storage: config
+                        .archive
+                        .iter()
+                        .fold(storage, |storage, archive| storage.with_archive(archive.clone())),
                     executors: executors
                         .iter()
                         .map(|executor| executor.clone() as Arc<dyn Executor>)

@@ -8,6 +8,7 @@
 //!   later input. So a takeover and the search for an offset never need the archive.
 
 mod client;
+mod memory;
 
 use std::io;
 
@@ -15,6 +16,7 @@ use bytes::Bytes;
 pub(crate) use client::ObjectStoreArchive;
 use xxhash_rust::xxh3::Xxh3;
 
+pub use self::memory::MemoryArchive;
 use crate::{
     StorageError,
     file::{

@@ -2,6 +2,7 @@
 //! simulator can lose unsynced writes and inject errors.
 
 mod aligned;
+mod fault_file;
 mod memory;
 mod memory_inode;
 mod os;
@@ -9,6 +10,7 @@ mod os;
 use std::{io, path::Path, sync::Arc};
 
 pub use aligned::AlignedBuffer;
+pub use fault_file::open_data_file_system;
 pub use memory::{DiskImage, MemoryFileSystem};
 pub use os::OsFileSystem;
 

@@ -1,23 +1,16 @@
 //! A store on an in-memory disk that follows a [`Model`].
 
 use std::{
-    collections::BTreeMap,
-    io,
-    ops::Range,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
-use bytes::Bytes;
-use parking_lot::Mutex;
 use tailfold_protocol::{GroupId, MonotonicTime};
+pub use tailfold_storage::MemoryArchive;
 use tailfold_storage::{
-    Archive, CheckpointImport, GroupStore, ManualExecutor, Query, ReadResult, Storage,
-    StorageError, StoreConfig, fs::MemoryFileSystem,
+    CheckpointImport, GroupStore, ManualExecutor, Query, ReadResult, Storage, StorageError,
+    StoreConfig, fs::MemoryFileSystem,
 };
 
 use crate::model::{Model, create_checkpoint};
@@ -32,49 +25,6 @@ pub fn create_config() -> StoreConfig {
         archive_after: Duration::from_secs(10),
         archive_deletion_delay: Duration::from_secs(20),
         ..StoreConfig::new_for_tests()
-    }
-}
-
-#[derive(Default)]
-pub struct MemoryArchive {
-    pub objects: Mutex<BTreeMap<String, Bytes>>,
-    pub is_down: AtomicBool,
-    pub is_corrupting: AtomicBool,
-}
-
-impl MemoryArchive {
-    fn check_availability(&self) -> io::Result<()> {
-        if self.is_down.load(Ordering::Relaxed) {
-            Err(io::ErrorKind::ConnectionRefused.into())
-        } else {
-            Ok(())
-        }
-    }
-}
-
-impl Archive for MemoryArchive {
-    fn put_object(
-        &self,
-        name: &str,
-        pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
-    ) -> io::Result<()> {
-        self.check_availability()?;
-        let mut content = pieces.collect::<io::Result<Vec<_>>>()?.concat();
-        content[20] ^= u8::from(self.is_corrupting.load(Ordering::Relaxed));
-        self.objects.lock().insert(name.to_owned(), content.into());
-        Ok(())
-    }
-
-    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.check_availability()?;
-        let content = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
-        Ok(content.slice(range.start as usize..range.end as usize))
-    }
-
-    fn delete_object(&self, name: &str) -> io::Result<()> {
-        self.check_availability()?;
-        self.objects.lock().remove(name);
-        Ok(())
     }
 }
 

@@ -1,0 +1,58 @@
+//! An in-memory archive with fault injection, for tests and the simulator.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::Archive;
+
+#[derive(Default)]
+pub struct MemoryArchive {
+    pub objects: Mutex<BTreeMap<String, Bytes>>,
+    pub is_down: AtomicBool,
+    pub is_corrupting: AtomicBool,
+}
+
+impl MemoryArchive {
+    fn check_availability(&self) -> io::Result<()> {
+        if self.is_down.load(Ordering::Relaxed) {
+            Err(io::ErrorKind::ConnectionRefused.into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Archive for MemoryArchive {
+    fn put_object(
+        &self,
+        name: &str,
+        pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        self.check_availability()?;
+        let mut content = pieces.collect::<io::Result<Vec<_>>>()?.concat();
+        content[20] ^= u8::from(self.is_corrupting.load(Ordering::Relaxed));
+        self.objects.lock().insert(name.to_owned(), content.into());
+        Ok(())
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.check_availability()?;
+        let content = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let [start, end] =
+            [range.start, range.end].map(|offset| content.len().min(offset as usize));
+        Ok(content.slice(start..end))
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.check_availability()?;
+        self.objects.lock().remove(name);
+        Ok(())
+    }
+}
