@@ -21,6 +21,7 @@ use crate::{
     gateway_client::{Acknowledgement, AppendLine, GatewayClient, HttpError},
 };
 
+const INITIAL_BATCH_RECORDS: usize = 8;
 const FULL_BATCH_BYTES: usize = 256 << 10;
 /// More than the client's own buffer holds, so that the client applies the backpressure.
 const MAX_NATIVE_BATCHES: usize = 1 << 20;
@@ -89,9 +90,14 @@ impl Appender {
 
     #[inline]
     pub fn add_input(&mut self, input: SentInput, key: &str, offset: u64, data: &[u8]) {
+        if self.inputs.is_empty() {
+            self.inputs.reserve(INITIAL_BATCH_RECORDS);
+            self.body.0.reserve(
+                FULL_BATCH_BYTES.min(INITIAL_BATCH_RECORDS * (data.len() + key.len() + 8)),
+            );
+        }
         self.inputs.push(input);
         if let Destination::Shard { app, .. } = self.destination {
-            self.body.0.reserve(data.len() + key.len() + 16);
             return self.body.push(&AppendRecord { app, key, idempotency_key: b"", data });
         }
         self.idempotency_key.clear();

@@ -20,8 +20,6 @@ use super::{
 };
 use crate::clock::RunClock;
 
-/// The shortest time between two rounds over a thread's sources.
-const MIN_TICK_US: u64 = 100;
 /// Bounds the checker's memory when the cluster acknowledges inputs faster than it folds them.
 const MAX_OUTSTANDING_INPUTS: u64 = 4_000_000;
 /// Bounds the time for which a late source keeps its thread from the other sources.
@@ -84,6 +82,11 @@ impl Source {
         self.arrivals = Arrivals::Scheduled(Schedule::new(profile, weights, seed));
     }
 
+    pub fn get_first_unsent_us(&self) -> Option<u64> {
+        let first_in_batch = self.appender.get_inputs().first();
+        first_in_batch.map(|input| input.scheduled_us).or(self.arrivals.get_next_time_us())
+    }
+
     pub fn estimate_unsent_count(&self) -> u64 {
         let remaining_count = match &self.arrivals {
             Arrivals::Initial(indexes) => indexes.len() as u64,
@@ -134,6 +137,8 @@ impl Source {
 pub struct Pacing {
     pub clock: RunClock,
     pub verifier: Arc<Verifier>,
+    /// The shortest time between two rounds over a thread's sources.
+    pub tick_us: u64,
     pub measured_from_us: u64,
     /// Inputs that are still unsent at this time are abandoned.
     pub deadline_us: u64,
@@ -180,7 +185,7 @@ fn pace_sources(sources: &mut [Source], pacing: &Pacing, is_cancelled: &AtomicBo
         let next_times_us =
             sources.iter_mut().filter_map(|source| source.send_due_inputs(now_us, pacing));
         let Some(next_time_us) = next_times_us.min() else { return };
-        let wake_us = next_time_us.clamp(now_us + MIN_TICK_US, now_us + 100_000);
+        let wake_us = next_time_us.clamp(now_us + pacing.tick_us, now_us + 100_000);
         std::thread::sleep(Duration::from_micros(wake_us.saturating_sub(pacing.clock.read_us())));
     }
 }

@@ -147,6 +147,8 @@ impl Run<'_> {
         let pacing = Pacing {
             clock: *clock,
             verifier: verifier.clone(),
+            // Longer ticks make larger batches; see journal/load-generator.md.
+            tick_us: (self.options.rate / 1250).clamp(50, 500),
             measured_from_us: u64::MAX,
             deadline_us: u64::MAX,
         };

@@ -100,9 +100,15 @@ impl Statistics {
     }
 
     pub(super) fn record_completions(&mut self, completions: &[Completion]) {
+        let start_us = self.measured_us.start;
         for completion in completions {
             if let Some(window) = self.find_window(completion.received_us) {
                 window.received_count += 1;
+                // In overload, every measured output can belong to an input of the warm-up.
+                if completion.scheduled_us < start_us {
+                    let stall_us = completion.stall_us.min(completion.received_us - start_us);
+                    window.max_stall_us = window.max_stall_us.max(stall_us);
+                }
             }
             let is_unaffected = self.is_affected.get(completion.rank as usize) == Some(&false);
             let Some(window) = self.find_window(completion.scheduled_us) else { continue };
@@ -116,6 +122,26 @@ impl Statistics {
             window.max_stall_us = window.max_stall_us.max(completion.stall_us);
             self.max_stall_after_send_us =
                 self.max_stall_after_send_us.max(completion.stall_after_send_us);
+        }
+    }
+
+    /// Records a lower bound on the latency of `input_count` inputs that were scheduled evenly
+    /// from `first_us` to the end of the measured time, and were still unsent at that end.
+    pub fn record_unsent_inputs(&mut self, first_us: u64, input_count: u64) {
+        let Range { start, end } = self.measured_us;
+        for (index, window) in (0..).zip(&mut self.windows) {
+            let window_start_us = start + index * self.window_us;
+            let window_end_us = end.min(window_start_us + self.window_us);
+            let overlap_us = window_end_us.saturating_sub(window_start_us.max(first_us));
+            let count =
+                input_count as f64 * overlap_us as f64 / end.saturating_sub(first_us) as f64;
+            if count >= 1.0 {
+                window
+                    .latencies
+                    .0
+                    .record_n(end - window_end_us, count as u32)
+                    .expect("the histogram resizes");
+            }
         }
     }
 
@@ -193,5 +219,14 @@ mod tests {
         assert_eq!(total.unaffected_latencies.summarize().max, 0.1);
         assert_eq!(statistics.measure_recovery_us(2 * SECOND_US, 1.0), Some(300_000));
         assert_eq!(statistics.measure_recovery_us(2 * SECOND_US, 0.01), None);
+    }
+
+    #[test]
+    fn unsent_inputs_raise_latency() {
+        let mut statistics = Statistics::default();
+        statistics.start_measurement(SECOND_US..5 * SECOND_US);
+        statistics.record_unsent_inputs(3 * SECOND_US, 2000);
+        let latency = statistics.merge_windows(0..u64::MAX).latencies.summarize();
+        assert_eq!([latency.p50, latency.max].map(|ms| (ms / 100.0).round()), [9.0, 19.0]);
     }
 }

@@ -97,7 +97,12 @@ fn list_settings(run: &Run<'_>, duration_s: f64) -> Settings {
 pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchReport {
     let Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies } =
         measurement;
-    let totals = run.readers.verifier.totals.lock();
+    let mut totals = run.readers.verifier.totals.lock();
+    for source in &sources {
+        if let Some(first_us) = source.get_first_unsent_us() {
+            totals.statistics.record_unsent_inputs(first_us, source.estimate_unsent_count());
+        }
+    }
     let statistics = &totals.statistics;
     let total = statistics.merge_windows(measured_us.clone());
     let duration_s = (measured_us.end - measured_us.start) as f64 / 1e6;

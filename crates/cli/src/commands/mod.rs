@@ -133,7 +133,7 @@ impl Command {
 /// processes and deletes the temporary files that it created.
 fn block_on_pool(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     use tokio::signal::unix::{SignalKind, signal};
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(4);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
         .enable_all()
