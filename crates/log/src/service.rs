@@ -93,6 +93,11 @@ pub trait Service: Send {
         None
     }
 
+    /// Returns for how long this leader has been unable to reach nodes that its work needs.
+    fn get_outage_duration(&self, _now: MonotonicTime) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     /// Encodes the replicated state that is not in the store, for a checkpoint.
     fn encode_state(&self) -> Vec<u8>;
 

@@ -88,6 +88,8 @@ pub struct NodeHealth {
     pub write_latency: Duration,
     pub is_disk_full: bool,
     pub is_stopping: bool,
+    /// Whether the lane recently led a shard and reached no agent.
+    pub is_cut_off_from_agents: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

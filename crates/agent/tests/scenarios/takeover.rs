@@ -182,3 +182,18 @@ fn accepts_appends_while_no_agent_is_alive() {
     cluster.get_agent(to_agent(0)).are_jobs_paused = false;
     cluster.finish_outputs();
 }
+
+#[test]
+fn a_slow_agent_loses_its_workloads_without_a_hedge() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    for _ in 0..60 {
+        for (is_frozen, round_count) in [(true, 45), (false, 5)] {
+            cluster.get_agent(owner).is_frozen = is_frozen;
+            cluster.run_load(round_count);
+        }
+    }
+    assert!(cluster.finish_outputs() < Duration::from_millis(60));
+    assert!(!cluster.list_owners().contains(&owner));
+    let status = cluster.get_status();
+    assert_eq!((status.hedge_count, status.move_count), (0, 1));
+}

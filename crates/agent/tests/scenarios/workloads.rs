@@ -182,3 +182,22 @@ fn reads_skipped_and_discarded_inputs_from_the_store() {
     }
     cluster.finish_outputs();
 }
+
+#[test]
+fn moves_two_hot_workloads_apart_and_keeps_them_apart_under_a_new_leader() {
+    let mut cluster = start_with_agents(3, AgentConfig::default());
+    cluster.run_load(100);
+    let owners = cluster.list_owners();
+    let neighbour = (1..owners.len()).find(|index| owners[*index] == owners[0]).unwrap();
+    for _ in 0..4500 {
+        cluster.append_inputs(
+            [0, neighbour as u64].map(|index| (to_key(index), InputKind::ExhaustGas)),
+        );
+        cluster.run_idle(1);
+    }
+    cluster.finish_outputs();
+    assert_eq!(cluster.get_status().move_count, 1);
+    cluster.change_leader();
+    let owners = cluster.list_owners();
+    assert_ne!(owners[0], owners[neighbour]);
+}

@@ -10,7 +10,7 @@ use super::{link::Link, roster::Roster};
 /// decide independently, so each adds a random delay of up to the same length.
 const MOVE_INTERVAL: Duration = Duration::from_secs(3);
 /// In microseconds of fold time per second, as are the loads.
-const BUSY_LOAD: u32 = 300_000;
+pub(super) const BUSY_LOAD: u32 = 300_000;
 const MIN_MOVED_LOAD: u32 = 30_000;
 const MAX_OVERRIDES: usize = 256;
 

@@ -57,10 +57,22 @@ impl Health {
         (self.has_lease, self.renewed_at) = (true, now);
         if is_current && self.is_failing {
             (self.is_suspected, self.is_failing) = (false, false);
-            if let Some(exponent) = self.failure_count.checked_sub(TOLERATED_FAILURE_COUNT + 1) {
-                let probation = MIN_PROBATION.saturating_mul(2u32.saturating_pow(exponent));
-                self.probation_ends_at = now + probation.min(MAX_PROBATION);
-            }
+            self.start_probation(now);
+        }
+    }
+
+    /// Starts a probation at once, because slowness is only reported after it has persisted.
+    pub fn record_slowness(&mut self, now: MonotonicTime) {
+        self.record_failure(now);
+        self.failure_count = self.failure_count.max(TOLERATED_FAILURE_COUNT) + 1;
+        self.is_failing = self.is_suspected;
+        self.start_probation(now);
+    }
+
+    fn start_probation(&mut self, now: MonotonicTime) {
+        if let Some(exponent) = self.failure_count.checked_sub(TOLERATED_FAILURE_COUNT + 1) {
+            let probation = MIN_PROBATION.saturating_mul(2u32.saturating_pow(exponent));
+            self.probation_ends_at = now + probation.min(MAX_PROBATION);
         }
     }
 

@@ -42,6 +42,11 @@ pub(super) struct Channel {
     sent_deployment_counts: Vec<usize>,
     /// Workloads whose assignment must be sent again when the window has room.
     pub stale_workloads: VecDeque<WorkloadIndex>,
+    /// The start of a timeout's second stage. Any report ends it.
+    pub overdue_since: Option<MonotonicTime>,
+    /// The total answer time and the number of answered batches in the current tick.
+    answer_times: (Duration, u32),
+    pub slow_tick_count: u32,
     pub is_stopping: bool,
     pub load: Load,
 }
@@ -122,10 +127,21 @@ impl Channel {
         self.unanswered.front().map(|(_, sent_at)| *sent_at)
     }
 
-    pub fn acknowledge_bytes(&mut self, acknowledged_bytes: u64) {
+    pub fn acknowledge_bytes(&mut self, now: MonotonicTime, acknowledged_bytes: u64) {
         self.acknowledged_bytes =
             acknowledged_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
-        while self.unanswered.pop_front_if(|(end, _)| *end <= acknowledged_bytes).is_some() {}
+        self.overdue_since = None;
+        while let Some((_, sent_at)) =
+            self.unanswered.pop_front_if(|(end, _)| *end <= acknowledged_bytes)
+        {
+            self.answer_times =
+                (self.answer_times.0 + now.duration_since(sent_at), self.answer_times.1 + 1);
+        }
+    }
+
+    pub fn take_mean_answer_time(&mut self) -> Option<Duration> {
+        let (total, count) = std::mem::take(&mut self.answer_times);
+        total.checked_div(count)
     }
 
     /// Returns when the outbox should be sent, given the shard's next regular flush.

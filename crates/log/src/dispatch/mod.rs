@@ -6,6 +6,7 @@
 mod affinity;
 mod balancer;
 mod config;
+mod detector;
 mod dormancy;
 mod health;
 mod history;
@@ -14,6 +15,7 @@ mod recruiter;
 mod roster;
 mod route;
 mod router;
+mod supervision;
 
 use std::time::Duration;
 
@@ -30,13 +32,13 @@ use tailfold_storage::GroupStore;
 
 use self::{
     balancer::Balancer,
+    detector::{FailureDetector, get_confirmation_delay},
     dormancy::DormancyScanner,
-    health::Status,
     history::{HistoryReader, HistoryRequest},
     link::Urgency,
     recruiter::Recruiter,
     roster::{LinkIndex, Roster},
-    router::{Router, TICK_INTERVAL},
+    router::Router,
 };
 use crate::{
     service::{Context, Session},
@@ -51,8 +53,6 @@ use crate::{
 
 /// Appends wait while this many inputs wait for responsive agents.
 const MAX_BACKLOG_COUNT: u64 = 32_768;
-/// The interval of the check whether a leaving agent has handed over all its workloads.
-const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
 const MAX_QUEUED_AGENT_BYTES: usize = 256 << 20;
 
@@ -87,6 +87,7 @@ impl DispatchCounters {
 pub struct Dispatcher {
     router: Router,
     recruiter: Recruiter,
+    detector: FailureDetector,
     balancer: Balancer,
     dormancy_scanner: DormancyScanner,
     history_reader: HistoryReader,
@@ -95,8 +96,8 @@ pub struct Dispatcher {
     next_tick_at: MonotonicTime,
     /// No agent can need attention before this time, unless a message resets it.
     next_check_at: MonotonicTime,
-    /// Whether the last check skipped failure detection because the leader itself was late.
-    was_late: bool,
+    /// The first check at which inputs waited and no agent responded.
+    outage_since: Option<MonotonicTime>,
     deployment_count: usize,
     is_backlogged: bool,
 }
@@ -116,6 +117,7 @@ impl Dispatcher {
         Self {
             router: Router::new(roster, state, now),
             recruiter,
+            detector: FailureDetector::default(),
             balancer: Balancer::new(now, seed),
             dormancy_scanner: DormancyScanner::default(),
             history_reader: HistoryReader::default(),
@@ -123,7 +125,7 @@ impl Dispatcher {
             next_flush_at: now,
             next_tick_at: now,
             next_check_at: now,
-            was_late: false,
+            outage_since: None,
             deployment_count: 0,
             is_backlogged: false,
         }
@@ -174,7 +176,7 @@ impl Dispatcher {
     ) {
         let hedge_timeout = self.router.roster.config.get_hedge_timeout();
         let link = self.router.roster.get_link_mut(index);
-        link.channel.acknowledge_bytes(report.acknowledged_bytes);
+        link.channel.acknowledge_bytes(now, report.acknowledged_bytes);
         let unanswered_since = link.channel.get_unanswered_since();
         link.health
             .renew_lease(now, unanswered_since.is_none_or(|since| now < since + hedge_timeout));
@@ -244,78 +246,6 @@ impl Dispatcher {
         select_earliest(flush_deadline, Some(self.next_check_at))
     }
 
-    /// Detects failures, moves workloads, dials agents and schedules the next check.
-    fn check_agents(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) {
-        let (now, state) = (context.now.monotonic, shard.state);
-        let hedge_timeout = self.router.roster.config.get_hedge_timeout();
-        // After a pause of the leader, the agents' answers can still be in the socket buffers.
-        self.was_late = !self.was_late && now > self.next_check_at + hedge_timeout / 4;
-        if !self.was_late {
-            self.router.roster.detect_failures(context);
-        }
-        self.router.set_time(now);
-        let is_changed = self.router.roster.update_statuses(now);
-        let is_tick = self.next_tick_at <= now;
-        let has_waiting_inputs = state.counters.processed_input_count < state.counters.input_count;
-        let is_handover =
-            self.router.roster.links.iter().any(|link| link.status == Status::Leaving);
-        if is_changed || is_handover || (is_tick && has_waiting_inputs) {
-            let feed_counts = self.router.sweep_routes(state);
-            self.dismiss_agents(context, &feed_counts);
-            // A link must be down, without assignments, before it is dialed again.
-            if self.router.roster.update_statuses(now) {
-                self.router.sweep_routes(state);
-            }
-        }
-        if is_tick {
-            // Aligned ticks let all shards of a lane share one wake-up.
-            let interval_us = TICK_INTERVAL.as_micros() as u64;
-            self.next_tick_at = MonotonicTime((now.0 + 1).next_multiple_of(interval_us));
-            self.dormancy_scanner.request_snapshots(now, state, &mut self.router);
-            self.balancer.balance_load(now, &mut self.router.roster);
-            self.replicate_placement(shard.proposals);
-        }
-        let roster = &mut self.router.roster;
-        let has_workloads = !state.workloads.is_empty();
-        let dial_deadline =
-            self.recruiter.dial_agents(context, roster, has_workloads, has_waiting_inputs);
-        for link in roster.links.iter_mut().filter(|link| link.is_connected()) {
-            link.channel.send_deployments(context, &state.deployments);
-        }
-        let failure_deadline = match self.was_late {
-            true => Some(now + hedge_timeout / 4),
-            false => roster.get_failure_deadline(now),
-        };
-        let handover_deadline = is_handover.then(|| now + HANDOVER_CHECK_INTERVAL);
-        let deadlines = [dial_deadline, failure_deadline, handover_deadline];
-        self.next_check_at = deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min);
-    }
-
-    /// Disconnects the leaving agents that have no assignments or cannot hand them over.
-    fn dismiss_agents(&mut self, context: &mut Context<'_>, feed_counts: &[u32]) {
-        let roster = &mut self.router.roster;
-        let has_substitute = roster.links.iter().any(|link| link.status > Status::Leaving);
-        for (link, feed_count) in roster.links.iter_mut().zip(feed_counts) {
-            let is_done = if has_substitute { *feed_count == 0 } else { link.channel.is_stopping };
-            if link.status == Status::Leaving && is_done {
-                if link.is_home {
-                    roster.counters.record_move("drain");
-                }
-                link.disconnect(context);
-            }
-        }
-    }
-
-    fn replicate_placement(&mut self, proposals: &mut Proposals) {
-        let roster = &self.router.roster;
-        let placement =
-            Placement { agents: roster.list_lease_holders(), overrides: roster.overrides.clone() };
-        if placement != self.proposed_placement {
-            self.proposed_placement = placement.clone();
-            proposals.push_command(Command::SetPlacement(placement));
-        }
-    }
-
     /// Sends the outboxes that are due, and returns the time of the next one.
     ///
     /// A frame costs far more than an input, so the interval grows with the number of frames in
@@ -342,7 +272,8 @@ impl Dispatcher {
         }
         if frame_count > 0 {
             self.next_flush_at = now + roster.config.compute_flush_interval(frame_count);
-            self.next_check_at = self.next_check_at.min(now + hedge_timeout);
+            let first_stage = hedge_timeout - get_confirmation_delay(&roster.config);
+            self.next_check_at = self.next_check_at.min(now + first_stage);
         }
         self.is_backlogged = has_responsive_agent
             && (has_full_window || self.router.backlog_count > MAX_BACKLOG_COUNT);
@@ -370,6 +301,11 @@ impl Dispatcher {
             owner.map(get_node),
             find_assignee(false).filter(|link| Some(*link) != owner).map(get_node),
         )
+    }
+
+    /// Returns for how long inputs have waited while no agent of the cluster responded.
+    pub fn get_outage_duration(&self, now: MonotonicTime) -> Duration {
+        self.outage_since.map_or(Duration::ZERO, |since| now.duration_since(since))
     }
 
     /// Returns the agents that hold a lease.

@@ -1,4 +1,4 @@
-//! The agents of one shard: failure detection, and the choice of owner and standby.
+//! The agents of one shard: their statuses, and the choice of owner and standby.
 //!
 //! # Invariants
 //!
@@ -6,24 +6,13 @@
 //! - A link is dialed, or its index reused, only while its status is `Down`. The dispatcher
 //!   removes the assignments of such a link before that.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tailfold_protocol::{GroupId, MonotonicTime, NodeId, WorkloadIndex, agent::Placement};
 
 use super::{
-    DispatchCounters,
-    affinity::compute_score,
-    config::{DispatchConfig, TakeoverPolicy},
-    health::Status,
-    link::Link,
+    DispatchCounters, affinity::compute_score, config::DispatchConfig, health::Status, link::Link,
 };
-use crate::service::Context;
-
-/// The hedge budget holds this many hedges and regains one per interval.
-const HEDGE_BURST_COUNT: u32 = 4;
-const HEDGE_REFILL_INTERVAL: Duration = Duration::from_secs(2);
-/// Multiplies the hedge timeout while the budget is spent.
-const OVER_BUDGET_TIMEOUT_FACTOR: u32 = 5;
 
 /// An index in [`Roster::links`].
 pub(super) type LinkIndex = u16;
@@ -35,8 +24,6 @@ pub(super) struct Roster {
     pub overrides: BTreeMap<WorkloadIndex, NodeId>,
     pub epoch: u32,
     pub counters: DispatchCounters,
-    /// The time at which the hedge budget is full again.
-    budget_full_at: MonotonicTime,
 }
 
 impl Roster {
@@ -48,7 +35,6 @@ impl Roster {
             overrides: placement.overrides.clone(),
             epoch: 1,
             counters: DispatchCounters::default(),
-            budget_full_at: MonotonicTime(0),
         }
     }
 
@@ -75,43 +61,6 @@ impl Roster {
         let mut nodes: Vec<_> = holders.map(|link| link.node).collect();
         nodes.sort_unstable();
         nodes
-    }
-
-    /// Suspects agents that leave inputs unanswered, and disconnects those whose lease expired.
-    pub fn detect_failures(&mut self, context: &mut Context<'_>) {
-        let now = context.now.monotonic;
-        for index in 0..self.links.len() {
-            let timeout = self.get_hedge_timeout(now);
-            let link = &mut self.links[index];
-            if get_lease_deadline(link, &self.config).is_some_and(|deadline| deadline <= now) {
-                if link.health.has_lease {
-                    tracing::warn!(shard = %self.shard, agent = %link.node, "the lease expired");
-                    self.counters.record_move("lease_expiry");
-                }
-                link.disconnect(context);
-            } else if get_hedge_deadline(link, timeout).is_some_and(|deadline| deadline <= now) {
-                tracing::info!(shard = %self.shard, agent = %link.node, "inputs are unanswered");
-                link.health.suspect(now);
-                self.budget_full_at = self.budget_full_at.max(now) + HEDGE_REFILL_INTERVAL;
-                self.counters.record_hedge();
-            }
-        }
-    }
-
-    /// Returns the earliest time at which [`Self::detect_failures`] can have an effect.
-    pub fn get_failure_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
-        let timeout = self.get_hedge_timeout(now);
-        let list_deadlines =
-            |link| [get_lease_deadline(link, &self.config), get_hedge_deadline(link, timeout)];
-        self.links.iter().flat_map(list_deadlines).flatten().min()
-    }
-
-    /// Frequent suspicions indicate overload, which hedging amplifies, so they raise the timeout.
-    fn get_hedge_timeout(&self, now: MonotonicTime) -> Option<Duration> {
-        let spent = self.budget_full_at.duration_since(now);
-        let has_budget = spent <= HEDGE_REFILL_INTERVAL * (HEDGE_BURST_COUNT - 1);
-        let factor = if has_budget { 1 } else { OVER_BUDGET_TIMEOUT_FACTOR };
-        self.config.takeover_policy.is_hedging().then(|| self.config.get_hedge_timeout() * factor)
     }
 
     /// Derives each link's status, and returns whether one changed.
@@ -199,15 +148,4 @@ fn derive_status(link: &Link, now: MonotonicTime) -> Status {
     } else {
         Status::Recruit
     }
-}
-
-fn get_lease_deadline(link: &Link, config: &DispatchConfig) -> Option<MonotonicTime> {
-    let ignores_lease = config.takeover_policy == TakeoverPolicy::TwoOwnersForTests;
-    let can_expire = link.is_connected() && !(ignores_lease && link.health.has_lease);
-    can_expire.then(|| link.health.renewed_at + config.get_lease_timeout())
-}
-
-fn get_hedge_deadline(link: &Link, timeout: Option<Duration>) -> Option<MonotonicTime> {
-    let since = link.channel.get_unanswered_since().filter(|_| !link.health.is_suspected)?;
-    Some(since + timeout?)
 }

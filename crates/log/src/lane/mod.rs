@@ -100,6 +100,7 @@ impl Lane {
             write_latency: lane.writes.get_latency(lane.now.monotonic),
             is_disk_full: lane.node.is_disk_full(),
             is_stopping: lane.is_stopping(),
+            is_cut_off_from_agents: lane.now.monotonic < lane.cut_off_until,
         };
         lane.peers.set_own_health(lane.now.monotonic, health);
     }

@@ -40,6 +40,7 @@ impl Lane {
             sessions: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             stop_deadline: None,
+            cut_off_until: Default::default(),
             node,
         };
         let mut lane = Self {

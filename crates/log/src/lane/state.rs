@@ -21,6 +21,8 @@ pub struct LaneState {
     pub peers: Peers,
     pub sessions: Sessions,
     pub writes: WriteQueue,
+    /// Until this time, peers do not return leaderships to this lane, which reached no agent.
+    pub cut_off_until: MonotonicTime,
     /// Set during a graceful stop.
     pub stop_deadline: Option<MonotonicTime>,
 }

@@ -1,5 +1,7 @@
 //! When a leader hands its group to another replica, and what it reports to the controller.
 
+use std::time::Duration;
+
 use tailfold_protocol::replication::{GroupReport, ReplicaId};
 
 use super::Replica;
@@ -9,6 +11,11 @@ use crate::lane::{LaneState, TICKS_PER_SECOND};
 const SLOW_DISK_TICKS: u64 = 8;
 /// The minimum interval between transfers that are not urgent. A failed one blocks proposals.
 const TRANSFER_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
+/// A leader that reaches no agent for this long hands over to a peer that has not failed to.
+const AGENT_OUTAGE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// If every peer has failed as well, the replicas take turns of this length.
+const AGENT_OUTAGE_TURN: Duration = Duration::from_secs(6);
+const CUT_OFF_DURATION: Duration = Duration::from_secs(30);
 /// The time constant of the reported load.
 const LOAD_AVERAGE_SECONDS: u64 = 10;
 
@@ -35,6 +42,10 @@ impl Replica {
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND) {
             self.report_load(lane);
         }
+        if self.get_outage_duration(lane) >= AGENT_OUTAGE_TIMEOUT - Duration::from_millis(500) {
+            // The peers must know this before the transfer, or they would reverse it.
+            lane.cut_off_until = lane.now.monotonic + CUT_OFF_DURATION;
+        }
         if !self.raft.can_propose() {
             self.leadership.slow_disk_ticks = 0;
         } else if let Some((successor, reason)) = self.select_successor(lane) {
@@ -42,6 +53,30 @@ impl Replica {
             self.leadership.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
             self.raft.transfer_leadership(successor);
         }
+    }
+
+    fn get_outage_duration(&self, lane: &LaneState) -> Duration {
+        self.service
+            .as_ref()
+            .map(|service| service.get_outage_duration(lane.now.monotonic))
+            .unwrap_or_default()
+    }
+
+    /// Returns the follower that should try to reach the agents instead of this leader.
+    fn select_outage_successor(
+        &self,
+        lane: &LaneState,
+        successors: &[ReplicaId],
+    ) -> Option<ReplicaId> {
+        let duration = self.get_outage_duration(lane);
+        let get_rank = |replica: &&ReplicaId| {
+            let node = replica.get_node();
+            (is_cut_off(lane, replica), node < lane.get_node_id(), node)
+        };
+        let successor = successors.iter().min_by_key(get_rank)?;
+        let timeout =
+            if is_cut_off(lane, successor) { AGENT_OUTAGE_TURN } else { AGENT_OUTAGE_TIMEOUT };
+        (duration >= timeout).then_some(*successor)
     }
 
     fn report_load(&mut self, lane: &LaneState) {
@@ -85,12 +120,21 @@ impl Replica {
         } else if state.slow_disk_ticks >= SLOW_DISK_TICKS {
             return Some((*faster?, "the disk is slow"));
         }
+        if let Some(successor) = self.select_outage_successor(lane, &successors) {
+            return Some((successor, "no agent responds"));
+        }
         let placement = lane.get_placement(self.group);
         let is_leaving = !placement.contains(&lane.get_node_id());
         let eligible_nodes = if is_leaving { placement } else { placement.get(..1)? };
         let is_eligible = |replica: &&ReplicaId| {
-            eligible_nodes.contains(&replica.get_node()) && lane.peers.is_stable(replica.get_node())
+            eligible_nodes.contains(&replica.get_node())
+                && !is_cut_off(lane, replica)
+                && lane.peers.is_stable(replica.get_node())
         };
         Some((*successors.iter().find(is_eligible)?, "the placement prefers another node"))
     }
+}
+
+fn is_cut_off(lane: &LaneState, replica: &ReplicaId) -> bool {
+    lane.peers.get_health(replica.get_node()).is_some_and(|health| health.is_cut_off_from_agents)
 }

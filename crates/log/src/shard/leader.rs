@@ -36,7 +36,7 @@ use crate::{
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(10 * 60);
 
 pub struct Leader {
-    dispatcher: Dispatcher,
+    pub dispatcher: Dispatcher,
     proposals: Proposals,
     reads: Reads,
     subscriptions: Subscriptions,

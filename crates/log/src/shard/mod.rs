@@ -81,6 +81,13 @@ impl Service for Shard {
         &mut self.store
     }
 
+    fn get_outage_duration(&self, now: MonotonicTime) -> std::time::Duration {
+        self.leader
+            .as_ref()
+            .map(|leader| leader.dispatcher.get_outage_duration(now))
+            .unwrap_or_default()
+    }
+
     fn encode_state(&self) -> Vec<u8> {
         encode_value(&self.state)
     }

@@ -1,0 +1,139 @@
+//! Detects agents that are silent or persistently slow.
+//!
+//! A timeout has two stages, and the second starts when the leader notices the end of the first.
+//! A leader that was itself paused or busy therefore reads its sockets before it blames an agent.
+
+use std::time::Duration;
+
+use tailfold_protocol::MonotonicTime;
+
+use super::{
+    balancer::BUSY_LOAD,
+    config::{DispatchConfig, TakeoverPolicy},
+    link::Link,
+    roster::Roster,
+};
+use crate::service::Context;
+
+/// The hedge budget holds this many hedges and regains one per interval.
+const HEDGE_BURST_COUNT: u32 = 4;
+const HEDGE_REFILL_INTERVAL: Duration = Duration::from_secs(2);
+/// Multiplies the hedge timeout while the budget is spent.
+const OVER_BUDGET_TIMEOUT_FACTOR: u32 = 5;
+/// An agent is slow if its mean answer time exceeds the minimum, and that of the fastest agent by
+/// the factor, in this many consecutive ticks.
+const SLOW_TICK_COUNT: u32 = 8;
+const MIN_SLOW_ANSWER_TIME: Duration = Duration::from_millis(10);
+const SLOW_ANSWER_FACTOR: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct FailureDetector {
+    /// The time at which the hedge budget is full again.
+    budget_full_at: MonotonicTime,
+}
+
+/// Returns the length of a timeout's second stage.
+pub(super) fn get_confirmation_delay(config: &DispatchConfig) -> Duration {
+    config.get_hedge_timeout() / 4
+}
+
+impl FailureDetector {
+    /// Suspects agents that leave inputs unanswered, and disconnects those whose lease expired.
+    pub fn detect_silent_agents(&mut self, context: &mut Context<'_>, roster: &mut Roster) {
+        let (now, config) = (context.now.monotonic, &roster.config);
+        for link in &mut roster.links {
+            if self.get_link_deadline(now, link, config).is_none_or(|deadline| now < deadline) {
+                continue;
+            }
+            if link.channel.overdue_since.take().is_none() {
+                link.channel.overdue_since = Some(now);
+            } else if get_lease_end(link, config).is_some_and(|end| end <= now) {
+                if link.health.has_lease {
+                    tracing::warn!(shard = %roster.shard, agent = %link.node, "the lease expired");
+                    roster.counters.record_move("lease_expiry");
+                }
+                link.disconnect(context);
+            } else if self.get_hedge_time(now, link, config).is_some_and(|time| time <= now) {
+                tracing::info!(shard = %roster.shard, agent = %link.node, "inputs are unanswered");
+                link.health.suspect(now);
+                self.budget_full_at = self.budget_full_at.max(now) + HEDGE_REFILL_INTERVAL;
+                roster.counters.record_hedge();
+            }
+        }
+    }
+
+    /// Returns the earliest time at which [`Self::detect_silent_agents`] can have an effect.
+    pub fn get_deadline(&self, now: MonotonicTime, roster: &Roster) -> Option<MonotonicTime> {
+        roster
+            .links
+            .iter()
+            .filter_map(|link| self.get_link_deadline(now, link, &roster.config))
+            .min()
+    }
+
+    fn get_link_deadline(
+        &self,
+        now: MonotonicTime,
+        link: &Link,
+        config: &DispatchConfig,
+    ) -> Option<MonotonicTime> {
+        let delay = get_confirmation_delay(config);
+        if let Some(since) = link.channel.overdue_since {
+            return Some(since + delay);
+        }
+        let end = get_lease_end(link, config)
+            .into_iter()
+            .chain(self.get_hedge_time(now, link, config))
+            .min()?;
+        Some(MonotonicTime(end.0.saturating_sub(delay.as_micros() as u64)))
+    }
+
+    /// Frequent suspicions indicate overload, which hedging amplifies, so they raise the timeout.
+    fn get_hedge_time(
+        &self,
+        now: MonotonicTime,
+        link: &Link,
+        config: &DispatchConfig,
+    ) -> Option<MonotonicTime> {
+        let can_hedge = config.takeover_policy.is_hedging() && !link.health.is_suspected;
+        let since = link.channel.get_unanswered_since().filter(|_| can_hedge)?;
+        let spent = self.budget_full_at.duration_since(now);
+        let has_budget = spent <= HEDGE_REFILL_INTERVAL * (HEDGE_BURST_COUNT - 1);
+        Some(
+            since
+                + config.get_hedge_timeout()
+                    * if has_budget { 1 } else { OVER_BUDGET_TIMEOUT_FACTOR },
+        )
+    }
+}
+
+fn get_lease_end(link: &Link, config: &DispatchConfig) -> Option<MonotonicTime> {
+    let ignores_lease = config.takeover_policy == TakeoverPolicy::TwoOwnersForTests;
+    let can_expire = link.is_connected() && !(ignores_lease && link.health.has_lease);
+    can_expire.then(|| link.health.renewed_at + config.get_lease_timeout())
+}
+
+/// Puts agents on probation that answer far more slowly than a peer. Runs once per tick.
+///
+/// An agent that is slow because of its own load is left to the balancer, because its workloads
+/// would make any other agent as slow.
+pub(super) fn detect_slow_agents(now: MonotonicTime, roster: &mut Roster) {
+    let take_answer_time =
+        |link: &mut Link| link.channel.take_mean_answer_time().filter(|_| link.status.is_healthy());
+    let answer_times: Vec<_> = roster.links.iter_mut().map(take_answer_time).collect();
+    let Some(fastest) = answer_times.iter().flatten().min() else { return };
+    let limit = MIN_SLOW_ANSWER_TIME.max(*fastest * SLOW_ANSWER_FACTOR);
+    for (link, answer_time) in roster.links.iter_mut().zip(&answer_times) {
+        let Some(answer_time) = answer_time else { continue };
+        let is_slow = *answer_time > limit && link.channel.load.total < BUSY_LOAD;
+        link.channel.slow_tick_count = if is_slow { link.channel.slow_tick_count + 1 } else { 0 };
+        if link.channel.slow_tick_count >= SLOW_TICK_COUNT
+            && roster.config.takeover_policy.is_hedging()
+        {
+            tracing::warn!(shard = %roster.shard, agent = %link.node, ?answer_time, "the agent is slow");
+            link.channel.slow_tick_count = 0;
+            link.health.record_slowness(now);
+            roster.counters.record_move("slow");
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The dispatcher's periodic check of its agents.
+
+use std::time::Duration;
+
+use tailfold_protocol::{MonotonicTime, Role, agent::Placement};
+
+use super::{
+    Dispatcher, ShardAccess, detector::detect_slow_agents, health::Status, router::TICK_INTERVAL,
+};
+use crate::{
+    service::Context,
+    shard::{command::Command, proposals::Proposals},
+};
+
+/// The interval of the check whether a leaving agent has handed over all its workloads.
+const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Dispatcher {
+    /// Detects failures, moves workloads, dials agents and schedules the next check.
+    pub(super) fn check_agents(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) {
+        let (now, state) = (context.now.monotonic, shard.state);
+        let is_tick = self.next_tick_at <= now;
+        self.detector.detect_silent_agents(context, &mut self.router.roster);
+        if is_tick {
+            detect_slow_agents(now, &mut self.router.roster);
+        }
+        self.router.set_time(now);
+        let is_changed = self.router.roster.update_statuses(now);
+        let has_waiting_inputs = state.counters.processed_input_count < state.counters.input_count;
+        let is_handover =
+            self.router.roster.links.iter().any(|link| link.status == Status::Leaving);
+        if is_changed || is_handover || (is_tick && has_waiting_inputs) {
+            let feed_counts = self.router.sweep_routes(state);
+            self.dismiss_agents(context, &feed_counts);
+            // A link must be down, without assignments, before it is dialed again.
+            if self.router.roster.update_statuses(now) {
+                self.router.sweep_routes(state);
+            }
+        }
+        if is_tick {
+            // Aligned ticks let all shards of a lane share one wake-up.
+            let interval_us = TICK_INTERVAL.as_micros() as u64;
+            self.next_tick_at = MonotonicTime((now.0 + 1).next_multiple_of(interval_us));
+            self.dormancy_scanner.request_snapshots(now, state, &mut self.router);
+            self.balancer.balance_load(now, &mut self.router.roster);
+            self.replicate_placement(shard.proposals);
+        }
+        let roster = &mut self.router.roster;
+        let has_workloads = !state.workloads.is_empty();
+        let dial_deadline =
+            self.recruiter.dial_agents(context, roster, has_workloads, has_waiting_inputs);
+        for link in roster.links.iter_mut().filter(|link| link.is_connected()) {
+            link.channel.send_deployments(context, &state.deployments);
+        }
+        let is_outage = has_waiting_inputs
+            && !roster.has_responsive_agent()
+            && context.cluster_map.list_nodes(Role::Agent).next().is_some();
+        self.outage_since = is_outage.then(|| self.outage_since.unwrap_or(now));
+        let failure_deadline = self.detector.get_deadline(now, roster);
+        let handover_deadline = is_handover.then(|| now + HANDOVER_CHECK_INTERVAL);
+        let deadlines = [dial_deadline, failure_deadline, handover_deadline];
+        self.next_check_at = deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min);
+    }
+
+    /// Disconnects the leaving agents that have no assignments or cannot hand them over.
+    fn dismiss_agents(&mut self, context: &mut Context<'_>, feed_counts: &[u32]) {
+        let roster = &mut self.router.roster;
+        let has_substitute = roster.links.iter().any(|link| link.status > Status::Leaving);
+        for (link, feed_count) in roster.links.iter_mut().zip(feed_counts) {
+            let is_done = if has_substitute { *feed_count == 0 } else { link.channel.is_stopping };
+            if link.status == Status::Leaving && is_done {
+                if link.is_home {
+                    roster.counters.record_move("drain");
+                }
+                link.disconnect(context);
+            }
+        }
+    }
+
+    fn replicate_placement(&mut self, proposals: &mut Proposals) {
+        let roster = &self.router.roster;
+        let placement =
+            Placement { agents: roster.list_lease_holders(), overrides: roster.overrides.clone() };
+        if placement != self.proposed_placement {
+            self.proposed_placement = placement.clone();
+            proposals.push_command(Command::SetPlacement(placement));
+        }
+    }
+}
