@@ -18,9 +18,7 @@ pub enum NodeError {
 /// Serves shard leaders until SIGINT or SIGTERM, then hands over the workloads and returns.
 pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let agent_config = config.get_tuning("agent")?;
-    // The agents of a local cluster have sibling data directories, so they compile a module once.
-    let cache_directory = config.data_dir.parent().map(|parent| parent.join("module-cache"));
-    let runtime = Runtime::new(RuntimeConfig { cache_directory })?;
+    let runtime = Runtime::new(RuntimeConfig::default())?;
     let event_loop = Endpoint::open(&config)?.listen(&config.listen_address, 1)?.remove(0);
     stop_on_signal(vec![event_loop.get_handle()])?;
     let executor = JobPools::new().create_executor(event_loop.get_waker());
