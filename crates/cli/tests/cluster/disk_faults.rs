@@ -69,13 +69,18 @@ fn flip_bits(directory: &Path, pattern: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Kills `node`, flips bits in its files that match `pattern`, and starts it.
+fn corrupt_disk(scenario: &Scenario<'_>, node: NodeId, pattern: &str) -> anyhow::Result<()> {
+    scenario.cluster.kill_nodes(&[node])?;
+    flip_bits(&scenario.cluster.get_data_directory(node)?, pattern)?;
+    scenario.cluster.start_nodes(&[node])
+}
+
 async fn corrupt_leader(pattern: &str) -> anyhow::Result<()> {
     run_scenario(SMALL_SEGMENTS, async |scenario| {
         scenario.hold_fault().await?;
         let node = scenario.find_leader().await?;
-        scenario.cluster.kill_nodes(&[node])?;
-        flip_bits(&scenario.cluster.get_data_directory(node)?, pattern)?;
-        scenario.cluster.start_nodes(&[node])?;
+        corrupt_disk(scenario, node, pattern)?;
         scenario.wait_for_replicas().await?;
         // As the leader it serves the final reads, and the restores of the restarted agents.
         scenario.wait_until_leading(node).await?;
@@ -127,9 +132,15 @@ async fn old_disk_catches_up_and_then_forms_majority() -> anyhow::Result<()> {
     .await
 }
 
+enum Damage {
+    OldImage,
+    Empty,
+    FlippedBit,
+}
+
 /// Only `current` and `reverted` hold the latest commits. When `reverted` loses them, it must not
 /// form a majority with `lagging`.
-async fn run_with_reverted_majority(is_disk_empty: bool) -> anyhow::Result<()> {
+async fn run_with_reverted_majority(damage: Damage) -> anyhow::Result<()> {
     run_scenario("", async |scenario| {
         let [current, reverted, lagging] = scenario.list_log_nodes().await?;
         let image = take_disk_image(scenario, reverted).await?;
@@ -140,7 +151,11 @@ async fn run_with_reverted_majority(is_disk_empty: bool) -> anyhow::Result<()> {
         scenario
             .run_outage(async || {
                 scenario.isolate_nodes(&[current]);
-                replace_disk(scenario, reverted, Some(image.as_path()).filter(|_| !is_disk_empty))?;
+                match damage {
+                    Damage::OldImage => replace_disk(scenario, reverted, Some(&image))?,
+                    Damage::Empty => replace_disk(scenario, reverted, None)?,
+                    Damage::FlippedBit => corrupt_disk(scenario, reverted, "wal")?,
+                }
                 let start_us = scenario.recorder.read_time_us();
                 scenario.cluster.network.heal_links(&scenario.list_others(&[current]));
                 let is_started =
@@ -181,12 +196,17 @@ async fn run_with_reverted_majority(is_disk_empty: bool) -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn old_disk_forms_no_majority_with_lagging_peer() -> anyhow::Result<()> {
-    run_with_reverted_majority(false).await
+    run_with_reverted_majority(Damage::OldImage).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn empty_disk_forms_no_majority_with_lagging_peer() -> anyhow::Result<()> {
-    run_with_reverted_majority(true).await
+    run_with_reverted_majority(Damage::Empty).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn corrupt_disk_forms_no_majority_with_lagging_peer() -> anyhow::Result<()> {
+    run_with_reverted_majority(Damage::FlippedBit).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
