@@ -32,6 +32,8 @@ pub(super) struct HistoryRequest {
 struct PendingRead {
     request: HistoryRequest,
     needs_snapshot: bool,
+    /// The offset of the latest snapshot. Earlier inputs can be in an unreachable archive.
+    snapshot_offset: InputOffset,
     next_offset: InputOffset,
     history: Box<History>,
 }
@@ -68,7 +70,13 @@ impl HistoryReader {
         let next_offset =
             if needs_snapshot { snapshots.latest_offset } else { request.from.unwrap_or_default() };
         request.end = request.end.min(workload.input_tail);
-        let read = PendingRead { request, needs_snapshot, next_offset, history: Box::default() };
+        let read = PendingRead {
+            request,
+            needs_snapshot,
+            snapshot_offset: snapshots.latest_offset,
+            next_offset,
+            history: Box::default(),
+        };
         self.continue_read(context, store, read);
     }
 
@@ -76,6 +84,11 @@ impl HistoryReader {
         while let Some((mut read, result)) = self.reader.take_result() {
             match result.and_then(|result| read.record_result(result)) {
                 Ok(()) => self.continue_read(context, store, read),
+                Err(_) if !read.needs_snapshot && read.next_offset < read.snapshot_offset => {
+                    let (next_offset, history) = (read.snapshot_offset, Box::default());
+                    let read = PendingRead { needs_snapshot: true, next_offset, history, ..read };
+                    self.continue_read(context, store, read);
+                }
                 Err(error) => send_history(context, &read.request, Err(error)),
             }
         }

@@ -49,6 +49,8 @@ impl Exports {
         let reply = match (request, self.exports.get_mut(&connection)) {
             (TransferMessage::Begin { group, min_index }, _) => {
                 let replica = replicas.get_mut(&group);
+                let is_leader =
+                    replica.as_ref().is_some_and(|replica| replica.get_raft().is_leader());
                 match replica.and_then(|replica| replica.export_checkpoint(lane, min_index)) {
                     Some(checkpoint) => {
                         let manifest = checkpoint.encode_manifest().into();
@@ -56,7 +58,11 @@ impl Exports {
                             .insert(connection, Export { checkpoint, read: None, expires_at });
                         TransferMessage::Manifest(manifest)
                     }
-                    None => TransferMessage::NotReady,
+                    None if is_leader => TransferMessage::NotReady,
+                    // A follower may never get that checkpoint, so the peer asks the next replica.
+                    None => TransferMessage::Refused {
+                        reason: format!("no checkpoint reaches index {min_index}"),
+                    },
                 }
             }
             (TransferMessage::ReadPiece { file_index, piece_index }, Some(export)) => {
