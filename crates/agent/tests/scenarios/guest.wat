@@ -16,6 +16,15 @@
       (local.set $address (i32.add (local.get $address) (i32.const 8)))
       (br_if $next (i32.lt_u (local.get $address) (i32.shl (memory.size) (i32.const 16))))))
 
+  ;; The dropped constants cost gas and no time.
+  (func $exhaust_gas
+    (loop $forever
+      (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0))
+      (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0))
+      (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0))
+      (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0))
+      (br $forever)))
+
   (func (export "apply") (param $length i32) (param $offset i64) (param $timestamp_us i64)
     (local $kind i32)
     (call $read (i32.const 64))
@@ -25,7 +34,7 @@
         (i64.mul (i64.load (i32.const 0)) (i64.const MULTIPLIER))
         (i64.add (i64.extend_i32_u (local.get $kind)) (local.get $offset))))
     (if (i32.eq (local.get $kind) (i32.const 1)) (then unreachable))
-    (if (i32.eq (local.get $kind) (i32.const 2)) (then (loop $forever (br $forever))))
+    (if (i32.eq (local.get $kind) (i32.const 2)) (then (call $exhaust_gas)))
     (if (i32.eq (local.get $kind) (i32.const 3)) (then (call $fill_memory)))
     (call $emit (i32.const 0) (i32.const 8)))
 
