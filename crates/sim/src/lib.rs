@@ -80,7 +80,8 @@ fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunS
         ),
         ("replays from a snapshot", history.restored_snapshot_count),
         ("simulated seconds", world.scheduler.now.0 / 1_000_000),
-        ("steps", world.step_count),
+        ("step verdicts", world.monitor.step_verdict_count),
+        ("tasks", world.step_count),
     ];
     let fault_counts =
         faults.counts.iter().map(|(kind, count)| (format!("fault {kind:?}"), *count));

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use tailfold_protocol::{
     GroupId, LogIndex, Term,
+    agent::{AgentMessage, FeedItem},
     message::Message,
     replication::{
         GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
@@ -17,6 +18,8 @@ use crate::world::DATA_DIRECTORY;
 
 #[derive(Default)]
 pub struct ReplicaMonitor {
+    /// The commits and refusals of steps that agents have been told of.
+    pub step_verdict_count: u64,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
     entry_hashes: BTreeMap<(GroupId, LogPosition), u64>,
     committed_terms: BTreeMap<(GroupId, LogIndex), Term>,
@@ -37,6 +40,17 @@ impl ReplicaMonitor {
     }
 
     pub fn observe_message(&mut self, message: &Message) -> Result<(), Violation> {
+        if let Message::Agent { message: AgentMessage::Feed(feed), .. } = message {
+            let is_verdict = |item: &FeedItem<'_>| {
+                matches!(
+                    item,
+                    FeedItem::StepCommitted { .. }
+                        | FeedItem::StepRefused { .. }
+                        | FeedItem::Progress { .. }
+                )
+            };
+            self.step_verdict_count += feed.iter().flatten().filter(is_verdict).count() as u64;
+        }
         let Message::Replication(ReplicationMessage::Batch { messages, .. }) = message else {
             return Ok(());
         };

@@ -181,6 +181,42 @@ fn never_acknowledges_after_a_failed_write() {
 }
 
 #[test]
+fn makes_an_unsynced_tail_durable_before_it_returns_it() {
+    for seed in 0..20 {
+        let (disk, mut harness) = create_log(2);
+        disk.halt_after(0);
+        harness.writer.submit(vec![Record::Entries {
+            group: GROUP,
+            entries: vec![create_entry(3, 1, 1000)],
+        }]);
+        assert!(harness.run_jobs().is_err());
+        disk.resume();
+        assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries.len(), 3);
+        disk.lose_power(seed);
+        assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries.len(), 3);
+    }
+}
+
+#[test]
+fn never_recovers_a_commit_index_without_its_entries() {
+    let recover_torn_batch = |seed| {
+        let (disk, mut harness) = create_log(2);
+        disk.halt_after(0);
+        harness.writer.submit(vec![
+            Record::HardState { group: GROUP, state: "commit_index=3".into() },
+            Record::Entries { group: GROUP, entries: vec![create_entry(3, 1, 10_000)] },
+        ]);
+        assert!(harness.run_jobs().is_err());
+        disk.lose_power(seed);
+        let recovery = Harness::open(&disk).unwrap().1;
+        let group = &recovery.groups[&GROUP];
+        (group.hard_state.is_some(), group.entries.len(), recovery.has_ambiguous_tail)
+    };
+    let outcomes: std::collections::BTreeSet<_> = (0..50).map(recover_torn_batch).collect();
+    assert_eq!(outcomes, [(false, 2, false), (false, 2, true), (true, 3, false)].into());
+}
+
+#[test]
 fn stays_bounded_when_groups_checkpoint_on_request() {
     let (disk, mut harness) = create_log(0);
     harness.writer.submit(vec![Record::HardState { group: GroupId(9), state: "idle".into() }]);
