@@ -88,6 +88,8 @@ pub struct NodeHealth {
     pub write_latency: Duration,
     pub is_disk_full: bool,
     pub is_stopping: bool,
+    /// A replica of the lane is far behind its leader, so the lane has little time to lead.
+    pub is_catching_up: bool,
     /// Whether the lane recently led a shard and reached no agent.
     pub is_cut_off_from_agents: bool,
 }

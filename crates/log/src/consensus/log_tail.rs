@@ -1,7 +1,7 @@
 //! The suffix of a Raft log that is held in memory.
 //!
-//! It holds every unapplied entry and a bounded number of applied ones. A follower that needs older
-//! entries fetches a checkpoint, so a leader never reads its WAL while it runs.
+//! It holds every entry after the durable checkpoint and a bounded number before it. A follower
+//! that needs older entries fetches a checkpoint, so a leader never reads its WAL while it runs.
 
 use std::collections::VecDeque;
 

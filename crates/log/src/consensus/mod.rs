@@ -16,6 +16,7 @@
 mod follower;
 mod leader;
 mod log_tail;
+mod messages;
 mod wire;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,13 +28,12 @@ use raft::{
 use tailfold_protocol::{
     LogIndex, NodeId, Term,
     codec::decode_value,
-    replication::{
-        EntryKind, FollowerStatus, LogEntry, LogPosition, Membership, RaftBody, RaftMessage,
-        ReplicaId, ReplicaSummary,
-    },
+    replication::{EntryKind, LogEntry, LogPosition, Membership, ReplicaId, ReplicaSummary},
 };
 
-pub use self::{follower::Candidacy, leader::FollowerView, log_tail::LogTail};
+pub use self::{
+    follower::Candidacy, leader::FollowerView, log_tail::LogTail, messages::OutgoingMessage,
+};
 use self::{
     leader::Follower,
     wire::{decode_replica_id, encode_replica_id},
@@ -50,12 +50,6 @@ pub struct VotingState {
     pub replica: ReplicaId,
     pub term: Term,
     pub vote: Option<ReplicaId>,
-}
-
-pub struct OutgoingMessage {
-    pub message: RaftMessage,
-    /// The message may be sent only after everything written so far is durable.
-    pub requires_durability: bool,
 }
 
 pub struct RaftNode {
@@ -197,41 +191,6 @@ impl RaftNode {
         }
     }
 
-    /// Handles a message for this replica. Returns the index of the checkpoint that the replica
-    /// must fetch, if the leader no longer holds the entries that it lacks.
-    pub fn handle_message(&mut self, mut message: RaftMessage) -> Option<LogIndex> {
-        // The crate treats a message without a term as a local command.
-        if message.term == Term(0) || !self.observe_response(&message) {
-            return None;
-        }
-        let mut missing_index = None;
-        let last_index = self.get_log().get_last_position().index;
-        match &mut message.body {
-            RaftBody::Heartbeat { commit_index, .. } => {
-                *commit_index = last_index.min(*commit_index)
-            }
-            &mut RaftBody::Compacted { position } => {
-                // An empty append either is acknowledged or proves that the entries are missing.
-                let log = &self.raft.raft_log;
-                if position.index.0 <= log.committed
-                    || log.match_term(position.index.0, position.term.0)
-                {
-                    let (previous, commit_index) = (position, position.index);
-                    message.body = RaftBody::Append { previous, entries: Vec::new(), commit_index };
-                } else {
-                    missing_index = Some(position.index);
-                }
-            }
-            _ => {}
-        }
-        let sender = encode_replica_id(message.from);
-        self.step(wire::decode_message(message));
-        if self.raft.leader_id == sender {
-            (self.leaderless_ticks, self.has_seen_leader) = (0, true);
-        }
-        missing_index
-    }
-
     fn step(&mut self, message: Message) {
         self.raft.step(message).expect("Raft refuses only proposals, which bypass step");
         self.stabilize_entries();
@@ -261,41 +220,16 @@ impl RaftNode {
         (LogIndex(first_index), self.get_log().list_entries_after(LogIndex(first_index - 1)))
     }
 
+    /// Makes [`Self::take_unwritten_entries`] return the entries after `index` again.
+    pub fn rewrite_entries_after(&mut self, index: LogIndex) {
+        let first_index = index.max(self.get_log().get_base().index).0 + 1;
+        self.first_unwritten_index = self.first_unwritten_index.min(first_index);
+    }
+
     /// Reports that a write that ended the log at `last_position` in `term` is durable.
     pub fn handle_durable_write(&mut self, term: Term, last_position: LogPosition) {
         self.durable_term = term;
         self.raft.on_persist_entries(last_position.index.0, last_position.term.0);
-    }
-
-    /// Passes the pending messages to `send`. `status` goes into heartbeat responses.
-    pub fn take_messages(&mut self, status: FollowerStatus, mut send: impl FnMut(OutgoingMessage)) {
-        if std::mem::take(&mut self.has_unsent_proposals) && self.is_leader() {
-            self.raft.bcast_append();
-        }
-        let mut messages = std::mem::take(&mut self.raft.msgs);
-        for message in messages.drain(..) {
-            if message.msg_type == MessageType::MsgSnapshot {
-                // Return to probing, so that the notice is repeated with each heartbeat.
-                self.step_local_message(MessageType::MsgSnapStatus, message.to);
-            }
-            let message = wire::encode_message(message, status);
-            let is_backlogged = |follower: &Follower| follower.status.is_backlogged;
-            let vouches_for_log = match message.body {
-                RaftBody::Append { .. }
-                    if self.followers.get(&message.to).is_some_and(is_backlogged) =>
-                {
-                    continue;
-                }
-                RaftBody::AppendResponse { .. } | RaftBody::Vote { .. } => true,
-                RaftBody::VoteResponse { is_pre_vote, .. } => !is_pre_vote,
-                _ => false,
-            };
-            let requires_durability = vouches_for_log || self.durable_term < self.get_term();
-            send(OutgoingMessage { message, requires_durability });
-        }
-        if self.raft.msgs.is_empty() {
-            self.raft.msgs = messages;
-        }
     }
 
     /// Returns the next entry to apply. [`Self::advance_applied_index`] consumes it.
@@ -333,8 +267,8 @@ impl RaftNode {
         self.reconcile_followers();
     }
 
-    /// Drops applied entries from memory. Keeps `min_bytes` of them, and up to `max_bytes` while a
-    /// follower lacks them.
+    /// Drops entries up to `checkpoint_index` from memory. Keeps `min_bytes` of them, and up to
+    /// `max_bytes` while a follower lacks them.
     ///
     /// Entries after `checkpoint_index` always stay. A follower that lacked them would need a new
     /// checkpoint, and committing its seal entry can require that same follower.

@@ -100,6 +100,7 @@ impl Lane {
             write_latency: lane.writes.get_latency(lane.now.monotonic),
             is_disk_full: lane.node.is_disk_full(),
             is_stopping: lane.is_stopping(),
+            is_catching_up: lane.now.monotonic < lane.catching_up_until,
             is_cut_off_from_agents: lane.now.monotonic < lane.cut_off_until,
         };
         lane.peers.set_own_health(lane.now.monotonic, health);
@@ -142,7 +143,7 @@ impl Lane {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
             replica.tick(lane);
         }
-        self.fetcher.start_fetch(lane, network, &mut self.replicas);
+        self.fetcher.start_fetches(lane, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.run_periodic_checks();
         }
@@ -157,7 +158,7 @@ impl Lane {
         self.create_placed_replicas();
         for (group, index) in self.state.node.wal.list_groups_to_checkpoint() {
             if let Some(replica) = self.replicas.get_mut(&group) {
-                replica.request_seal(&mut self.state, index);
+                replica.unpin_wal(&mut self.state, index);
             }
         }
         let set_gauge = |name: &'static str, is_counted: fn(&&Replica) -> bool| {

@@ -3,14 +3,14 @@
 
 use rand::RngExt;
 use tailfold_protocol::{
-    ConnectionId, GroupId, RequestId,
+    ConnectionId, GroupId, RequestId, Role,
     machine::{JobClass, Network},
     message::{Message, Request},
     metadata::MetadataRequest,
     replication::GroupMessage,
 };
 
-use super::{Lane, pending_job::PendingJob};
+use super::{Lane, TICKS_PER_SECOND, pending_job::PendingJob};
 use crate::{server::NodeError, service::Session};
 
 const DISK_CHECK_TICKS: u64 = 4;
@@ -32,6 +32,14 @@ impl Lane {
         let lane = &mut self.state;
         let metadata_nodes = lane.get_placement(GroupId::METADATA).to_vec();
         metadata_nodes.iter().for_each(|node| lane.peers.require_link(*node));
+        // The map may be so old that it names only retired nodes. Any other node has a newer one.
+        if metadata_nodes.iter().all(|node| lane.peers.get_health(*node).is_none()) {
+            let nodes: Vec<_> = lane.map.list_nodes(Role::Log).map(|(node, _)| node).collect();
+            let elapsed_seconds = (self.tick_count / TICKS_PER_SECOND) as usize;
+            if let Some(index) = elapsed_seconds.checked_rem(nodes.len()) {
+                lane.peers.require_link(nodes[index]);
+            }
+        }
         for (subject, report) in lane.node.take_reports() {
             for node in &metadata_nodes {
                 let message = GroupMessage::Report { subject, report: report.clone() };

@@ -134,7 +134,7 @@ impl Peers {
         }
         let previous = peer.health.replace((health, now));
         let had_outage = previous.is_none_or(|(_, at)| now.duration_since(at) >= HEALTH_LIFETIME);
-        if had_outage || health.is_stopping || health.is_disk_full {
+        if had_outage || health.is_catching_up || health.is_stopping || health.is_disk_full {
             peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
         }
         peer.is_needed_by_peer = is_link_needed;

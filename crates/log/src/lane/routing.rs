@@ -121,12 +121,20 @@ impl Lane {
                     self.route_group_message(network, peer, group, message);
                 }
             }
-            ReplicationMessage::Transfer(message) if self.fetcher.owns_connection(connection) => {
-                self.fetcher.handle_reply(lane, &mut self.replicas, message);
-            }
-            ReplicationMessage::Transfer(message) => {
-                self.exports.handle_request(lane, network, &mut self.replicas, connection, message);
-            }
+            ReplicationMessage::Transfer(message) => match self.fetcher.find_group(connection) {
+                Some(group) => {
+                    let replica =
+                        self.replicas.get_mut(&group).expect("a removal cancels the fetch");
+                    self.fetcher.handle_reply(lane, group, replica, message);
+                }
+                None => self.exports.handle_request(
+                    lane,
+                    network,
+                    &mut self.replicas,
+                    connection,
+                    message,
+                ),
+            },
         }
     }
 

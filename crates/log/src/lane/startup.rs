@@ -39,6 +39,7 @@ impl Lane {
             peers: Peers::new(node.config.node, id),
             sessions: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
+            catching_up_until: Default::default(),
             stop_deadline: None,
             cut_off_until: Default::default(),
             node,

@@ -23,6 +23,8 @@ pub struct LaneState {
     pub writes: WriteQueue,
     /// Until this time, peers do not return leaderships to this lane, which reached no agent.
     pub cut_off_until: MonotonicTime,
+    /// Until then, a leader's messages have shown that a replica lacks committed entries.
+    pub catching_up_until: MonotonicTime,
     /// Set during a graceful stop.
     pub stop_deadline: Option<MonotonicTime>,
 }

@@ -15,12 +15,16 @@ use tailfold_storage::{Checkpoint, CheckpointExport, CheckpointImport};
 
 use super::{
     Replica,
+    hard_state::INITIAL_POSITION,
     recovery::{decode_checkpoint, restore_service},
 };
 use crate::{
-    lane::LaneState,
+    lane::{LaneState, TICKS_PER_SECOND},
     server::{NodeError, encode_versioned},
 };
+
+/// The minimum time between two rewrites of a group's entries, and before the first.
+const REWRITE_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
 
 pub struct CheckpointState {
     sealed_index: LogIndex,
@@ -28,6 +32,7 @@ pub struct CheckpointState {
     /// The term and index of the last seal entry that this replica proposed.
     proposed_seal: LogPosition,
     released_index: LogIndex,
+    next_rewrite_tick: u64,
     /// The leader no longer holds the entries up to this index.
     required_index: LogIndex,
     /// Why an entry failed to apply. The service's state is unusable while this is set.
@@ -43,6 +48,7 @@ impl CheckpointState {
             sealed_at: now,
             proposed_seal: LogPosition::default(),
             released_index: LogIndex(0),
+            next_rewrite_tick: REWRITE_INTERVAL_TICKS,
             required_index: LogIndex(0),
             apply_failure: None,
             installing: None,
@@ -74,8 +80,23 @@ impl Replica {
         (self.checkpoints.sealed_index, self.checkpoints.sealed_at) = (index, now);
     }
 
+    /// Lets the WAL drop its oldest file, which holds this group's entries up to `index`.
+    ///
+    /// A group without a leader cannot commit a seal entry. It moves its entries to the WAL's end
+    /// instead, so that the traffic of other groups does not fill the disk.
+    pub fn unpin_wal(&mut self, lane: &mut LaneState, index: LogIndex) {
+        if !self.is_leaderless() {
+            self.request_seal(lane, index);
+        } else if self.tick_count >= self.checkpoints.next_rewrite_tick && !lane.node.is_disk_full()
+        {
+            self.checkpoints.next_rewrite_tick = self.tick_count + REWRITE_INTERVAL_TICKS;
+            self.raft.rewrite_entries_after(self.checkpoints.released_index);
+            self.is_dirty = true;
+        }
+    }
+
     /// Arranges for a checkpoint at or after `index`, unless one is on its way.
-    pub fn request_seal(&mut self, lane: &mut LaneState, index: LogIndex) {
+    fn request_seal(&mut self, lane: &mut LaneState, index: LogIndex) {
         match self.raft.get_leader() {
             Some(_) if self.raft.is_leader() => self.propose_seal(index),
             Some(leader) if index > self.checkpoints.sealed_index => {
@@ -172,7 +193,7 @@ impl Replica {
         let export = export.filter(|export| export.get_checkpoint().index >= min_index);
         if export.is_none() {
             // An initial replica counts its start as sealed, although it has no checkpoint there.
-            self.request_seal(lane, min_index.max(super::hard_state::INITIAL_POSITION.index + 1));
+            self.request_seal(lane, min_index.max(INITIAL_POSITION.index + 1));
         }
         export
     }

@@ -90,7 +90,8 @@ impl Replica {
         }
     }
 
-    /// Returns the followers that could lead now, in the order of the placement.
+    /// Returns the followers that could lead now: the preferred leader first and nodes outside the
+    /// placement last. The order in between depends on the group, which spreads a lane's groups.
     fn list_successors(&self, lane: &LaneState) -> Vec<ReplicaId> {
         let placement = lane.get_placement(self.group);
         let is_usable = |replica: &ReplicaId| {
@@ -99,8 +100,12 @@ impl Replica {
         };
         let followers = self.raft.list_followers().filter(|follower| follower.can_lead);
         let mut successors: Vec<_> = followers.map(|it| it.replica).filter(is_usable).collect();
+        let rotation = (self.group.0 / u32::from(lane.map.lane_count)) as usize;
+        let rotation = rotation.checked_rem(successors.len()).unwrap_or(0);
+        successors.rotate_left(rotation);
         successors.sort_by_key(|replica| {
-            placement.iter().position(|node| *node == replica.get_node()).unwrap_or(usize::MAX)
+            let node = replica.get_node();
+            (placement.first() != Some(&node), !placement.contains(&node))
         });
         successors
     }

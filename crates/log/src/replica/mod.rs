@@ -15,6 +15,8 @@ mod leadership;
 mod membership;
 mod recovery;
 
+use std::time::Duration;
+
 use rand::RngExt;
 use tailfold_protocol::{
     GroupId, LogIndex, NodeId, Term,
@@ -42,6 +44,9 @@ use crate::{
 
 /// A follower with more unapplied bytes than this would stall clients if it became the leader.
 const MAX_UNAPPLIED_BYTES_TO_LEAD: u64 = 4 << 20;
+
+/// How long one sign of lag counts. Leaders send one at least every tick.
+const CATCH_UP_MEMORY: Duration = Duration::from_millis(200);
 
 pub struct Replica {
     group: GroupId,
@@ -119,6 +124,15 @@ impl Replica {
     fn handle_raft_message(&mut self, lane: &mut LaneState, generation: u64, message: RaftMessage) {
         if !self.admit_raft_message(lane, generation, &message) {
             return;
+        }
+        let is_behind = match &message.body {
+            RaftBody::Append { previous, entries, commit_index } => {
+                !entries.is_empty() && previous.index + (entries.len() as u64) < *commit_index
+            }
+            body => matches!(body, RaftBody::Compacted { .. }),
+        };
+        if is_behind {
+            lane.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
         }
         let is_refused = match message.body {
             RaftBody::Append { .. } => self.is_backlogged(lane),

@@ -28,10 +28,11 @@ pub struct LogConfig {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplicationConfig {
-    /// The applied entries that each replica keeps in memory, for followers that it may lead later.
+    /// The entries before its checkpoint that each replica keeps in memory, for followers that it
+    /// may lead later.
     pub min_log_tail_bytes: u64,
-    /// The applied entries that a leader keeps for a lagging follower. A follower that is further
-    /// behind fetches a checkpoint.
+    /// The entries before its checkpoint that a leader keeps for a lagging follower. A follower
+    /// that is further behind fetches the checkpoint.
     pub max_log_tail_bytes: u64,
     /// A leader accepts no proposal while this much is unapplied.
     pub max_unapplied_bytes: u64,
@@ -51,7 +52,7 @@ impl Default for ReplicationConfig {
     fn default() -> Self {
         Self {
             min_log_tail_bytes: 2 << 20,
-            max_log_tail_bytes: 32 << 20,
+            max_log_tail_bytes: 16 << 20,
             max_unapplied_bytes: 16 << 20,
             transfer_bytes_per_second: 64 << 20,
             min_available_bytes: 256 << 20,
