@@ -12,7 +12,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 root="$staging_directory/$name"
 mkdir -p "$root/completions" dist
 install --strip "$binary" "$root/tailfold"
-git ls-files -z LICENSE README.md docs examples/modules/'*.wasm' examples/prometheus examples/systemd |
+git ls-files -z LICENSE README.md docs examples/modules/'*.wasm' examples/prometheus packaging |
     xargs -0 cp --parents --target-directory "$root"
 for shell in bash fish zsh; do
     "$binary" completions "$shell" > "$root/completions/tailfold.$shell"

@@ -1,7 +1,5 @@
 //! The `tailfold` binary. Data goes to stdout; diagnostics and progress bars go to stderr.
 
-#![allow(dead_code)] // Until every command has landed.
-
 mod cluster_settings;
 mod commands;
 mod connection;

@@ -1,7 +1,8 @@
 //! Reads records from a file or stdin, in constant memory.
 //!
 //! In line formats, LF and CRLF end a line, blank lines are skipped, and a byte order mark is not
-//! part of the first record. No other byte changes.
+//! part of the first record. No other byte changes. Input that would be split at the wrong points
+//! (CR line endings, UTF-16 or indented JSON) is refused.
 
 use std::{
     fs::File,
@@ -152,6 +153,15 @@ impl RecordReader {
             }
             self.line.pop_if(|byte| *byte == b'\n');
             self.line.pop_if(|byte| *byte == b'\r');
+            ensure!(
+                !self.line.trim_ascii().contains(&b'\r'),
+                "the line contains a carriage return; end lines with LF or CRLF, or pass --format raw or base64"
+            );
+            ensure!(
+                self.line_number > 1 || !matches!(self.line.trim_ascii(), b"{" | b"["),
+                "the input is JSON on several lines; put each record on one line (`jq -c`), or pass --format raw for \
+                 a single record"
+            );
             if !self.line.trim_ascii().is_empty() {
                 return Ok(true);
             }
@@ -181,6 +191,18 @@ mod tests {
     #[test]
     fn raw_format_keeps_every_byte() {
         assert_eq!(read_all(b"\xff\xfe\r\n", RecordFormat::Raw).unwrap(), [b"\xff\xfe\r\n"]);
+    }
+
+    #[test]
+    fn rejects_input_that_lines_would_split_wrongly() {
+        for (content, expected_cause) in [
+            (&b"a\rb\r"[..], "carriage return"),
+            (b"{\n  \"a\": 1\n}\n", "several lines"),
+            (b"\xff\xfea\0\n\0", "UTF-16"),
+        ] {
+            let message = format!("{:#}", read_all(content, RecordFormat::Lines).unwrap_err());
+            assert!(message.contains(expected_cause), "{message}");
+        }
     }
 
     #[test]

@@ -68,19 +68,25 @@ async function createResult({ app, key, time, timezone = localTimezone, offset }
     createElement("div.card", {},
       createElement("h2", {}, "Inputs behind this state", createElement("span.muted", {}, "newest first")),
       inputs.length === 0 ? createElement("p.muted", {}, "No input precedes this state inside the audit horizon.") : null,
-      inputs.reverse().map(createStep),
+      inputs.reverse().map((input) => createStep(input, timezone)),
       createElement("div.pager", {},
         createPageButton("Earlier", from, from > earliest.offset),
         createPageButton("Later", Math.min(processedCount, state.offset + PAGE_SIZE), state.offset < processedCount))));
 }
 
-function createStep(input) {
+/** Formats as `2027-01-07 10:31:00.123456 CET`. A `Date` has no microseconds, so they are copied. */
+function formatTime(timestamp, timeZone) {
+  const text = new Date(timestamp).toLocaleString("sv-SE", { timeZone, timeZoneName: "short" });
+  return text.replace(/:\d\d(?= )/, (seconds) => seconds + timestamp.slice(19, 26));
+}
+
+function createStep(input, timezone) {
   const createRow = (label, ...content) => [createElement("span.muted", {}, label), createElement("div", {}, ...content)];
   const migrations = input.migrations.map(({ deployment, failure }) => createElement("p", {},
     failure == null ? `Migrated to deployment ${deployment}` : `Migration to deployment ${deployment} failed: ${failure}`));
   return createElement("article.step", {},
     createElement("h3", {}, `Input ${input.offset}`,
-      createElement("span.muted", {}, input.timestamp),
+      createElement("span.muted", { title: input.timestamp }, formatTime(input.timestamp, timezone)),
       createElement("span.muted", { title: input.module_hash }, `deployment ${input.deployment}`)),
     migrations.length > 0 ? createRow("Upgrade", migrations) : null,
     createRow("Input", createPayload(input)),
@@ -95,9 +101,9 @@ function createPayload({ rejected, encoding, data }) {
 
 function createChange({ path, before, after }) {
   return createElement("pre", {}, `${path || "/"}  `,
-    before === undefined ? "added" : createElement("del", {}, JSON.stringify(before)),
+    before === undefined ? "absent" : createElement("del", {}, JSON.stringify(before)),
     " → ",
-    after === undefined ? "removed" : createElement("ins", {}, JSON.stringify(after)));
+    after === undefined ? "absent" : createElement("ins", {}, JSON.stringify(after)));
 }
 
 replaceContent("timezones",

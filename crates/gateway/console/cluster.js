@@ -103,7 +103,7 @@ function showReport(report) {
   ], report.log_nodes));
 
   replaceContent("shards", report.shards.map((shard) =>
-    createElement(`span.chip.${shard.counts ? "healthy" : "failure"}`, { title: shard.error ?? "" },
+    createElement(`span.chip.${!shard.counts ? "failure" : shard.agent_count === 0 ? "warning" : "healthy"}`, { title: shard.error ?? `${shard.agent_count} agents` },
       `${shard.id} · ${shard.counts ? shard.leader : "unavailable"}`)));
   replaceContent("agents", report.agents.map((agent) =>
     createElement(`span.chip${STATE_TONES[agent.state]}`, { title: `${agent.address}, ${agent.leased_shard_count} leases` },

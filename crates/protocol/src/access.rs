@@ -44,6 +44,13 @@ pub enum Action {
     Administer,
 }
 
+/// `str::starts_with` for a check that runs once per record. An empty `String` has a dangling
+/// pointer, on which glibc's AVX-512 `memcmp` takes 110 ns. See journal/http-api.md.
+#[inline]
+pub fn has_prefix(key: &str, prefix: &str) -> bool {
+    prefix.is_empty() || key.starts_with(prefix)
+}
+
 /// What an action touches.
 #[derive(Clone, Copy, Debug)]
 pub enum Scope<'a> {
@@ -94,7 +101,7 @@ impl Grant {
                 covers_app(app) && (action != Action::Administer || self.key_prefix.is_empty())
             }
             Scope::Workloads { app, key_prefix } => {
-                covers_app(app) && key_prefix.starts_with(&self.key_prefix)
+                covers_app(app) && has_prefix(key_prefix, &self.key_prefix)
             }
         };
         if role_permits && scope_permits {

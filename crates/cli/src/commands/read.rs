@@ -1,6 +1,6 @@
 //! `tailfold read`
 
-use std::time::Duration;
+use std::{collections::VecDeque, ops::Range, pin::Pin, time::Duration};
 
 use anyhow::bail;
 use tailfold_client::Client;
@@ -15,6 +15,12 @@ use crate::{
     record_printer::{PrinterArguments, RecordPrinter},
     time::TimezoneArguments,
 };
+
+/// Offsets are dense, so later pages can be requested before earlier ones arrive.
+const PREFETCH_PAGE_COUNT: usize = 4;
+/// Below the size at which a log node ends a page, so that most requests are answered whole.
+const TARGET_PAGE_BYTES: u64 = 768 << 10;
+const FOLLOW_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,6 +53,12 @@ struct LogReader<'a> {
     arguments: &'a Arguments,
 }
 
+/// A request that has been sent. Its response can cover only a prefix of `offsets`.
+struct PendingPage {
+    offsets: Range<u64>,
+    response: Pin<Box<dyn Future<Output = Result<ShardResponse, Error>>>>,
+}
+
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.cluster.connect_client().await?;
     let app = client.find_application(&arguments.app).await?;
@@ -61,54 +73,47 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         tail
     });
-    let progress = RecordPrinter::is_redirected().then(|| {
-        create_count_bar("Reading", (!arguments.follow).then(|| end.saturating_sub(start)))
-    });
-    let mut printer = arguments.printer.create_printer();
-    let request_page = |from: u64| (from < end).then(|| reader.request_page(from, end - from));
-    let (mut offset, mut next_page) = (start, request_page(start));
-    while let Some(page) = next_page {
-        let page = page.await?;
-        offset += match &page {
-            ShardResponse::Inputs(inputs) => inputs.iter().count(),
-            ShardResponse::Outputs(outputs) => outputs.iter().count(),
-            _ => bail!("the log node did not answer with records"),
-        } as u64;
-        // The log node reads the next page while this one is printed.
-        next_page = request_page(offset);
-        match page {
-            ShardResponse::Inputs(inputs) => inputs
-                .iter()
-                .try_for_each(|input| input.map(|input| printer.write_input(&input)))?,
-            ShardResponse::Outputs(outputs) => outputs
-                .iter()
-                .try_for_each(|output| output.map(|output| printer.write_output(&output)))?,
-            _ => {}
-        }
-        printer.flush_lines()?;
-        if let Some(progress) = &progress {
-            progress.set_position(offset - start);
-        }
-    }
-    Ok(())
+    reader.print_records(start..end, tail).await
 }
 
 impl LogReader<'_> {
-    /// Sends the request at once. At the tail of the outputs, the answer waits for a new one.
-    fn request_page(
-        &self,
-        from: u64,
-        limit: u64,
-    ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
-        let limit = limit.try_into().unwrap_or(u32::MAX);
-        self.send_query(match self.arguments.inputs {
+    /// Prints `offsets`, and waits for those from `tail` on.
+    async fn print_records(&self, offsets: Range<u64>, tail: u64) -> anyhow::Result<()> {
+        let total_count =
+            (!self.arguments.follow).then(|| offsets.end.saturating_sub(offsets.start));
+        let progress =
+            RecordPrinter::is_redirected().then(|| create_count_bar("Reading", total_count));
+        let mut printer = self.arguments.printer.create_printer();
+        let (mut pages, mut unrequested, mut page_record_count) = (VecDeque::new(), offsets, 64);
+        loop {
+            while pages.len() < PREFETCH_PAGE_COUNT && !unrequested.is_empty() {
+                let page_end = match unrequested.start < tail {
+                    true => unrequested.end.min(unrequested.start + page_record_count),
+                    false => unrequested.end,
+                };
+                pages.push_back(self.request_page(unrequested.start..page_end));
+                unrequested.start = page_end;
+            }
+            let Some(PendingPage { offsets, response }) = pages.pop_front() else { return Ok(()) };
+            let (record_count, size_bytes) = write_page(&mut printer, response.await?)?;
+            printer.flush_lines()?;
+            if offsets.start + record_count < offsets.end {
+                pages.push_front(self.request_page(offsets.start + record_count..offsets.end));
+            }
+            page_record_count = (TARGET_PAGE_BYTES * record_count / size_bytes.max(1)).max(1);
+            progress.iter().for_each(|progress| progress.inc(record_count));
+        }
+    }
+
+    /// At the tail of the outputs, the response waits for a new one.
+    fn request_page(&self, offsets: Range<u64>) -> PendingPage {
+        let (from, limit) =
+            (offsets.start, (offsets.end - offsets.start).try_into().unwrap_or(u32::MAX));
+        let query = match self.arguments.inputs {
             true => WorkloadQuery::Inputs { from: InputOffset(from), limit },
-            false => WorkloadQuery::Outputs {
-                from: OutputOffset(from),
-                limit,
-                wait: Duration::from_secs(10),
-            },
-        })
+            false => WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait: FOLLOW_WAIT },
+        };
+        PendingPage { offsets, response: Box::pin(self.send_query(query)) }
     }
 
     fn send_query(
@@ -119,34 +124,60 @@ impl LogReader<'_> {
     }
 
     async fn find_start(&self, tail: u64) -> anyhow::Result<u64> {
-        let Some(text) = &self.arguments.from else {
-            return match tail {
-                0 => Ok(0),
-                _ => match self.request_page(0, 1).await {
-                    Err(Error::Trimmed { first, .. }) => Ok(first),
-                    result => Ok(result.map(|_| 0)?),
-                },
-            };
-        };
-        if let Ok(offset) = text.parse() {
-            return Ok(offset);
+        match &self.arguments.from {
+            None if tail == 0 => Ok(0),
+            None => match self.request_page(0..1).response.await {
+                Err(Error::Trimmed { first, .. }) => Ok(first),
+                result => Ok(result.map(|_| 0)?),
+            },
+            Some(text) => match text.parse() {
+                Ok(offset) => Ok(offset),
+                Err(_) => Ok(self.find_offset_at_time(text).await?.unwrap_or(tail)),
+            },
         }
-        // The inputs stamped before the time are those stamped at or before the microsecond before it.
+    }
+
+    /// Returns `None` if no input stamped at or after `time` has an output yet.
+    async fn find_offset_at_time(&self, time: &str) -> anyhow::Result<Option<u64>> {
+        // The inputs stamped before a time are those stamped at or before its previous microsecond.
         let time =
-            self.arguments.timezone.parse_time(text)?.saturating_sub(Duration::from_micros(1));
+            self.arguments.timezone.parse_time(time)?.saturating_sub(Duration::from_micros(1));
         let ShardResponse::Offset(from) =
             self.send_query(WorkloadQuery::OffsetAtTime { time: Some(time) }).await?
         else {
             bail!("the log node did not answer with an offset");
         };
         if self.arguments.inputs {
-            return Ok(from.0);
+            return Ok(Some(from.0));
         }
         let ShardResponse::Outputs(outputs) =
             self.send_query(WorkloadQuery::OutputsOfInputs { from, limit: 1 }).await?
         else {
             bail!("the log node did not answer with outputs");
         };
-        Ok(outputs.iter().next().transpose()?.map_or(tail, |output| output.offset.0))
+        Ok(outputs.iter().next().transpose()?.map(|output| output.offset.0))
     }
+}
+
+/// Returns the number of records in `page` and their encoded size.
+fn write_page(printer: &mut RecordPrinter, page: ShardResponse) -> anyhow::Result<(u64, u64)> {
+    let mut record_count = 0;
+    let size_bytes = match page {
+        ShardResponse::Inputs(inputs) => {
+            for input in inputs.iter() {
+                printer.write_input(&input?);
+                record_count += 1;
+            }
+            inputs.get_size_bytes()
+        }
+        ShardResponse::Outputs(outputs) => {
+            for output in outputs.iter() {
+                printer.write_output(&output?);
+                record_count += 1;
+            }
+            outputs.get_size_bytes()
+        }
+        _ => bail!("the log node did not answer with records"),
+    };
+    Ok((record_count, size_bytes as u64))
 }

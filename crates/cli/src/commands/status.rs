@@ -52,11 +52,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 fn format_cluster(report: &ClusterReport) -> String {
     let totals = &report.totals;
-    let applications: Vec<_> = report
-        .applications
-        .iter()
-        .map(|app| format!("{} (deployment {})", app.name, app.deployment))
-        .collect();
+    let applications: Vec<_> = report.applications.iter().map(|app| app.name.as_str()).collect();
     let available_count = report.shards.iter().filter(|shard| shard.counts.is_some()).count();
     let serving_count = report.agents.iter().filter(|agent| agent.leased_shard_count > 0).count();
     let mut text = format_problems(&report.problems, "The cluster is healthy.");

@@ -45,6 +45,15 @@ fn deserialize_any_value<'a, D: Deserializer<'a>>(
     Deserialize::deserialize(deserializer).map(Some)
 }
 
+/// Parses one line. An error names the column, and the caller adds the line number.
+pub fn parse_json_line<'a, T: Deserialize<'a>>(line: &'a [u8]) -> Result<T, Error> {
+    let line = str::from_utf8(line).map_err(|error| Error::InvalidRequest(error.to_string()))?;
+    serde_json::from_str(line).map_err(|error| {
+        let kind = if error.is_data() { "" } else { "invalid JSON: " };
+        Error::InvalidRequest(format!("{kind}{error}").replace(" at line 1 column ", " at column "))
+    })
+}
+
 /// Holds the buffer for base64 payloads, so that decoding a line does not allocate.
 #[derive(Default)]
 pub struct LineDecoder {
@@ -59,11 +68,7 @@ impl LineDecoder {
         line: &[u8],
         consume: impl FnOnce(&AppendRecord<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let line =
-            str::from_utf8(line).map_err(|error| Error::InvalidRequest(error.to_string()))?;
-        let fields: AppendLine<'_> = serde_json::from_str(line).map_err(|error| {
-            Error::InvalidRequest(error.to_string().replace(" at line 1 column ", " at column "))
-        })?;
+        let fields: AppendLine<'_> = parse_json_line(line)?;
         let data = match (&fields.data, &fields.text, fields.json) {
             (Some(Text(encoded)), None, None) => {
                 self.payload.clear();

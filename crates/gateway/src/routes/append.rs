@@ -19,6 +19,8 @@ use crate::{
 };
 
 const MAX_LINES_BYTES: usize = 16 << 20;
+/// A larger body would delay the other requests of its thread for milliseconds.
+const MAX_INLINE_DECODE_BYTES: usize = 512 << 10;
 
 #[derive(Serialize, utoipa::ToSchema)]
 pub(super) struct AppendReceipt {
@@ -96,7 +98,11 @@ pub(super) async fn append_lines(
             return Err(ApiError::new_invalid(message));
         }
         let body = read_body(request, "the request body", MAX_LINES_BYTES).await?;
-        let batch = decode_batch(&caller, &path.app, app, &body.bytes)?;
+        let decode_body = || decode_batch(&caller, &path.app, app, &body.bytes);
+        let batch = match body.bytes.len() > MAX_INLINE_DECODE_BYTES {
+            true => tokio::task::block_in_place(decode_body)?,
+            false => decode_body()?,
+        };
         Ok((caller, batch, body))
     };
     // The body's share of the memory budget stands for the batch until the results arrive.

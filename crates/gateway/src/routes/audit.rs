@@ -1,6 +1,9 @@
 //! Past states, their explanation, verification and export.
 
-use std::io::{self, BufWriter, Write};
+use std::{
+    io::{self, BufWriter, Write},
+    time::Duration,
+};
 
 use axum::{
     Json,
@@ -24,6 +27,8 @@ use crate::{
 const DEFAULT_EXPLAINED_INPUT_COUNT: u32 = 100;
 const MAX_EXPLAINED_INPUT_COUNT: u32 = 1000;
 const EXPORT_CHUNK_BYTES: usize = 256 << 10;
+/// An export occupies one of the auditor's replay slots, so a reader that stops must not keep it.
+const EXPORT_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn parse_offset(text: &str) -> Option<StatePoint> {
     match text {
@@ -232,7 +237,10 @@ struct ChannelWriter(mpsc::Sender<Result<Vec<u8>, ApiError>>);
 
 impl Write for ChannelWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.blocking_send(Ok(bytes.to_vec())).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        let send_chunk = self.0.send_timeout(Ok(bytes.to_vec()), EXPORT_WRITE_TIMEOUT);
+        tokio::runtime::Handle::current()
+            .block_on(send_chunk)
+            .map_err(|_| io::ErrorKind::BrokenPipe)?;
         Ok(bytes.len())
     }
 

@@ -110,11 +110,8 @@ pub(super) fn diagnose_cluster(
     for (shard, answer) in status.cluster_map.list_shards().zip(&status.shards) {
         let problem = match answer {
             Err(_) => diagnose_shard(status, shard),
-            Ok(answer)
-                if answer.agents.is_empty()
-                    && answer.input_count > answer.processed_input_count =>
-            {
-                Problem::new("Inputs are waiting, and no agent holds a lease.", START_AGENT_ACTION)
+            Ok(answer) if answer.agents.is_empty() && answer.workload_count > 0 => {
+                Problem::new("No agent holds a lease.", START_AGENT_ACTION)
             }
             Ok(_) => continue,
         };
@@ -122,11 +119,12 @@ pub(super) fn diagnose_cluster(
     }
     let mut problems: Vec<_> = shards_by_problem
         .into_iter()
-        .map(|(problem, shards)| {
-            Problem::new(
-                format!("Stalled shards: {}. {}", format_list(&shards), problem.cause),
-                problem.action,
-            )
+        .map(|(Problem { cause, action }, shards)| match shards.as_slice() {
+            [shard] => Problem::new(format!("Shard {shard} is stalled. {cause}"), action),
+            _ => Problem::new(
+                format!("Shards {} are stalled. {cause}", format_list(&shards)),
+                action,
+            ),
         })
         .collect();
     if totals.divergence_count > 0 {
@@ -171,6 +169,12 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
         ));
     }
     let replicas = answer.lanes.iter().flat_map(|lane| &lane.replicas);
+    if let Some(corruption) = replicas.clone().find_map(|replica| replica.corruption.as_ref()) {
+        problems.push(Problem::new(
+            format!("{node} has a damaged file: {corruption}"),
+            "The node fetches it from a peer by itself. If this recurs, replace the disk.",
+        ));
+    }
     let reasons: Vec<_> =
         replicas.filter_map(|replica| replica.unconfirmed_reason.as_ref()).collect();
     if let Some(reason) = reasons.first() {

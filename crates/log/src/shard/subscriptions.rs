@@ -13,6 +13,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use tailfold_protocol::{
     AppId, ConnectionId, Error, MonotonicTime, OutputSequence,
     access::Action,
+    access::has_prefix,
     records::{KeyedOutput, KeyedOutputBatch, OutputRecord},
     shard::ShardResponse,
     time::select_earliest,
@@ -59,7 +60,7 @@ impl Subscription {
             return;
         }
         self.next_sequence = sequence + 1;
-        if workload.app == self.app && workload.key.starts_with(&self.key_prefix) {
+        if workload.app == self.app && has_prefix(&workload.key, &self.key_prefix) {
             let OutputRecord { offset, input_offset, body, .. } = *output;
             self.unsent.push(&KeyedOutput {
                 sequence,

@@ -7,7 +7,7 @@ mod source;
 
 use std::path::PathBuf;
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, ensure};
 use serde::Serialize;
 use tailfold_client::{AppendError, Client, PendingBatch, Receipt};
 use tokio::sync::mpsc;
@@ -99,41 +99,47 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         summary
     };
-    let ((), summary) =
+    let (is_interrupted, summary) =
         tokio::join!(submit_batches(&client, batches, pending_sender), collect_results);
     drop(progress);
     if summary.saved_count > 0 || summary.first_failure.is_none() {
         output.print_result(&summary, Summary::format_text)?;
     }
-    // After a failure the reader may be blocked on stdin.
-    if summary.first_failure.is_none()
-        && let Err(error) = reader.await?
-    {
-        bail!("{error:#}; this line and all later ones are not saved");
-    }
-    summary.into_result()
+    // In both of these cases the reader may be blocked on stdin.
+    summary.check_failure()?;
+    ensure!(
+        !is_interrupted,
+        "interrupted; the first {} records are saved, and no later one",
+        summary.saved_count
+    );
+    reader.await?.map_err(|error| anyhow!("{error:#}; this line and all later ones are not saved"))
 }
 
-/// Submits batches until the input ends or the collector closes `pending`.
+/// Submits batches until the input ends, the collector closes `pending`, or SIGINT arrives. Returns
+/// whether it was SIGINT.
 async fn submit_batches(
     client: &Client,
     mut batches: mpsc::Receiver<Batch>,
     pending: mpsc::Sender<Batch<PendingBatch>>,
-) {
+) -> bool {
     let mut producer = client.create_producer();
+    let mut interrupt = std::pin::pin!(tokio::signal::ctrl_c());
     // The slot is reserved first, so the collector receives the results of every submitted batch.
     while let Ok(slot) = pending.reserve().await {
         let batch = tokio::select! {
-            batch = batches.recv() => batch,
+            biased;
+            Ok(()) = &mut interrupt => return true,
             () = pending.closed() => None,
+            batch = batches.recv() => batch,
         };
-        let Some(Batch { records, line_numbers, end_position_bytes }) = batch else { return };
+        let Some(Batch { records, line_numbers, end_position_bytes }) = batch else { break };
         slot.send(Batch {
             records: producer.submit_batch(records).await,
             line_numbers,
             end_position_bytes,
         });
     }
+    false
 }
 
 impl Summary {
@@ -170,9 +176,9 @@ impl Summary {
         }
     }
 
-    fn into_result(self) -> anyhow::Result<()> {
-        let Self { saved_count, not_saved_count, unknown_count, .. } = self;
-        let Some((line_number, error)) = self.first_failure else { return Ok(()) };
+    fn check_failure(&self) -> anyhow::Result<()> {
+        let Self { saved_count, not_saved_count, unknown_count, .. } = *self;
+        let Some((line_number, error)) = self.first_failure.clone() else { return Ok(()) };
         let submitted_count = saved_count + not_saved_count + unknown_count;
         if submitted_count == 1 && line_number == 1 {
             return Err(error.into());

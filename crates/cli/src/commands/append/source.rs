@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeMap, io::Write};
 use anyhow::{Context, bail, ensure};
 use serde_json::value::RawValue;
 use tailfold_client::{Client, RecordBatch};
-use tailfold_gateway::lines::LineDecoder;
+use tailfold_gateway::lines::{LineDecoder, parse_json_line};
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
 use tokio::sync::mpsc;
 
@@ -159,7 +159,7 @@ impl RecordParser {
             return result.context("without KEY or --key-field, a line is an object such as {\"key\":\"4711\",\"text\":\"…\"}");
         }
         let fields = match key_field.is_some() || idempotency_field.is_some() {
-            true => serde_json::from_slice(line).context("the record is not a JSON object")?,
+            true => parse_json_line(line).context("the record must be a JSON object")?,
             false => BTreeMap::new(),
         };
         let key = select_text(&fields, key_field, key)?;

@@ -35,6 +35,16 @@ async fn appends_and_reads_a_file_of_many_batches() {
 }
 
 #[tokio::test]
+async fn reads_records_whose_size_changes_between_pages() {
+    let fixture = Fixture::start().await;
+    let lines: String = (0..400)
+        .map(|index| format!("{index}{}\n", "x".repeat(if index % 100 < 80 { 0 } else { 100_000 })))
+        .collect();
+    fixture.run_command("append echo m1", &lines).await.get_text();
+    assert!(fixture.run_command("read echo m1 --inputs", "").await.get_text() == lines);
+}
+
+#[tokio::test]
 async fn appends_to_many_workloads_and_resumes_a_subscription() {
     let fixture = Fixture::start().await;
     let records = "{\"merchant\":4711,\"id\":\"a\"}\n{\"merchant\":\"4711\",\"id\":\"a2\"}\n";
