@@ -11,6 +11,7 @@ mod membership;
 mod native_access;
 mod overload;
 mod random_faults;
+mod retention;
 mod scenario;
 mod startup;
 mod support;

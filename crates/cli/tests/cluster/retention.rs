@@ -15,7 +15,7 @@ use tailfold_cluster::{LocalCluster, LocalOptions};
 use tailfold_guest::{Input, Outputs, Workload};
 use tailfold_ledger::{Ledger, generate_record};
 use tailfold_protocol::{
-    AppId, Digest, Error, InputOffset, OutputOffset, Role,
+    AppId, Digest, Error, InputOffset, OutputOffset, Role, Timestamp,
     archive::ArchiveConfig,
     records::{AppendRecord, OutputBody},
 };
@@ -63,31 +63,52 @@ impl Fixture {
         let client = Client::connect(cluster.get_client_config()).await?;
         let app = deploy_guest(&client, GUEST).await?;
         let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
-        Ok(Self { cluster, client, auditor, app, merchants: BTreeMap::new(), _directory: directory })
+        Ok(Self {
+            cluster,
+            client,
+            auditor,
+            app,
+            merchants: BTreeMap::new(),
+            _directory: directory,
+        })
     }
 
     async fn append_payments(&mut self, key: &'static str, payment_count: usize) -> Result<()> {
-        let (merchant, mut batch) = (self.merchants.entry(key).or_default(), self.client.create_batch());
+        let (merchant, mut batch) =
+            (self.merchants.entry(key).or_default(), self.client.create_batch());
         for _ in 0..payment_count {
-            let (offset, mut outputs) = (merchant.expected_outputs.len() as u64, Outputs::default());
+            let (offset, mut outputs) =
+                (merchant.expected_outputs.len() as u64, Outputs::default());
             let data = generate_record(key.len() as u64, offset);
-            merchant.ledger.apply(Input { data: &data, offset, timestamp_us: 0 }, &mut outputs).expect("a valid payment");
+            merchant
+                .ledger
+                .apply(Input { data: &data, offset, timestamp_us: 0 }, &mut outputs)
+                .expect("a valid payment");
             merchant.expected_outputs.extend(outputs.iter().map(<[u8]>::to_vec));
             batch.push(&AppendRecord { app: self.app, key, idempotency_key: &[], data: &data })?;
         }
-        Ok(self.client.append_batch(batch).await.into_iter().try_for_each(|result| result.map(drop))?)
+        Ok(self
+            .client
+            .append_batch(batch)
+            .await
+            .into_iter()
+            .try_for_each(|result| result.map(drop))?)
     }
 
     /// Waits for the outputs that were not checked yet, and compares them with the native fold.
     async fn check_new_outputs(&mut self, key: &'static str) -> Result<()> {
         let merchant = self.merchants.get_mut(key).context("no payment was appended")?;
         while merchant.checked_count < merchant.expected_outputs.len() {
-            let (from, wait) = (OutputOffset(merchant.checked_count as u64), Duration::from_secs(20));
+            let (from, wait) =
+                (OutputOffset(merchant.checked_count as u64), Duration::from_secs(20));
             let batch = self.client.read_outputs(self.app, key, from, u32::MAX, wait).await?;
             ensure!(!batch.is_empty(), "no output of {key} at offset {from}");
             for output in batch.iter() {
                 let expected = merchant.expected_outputs.get(merchant.checked_count);
-                ensure!(Some(output?.body) == expected.map(|data| OutputBody::Data(data)), "a wrong output of {key}");
+                ensure!(
+                    Some(output?.body) == expected.map(|data| OutputBody::Data(data)),
+                    "a wrong output of {key}"
+                );
                 merchant.checked_count += 1;
             }
         }
@@ -108,7 +129,11 @@ impl Fixture {
     }
 
     fn kill_agents(&mut self) -> Result<()> {
-        Ok(self.cluster.list_nodes(Role::Agent).into_iter().try_for_each(|node| self.cluster.kill_node(node))?)
+        Ok(self
+            .cluster
+            .list_nodes(Role::Agent)
+            .into_iter()
+            .try_for_each(|node| self.cluster.kill_node(node))?)
     }
 
     fn list_data_directories(&self) -> Vec<PathBuf> {
@@ -123,10 +148,18 @@ impl Fixture {
         for round in 1..=6 {
             self.append_payments(key, 2000).await?;
             self.check_new_outputs(key).await?;
-            digests.push((InputOffset(round * 2000), self.fetch_digest(key, StatePoint::Latest).await?));
+            digests.push((
+                InputOffset(round * 2000),
+                self.fetch_digest(key, StatePoint::Latest).await?,
+            ));
         }
         wait_until("every segment is archived", async || {
-            let is_archived = |path: &PathBuf| list_files(path, "segment").is_empty() && !list_files(path, "stub").is_empty();
+            // A query at the current time advances the time of an idle shard.
+            let now = Timestamp(jiff::Timestamp::now().as_microsecond());
+            drop(self.fetch_digest(key, StatePoint::Time(now)).await);
+            let is_archived = |path: &PathBuf| {
+                list_files(path, "segment").is_empty() && !list_files(path, "stub").is_empty()
+            };
             self.list_data_directories().iter().all(is_archived)
         })
         .await?;
@@ -137,13 +170,24 @@ impl Fixture {
         for &(offset, expected) in digests {
             assert_eq!(self.fetch_digest(key, StatePoint::Offset(offset)).await?, expected);
         }
-        let path = self.cluster.get_directory().get_path().display();
-        run_json_command(&format!("verify {} --cluster {path}", GUEST.get_app_name())).await.map(drop)
+        let verification = self
+            .auditor
+            .verify_history(&self.client, GUEST.get_app_name(), Some(key), |_| ())
+            .await?;
+        assert!(
+            verification.mismatches.is_empty() && verification.input_count >= 12_000,
+            "{verification:?}"
+        );
+        Ok(())
     }
 }
 
+/// Omits the files of the metadata group.
 fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
-    let paths = walkdir::WalkDir::new(directory).into_iter().flatten().map(|entry| entry.into_path());
+    let paths =
+        walkdir::WalkDir::new(directory).into_iter().flatten().map(|entry| entry.into_path());
+    let paths =
+        paths.filter(|path| !path.parent().is_some_and(|parent| parent.ends_with("metadata")));
     paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect()
 }
 
@@ -172,10 +216,18 @@ async fn keeps_dormant_states_and_unprocessed_inputs_past_the_horizon() -> Resul
     }
     let data_directory = fixture.list_data_directories()[0].display().to_string();
     wait_until("only base segments remain", async || {
-        let Ok(report) = run_json_command(&format!("inspect {data_directory}")).await else { return false };
-        let groups = report["groups"].as_array().into_iter().flatten().filter(|group| group["group"] != "metadata");
+        let Ok(report) = run_json_command(&format!("inspect {data_directory}")).await else {
+            return false;
+        };
+        let groups = report["groups"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .filter(|group| group["group"] != "metadata");
         let files = groups.flat_map(|group| group["files"].as_array().into_iter().flatten());
-        let bases = files.filter(|file| file["description"].as_str().is_some_and(|text| text.starts_with("base")));
+        let bases = files.filter(|file| {
+            file["description"].as_str().is_some_and(|text| text.starts_with("base"))
+        });
         bases.filter_map(|file| file["input_count"].as_u64()).sum::<u64>() >= 1000
     })
     .await?;
@@ -202,12 +254,18 @@ async fn continues_with_takeovers_while_the_archive_is_down() -> Result<()> {
 
     fs::rename(&mounted, &unmounted)?;
     fixture.cluster.kill_nodes();
-    block_in_place(|| fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()))?;
+    block_in_place(|| {
+        fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready())
+    })?;
     fixture.append_payments("merchant", 1000).await?;
     fixture.check_new_outputs("merchant").await?;
     let client = fixture.client.with_timeout(Duration::from_secs(3));
-    let result = client.read_outputs(fixture.app, "merchant", OutputOffset(0), 1, Duration::ZERO).await;
-    assert!(result.as_ref().is_err_and(|error| error.to_string().contains("archive")), "{result:?}");
+    let result =
+        client.read_outputs(fixture.app, "merchant", OutputOffset(0), 1, Duration::ZERO).await;
+    assert!(
+        result.as_ref().is_err_and(|error| error.to_string().contains("archive")),
+        "{result:?}"
+    );
 
     fs::rename(&unmounted, &mounted)?;
     fixture.check_history("merchant", &digests).await?;
@@ -220,7 +278,9 @@ async fn continues_with_takeovers_while_the_archive_is_down() -> Result<()> {
     let mut content = fs::read(path)?;
     content[100] ^= 1;
     fs::write(path, content)?;
-    assert!(run_json_command(&command).await.is_err_and(|error| error.to_string().contains("damaged")));
+    assert!(
+        run_json_command(&command).await.is_err_and(|error| error.to_string().contains("damaged"))
+    );
     Ok(())
 }
 

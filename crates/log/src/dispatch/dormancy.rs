@@ -14,7 +14,8 @@ const MAX_REQUESTS_PER_TICK: usize = 32;
 #[derive(Default)]
 pub(super) struct DormancyScanner {
     next_index: usize,
-    next_scan_at: MonotonicTime,
+    /// The end of the last scan. The interval is computed from it anew, as the horizon can change.
+    scanned_at: MonotonicTime,
 }
 
 impl DormancyScanner {
@@ -25,11 +26,11 @@ impl DormancyScanner {
         state: &ShardState,
         router: &mut Router,
     ) {
-        if now < self.next_scan_at {
-            return;
-        }
         let max_age = Duration::from_millis(router.roster.config.max_snapshot_age_ms)
             .min(state.retention.audit_horizon / 4);
+        if now < self.scanned_at + max_age / 4 {
+            return;
+        }
         let cutoff = state.time.saturating_sub(max_age);
         let mut request_count = 0;
         while let Some(workload) = state.workloads.get(self.next_index) {
@@ -51,6 +52,6 @@ impl DormancyScanner {
                 }
             }
         }
-        (self.next_index, self.next_scan_at) = (0, now + max_age / 4);
+        (self.next_index, self.scanned_at) = (0, now);
     }
 }
