@@ -14,6 +14,7 @@ use tailfold_protocol::{
     deployment::MigrationVerdict,
     step::{Position, Step, StepBatch, StepOutput},
 };
+use tailfold_runtime::prefetch_range;
 
 /// A step ends with the input whose outputs reach this size.
 const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;
@@ -61,6 +62,15 @@ impl Journal {
     #[inline]
     pub fn get_output_buffer(&mut self) -> &mut Vec<u8> {
         &mut self.outputs
+    }
+
+    /// Starts loading the memory that the next input's results are written to.
+    #[inline]
+    pub fn prefetch_tails(&self) {
+        let (entries_end, outputs_end) =
+            (self.entries.as_ptr_range().end as usize, self.outputs.as_ptr_range().end as usize);
+        prefetch_range(entries_end..entries_end + size_of::<Entry>());
+        prefetch_range(outputs_end..outputs_end + size_of::<Entry>());
     }
 
     /// Records a migration that precedes the next input.

@@ -10,6 +10,7 @@ use crate::{
     instrument::{Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, MEMORY_EXPORT},
     memory::{self, SharedSize},
     native_stack::run_on_guest_stack,
+    prefetch::WorkingSet,
 };
 
 type Dispatcher = TypedFunc<(u32, u32, u64, i64, i64, u32, u32), (i64, u32)>;
@@ -45,6 +46,7 @@ pub struct Instance {
     memory_bytes: usize,
     instance: wasmtime::Instance,
     shared_size: SharedSize,
+    pub working_set: WorkingSet,
 }
 
 fn create_export_error(name: &str) -> RuntimeError {
@@ -71,8 +73,12 @@ impl Instance {
         if memory_bytes as u64 > budget.memory_bytes {
             return Err(RuntimeError::StartFailed(Fault::Memory(budget.memory_bytes).to_string()));
         }
-        let dispatcher = instance.get_typed_func(&mut store, DISPATCH_EXPORT)?;
-        let mut instance = Self { store, dispatcher, memory, memory_bytes, instance, shared_size };
+        let dispatcher: Dispatcher = instance.get_typed_func(&mut store, DISPATCH_EXPORT)?;
+        let function_address = dispatcher.func().to_raw(&mut store) as usize;
+        let working_set =
+            WorkingSet::new(std::ptr::from_ref(store.data()) as usize, function_address);
+        let mut instance =
+            Self { store, dispatcher, memory, memory_bytes, instance, shared_size, working_set };
         if module.has_entry(Entry::Start) {
             let mut call = Call::new(&[], &[], budget)?;
             if let Some(fault) = instance.run_call(&mut call, Entry::Start, 0, 0)?.fault {
@@ -102,6 +108,10 @@ impl Instance {
         match result {
             Ok((remaining_gas @ 0.., cursor)) => {
                 call.undo_cursor = cursor;
+                if self.working_set.count_call() {
+                    let written = call.undo_log.list_written_ranges(cursor);
+                    self.working_set.record_writes(self.memory.data(&self.store), written);
+                }
                 Ok(CallResult { gas_used: gas - remaining_gas as u64, fault: None })
             }
             _ => self.classify_failure(call, result.err()),

@@ -19,6 +19,7 @@ mod instance;
 mod instrument;
 mod memory;
 mod native_stack;
+mod prefetch;
 mod program;
 mod snapshot;
 mod undo;
@@ -27,6 +28,7 @@ mod workload;
 pub use crate::{
     engine::{PreparedModule, Runtime, RuntimeConfig},
     error::{ModuleError, QueryError, RuntimeError},
+    prefetch::{prefetch_range, prefetch_value},
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot},
     workload::{InputOutcome, ReplayCost, Workload},

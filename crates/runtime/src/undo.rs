@@ -39,6 +39,17 @@ pub const fn encode_trailer(address: usize, length: usize) -> u64 {
     address as u64 | (length as u64) << 32
 }
 
+/// Removes the last entry, and returns its address range and its old bytes.
+fn pop_entry<'a>(entries: &mut &'a [u8]) -> Option<(Range<usize>, &'a [u8])> {
+    let (remainder, trailer) = entries.split_last_chunk()?;
+    let trailer = u64::from_le_bytes(*trailer);
+    let (address, length) = (trailer as u32 as usize, (trailer >> 32) as usize);
+    let old_bytes;
+    (*entries, old_bytes) =
+        remainder.split_at(remainder.len().checked_sub(length.next_multiple_of(8))?);
+    Some((address..address + length, old_bytes))
+}
+
 pub struct Arena {
     region: Region,
     free_slots: Mutex<Vec<usize>>,
@@ -173,12 +184,10 @@ impl UndoLog {
         let mut entries = slot.get(..size_bytes).ok_or_else(create_error)?;
         // An image from an earlier flush is already older than every entry.
         let first_new_image = images.pages.len();
-        while let Some((remainder, trailer)) = entries.split_last_chunk() {
-            let trailer = u64::from_le_bytes(*trailer);
-            let (address, length) = (trailer as u32 as usize, (trailer >> 32) as usize);
-            let start = remainder.len().checked_sub(length.next_multiple_of(8));
-            let old_bytes;
-            (entries, old_bytes) = remainder.split_at(start.ok_or_else(create_error)?);
+        while !entries.is_empty() {
+            let (Range { start: address, end }, old_bytes) =
+                pop_entry(&mut entries).ok_or_else(create_error)?;
+            let length = end - address;
             for page in images.list_original_pages(&(address..address + length)) {
                 let image_index = images.save_page(memory, page)?;
                 if image_index >= first_new_image {
@@ -190,6 +199,13 @@ impl UndoLog {
             }
         }
         Ok(self.slot_address as u32)
+    }
+
+    /// Returns the ranges of the entries before `cursor`, newest first.
+    pub fn list_written_ranges(&mut self, cursor: u32) -> impl Iterator<Item = Range<usize>> {
+        let size_bytes = (cursor as usize).wrapping_sub(self.slot_address);
+        let mut entries = self.split_slot().0.get(..size_bytes).unwrap_or_default();
+        std::iter::from_fn(move || pop_entry(&mut entries).map(|(range, _)| range))
     }
 
     /// Returns each written page and its content before the call. Complete after a final flush.

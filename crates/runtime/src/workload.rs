@@ -94,6 +94,12 @@ impl Workload {
         &self.program
     }
 
+    /// Starts loading the memory that the next input probably touches.
+    #[inline]
+    pub fn prefetch_instance(&self) {
+        self.instance.working_set.prefetch_lines();
+    }
+
     /// Folds `input`, whose offset must be the position's `next_input_offset`, and appends one
     /// `StepOutput` encoding with `input_index` to `outputs` for each output or for the rejection.
     pub fn apply_input(

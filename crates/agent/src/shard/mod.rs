@@ -1,5 +1,6 @@
 //! An agent's work for one shard: it routes the leader's messages to the slots.
 
+mod feed;
 mod scope;
 mod table;
 mod upkeep;
@@ -9,8 +10,7 @@ use std::time::Duration;
 pub use scope::Scope;
 use tailfold_protocol::{
     ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
-    agent::{AgentMessage, FeedBatch, FeedItem, Load, Notice},
-    codec::DecodeError,
+    agent::{AgentMessage, Load, Notice},
     machine::Network,
     message::Response,
     shard::ShardResponse,
@@ -19,6 +19,7 @@ use tailfold_protocol::{
 };
 
 use self::{
+    feed::handle_feed,
     scope::{Catalog, Usage},
     table::{Queues, Slots},
 };
@@ -249,64 +250,4 @@ impl Shard {
     pub fn inspect_instance(&mut self, workload: WorkloadIndex) -> Option<(Position, Digest)> {
         self.slots.0.get_mut(workload.0 as usize)?.as_mut()?.inspect_instance()
     }
-}
-
-fn handle_feed(
-    scope: &mut Scope<'_>,
-    slots: &mut Slots,
-    queues: &mut Queues,
-    batch: &FeedBatch,
-) -> Result<(), DecodeError> {
-    scope.port.report.acknowledged_bytes += batch.get_size_bytes() as u64;
-    for item in batch.iter() {
-        let slot = match item? {
-            FeedItem::Input { workload, input } => {
-                scope.port.is_report_due = true;
-                let Some(slot) = slots.find_slot(workload) else { continue };
-                if slot.handle_input(scope, &input) {
-                    queues.mark_dirty(slot);
-                    continue;
-                }
-                slot
-            }
-            FeedItem::StepCommitted { workload, next_input_offset } => {
-                let Some(slot) = slots.find_slot(workload) else { continue };
-                if !slot.handle_commit(scope, next_input_offset) {
-                    continue;
-                }
-                slot
-            }
-            FeedItem::StepRefused { workload, verdict, end, position } => {
-                let Some(slot) = slots.find_slot(workload) else { continue };
-                slot.handle_refusal(scope, verdict, end, position);
-                slot
-            }
-            FeedItem::Progress { workload, position, is_snapshot_point } => {
-                let Some(slot) = slots.find_slot(workload) else { continue };
-                slot.handle_progress(scope.now, position, is_snapshot_point);
-                slot
-            }
-            FeedItem::Assign(assignment) => {
-                scope.port.is_report_due = true;
-                let slot = slots.find_or_add_slot(&assignment);
-                slot.handle_assignment(scope, *assignment);
-                slot
-            }
-            FeedItem::SnapshotRequest(workload) => {
-                let Some(slot) = slots.find_slot(workload) else { continue };
-                slot.request_snapshot();
-                slot
-            }
-            FeedItem::Release(workload) => {
-                slots.find_slot(workload).into_iter().for_each(|slot| slot.release(scope));
-                continue;
-            }
-            FeedItem::ChunkStored { size_bytes } => {
-                scope.uploader.record_stored_chunk(scope.now, size_bytes as usize);
-                continue;
-            }
-        };
-        queues.mark_runnable(slot);
-    }
-    Ok(())
 }

@@ -316,6 +316,7 @@ impl Slot {
         self.committed_offset >= self.input_tail && !self.owes_ready_notice
     }
 
+    #[inline]
     pub fn get_replica(&mut self) -> Option<&mut Replica> {
         match &mut self.instance {
             Instance::Present(replica) => Some(replica),

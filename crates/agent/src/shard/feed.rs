@@ -1,0 +1,121 @@
+//! Handles a leader's feed: inputs, verdicts and assignments.
+
+use arrayvec::ArrayVec;
+use tailfold_protocol::{
+    WorkloadIndex,
+    agent::{FeedBatch, FeedItem},
+    codec::DecodeError,
+};
+use tailfold_runtime::prefetch_value;
+
+use super::{
+    Scope,
+    table::{Queues, Slots},
+};
+
+/// The number of items whose cache misses overlap.
+const GROUP_SIZE: usize = 16;
+
+pub fn handle_feed(
+    scope: &mut Scope<'_>,
+    slots: &mut Slots,
+    queues: &mut Queues,
+    batch: &FeedBatch,
+) -> Result<(), DecodeError> {
+    scope.port.report.acknowledged_bytes += batch.get_size_bytes() as u64;
+    let mut items = batch.iter();
+    let mut group = ArrayVec::<_, GROUP_SIZE>::new();
+    loop {
+        for item in items.by_ref().take(GROUP_SIZE) {
+            group.push(item?);
+        }
+        if group.is_empty() {
+            return Ok(());
+        }
+        prefetch_group(slots, &group);
+        for item in group.drain(..) {
+            handle_item(scope, slots, queues, item);
+        }
+    }
+}
+
+/// Each pass follows the pointers that the previous one loaded.
+fn prefetch_group(slots: &mut Slots, group: &[FeedItem<'_>]) {
+    let mut workloads = ArrayVec::<(WorkloadIndex, bool), GROUP_SIZE>::new();
+    for item in group {
+        let (FeedItem::Input { workload, .. } | FeedItem::StepCommitted { workload, .. }) = item
+        else {
+            continue;
+        };
+        if let Some(slot) = slots
+            .find_slot(*workload)
+            .filter(|_| workloads.last().is_none_or(|last| last.0 != *workload))
+        {
+            prefetch_value(slot);
+            workloads.push((*workload, matches!(item, FeedItem::Input { .. })));
+        }
+    }
+    for (workload, _) in &workloads {
+        if let Some(replica) = slots.find_slot(*workload).and_then(|slot| slot.get_replica()) {
+            prefetch_value(replica);
+        }
+    }
+    for (workload, _) in workloads.iter().filter(|(_, is_input)| *is_input) {
+        if let Some(replica) = slots.find_slot(*workload).and_then(|slot| slot.get_replica()) {
+            replica.instance.prefetch_instance();
+            replica.journal.prefetch_tails();
+        }
+    }
+}
+
+#[inline]
+fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, item: FeedItem<'_>) {
+    let slot = match item {
+        FeedItem::Input { workload, input } => {
+            scope.port.is_report_due = true;
+            let Some(slot) = slots.find_slot(workload) else { return };
+            if slot.handle_input(scope, &input) {
+                queues.mark_dirty(slot);
+                return;
+            }
+            slot
+        }
+        FeedItem::StepCommitted { workload, next_input_offset } => {
+            let Some(slot) = slots.find_slot(workload) else { return };
+            if !slot.handle_commit(scope, next_input_offset) {
+                return;
+            }
+            slot
+        }
+        FeedItem::StepRefused { workload, verdict, end, position } => {
+            let Some(slot) = slots.find_slot(workload) else { return };
+            slot.handle_refusal(scope, verdict, end, position);
+            slot
+        }
+        FeedItem::Progress { workload, position, is_snapshot_point } => {
+            let Some(slot) = slots.find_slot(workload) else { return };
+            slot.handle_progress(scope.now, position, is_snapshot_point);
+            slot
+        }
+        FeedItem::Assign(assignment) => {
+            scope.port.is_report_due = true;
+            let slot = slots.find_or_add_slot(&assignment);
+            slot.handle_assignment(scope, *assignment);
+            slot
+        }
+        FeedItem::SnapshotRequest(workload) => {
+            let Some(slot) = slots.find_slot(workload) else { return };
+            slot.request_snapshot();
+            slot
+        }
+        FeedItem::Release(workload) => {
+            slots.find_slot(workload).into_iter().for_each(|slot| slot.release(scope));
+            return;
+        }
+        FeedItem::ChunkStored { size_bytes } => {
+            scope.uploader.record_stored_chunk(scope.now, size_bytes as usize);
+            return;
+        }
+    };
+    queues.mark_runnable(slot);
+}
