@@ -37,6 +37,9 @@ define_fault_kinds! {
     ClusterPowerLoss,
     GracefulRestart,
     Freeze,
+        /// Freezes a log node until its groups have other leaders. It resumes cut off from them, and
+    /// clients read from it at once.
+    DeposedLeader,
     /// Cuts one node off from the other servers. Clients still reach it.
     Isolation,
     Partition,
@@ -60,6 +63,7 @@ define_fault_kinds! {
 enum Repair {
     Start(NodeId),
     Resume(NodeId),
+    ResumeDeposedLeader(NodeId),
     UnblockPaths(Vec<(NodeId, NodeId)>),
     RestoreDiskSpeed(NodeId),
     FreeDiskSpace(NodeId),
@@ -69,6 +73,8 @@ enum Repair {
 #[derive(Default)]
 pub struct FaultSchedule {
     next_fault_at: Option<MonotonicTime>,
+    /// From this time, an acknowledgement triggers the next fault, while its writes are most recent.
+    armed_at: Option<MonotonicTime>,
     repairs: Vec<(MonotonicTime, Repair)>,
     unreliable_nodes: Vec<NodeId>,
     images: BTreeMap<NodeId, Vec<DiskImage>>,
@@ -81,6 +87,12 @@ impl FaultSchedule {
     /// Returns whether the node's disk can hold a flipped bit that no read has found yet.
     pub fn is_damaged(&self, node: NodeId) -> bool {
         self.unreliable_nodes.contains(&node) && self.counts.contains_key(&FaultKind::BitFlip)
+    }
+
+    pub fn handle_acknowledgement(&mut self, now: MonotonicTime) {
+        if self.armed_at.is_some_and(|time| time <= now) {
+            self.next_fault_at = self.next_fault_at.map(|_| now);
+        }
     }
 
     pub fn get_next_time(&self) -> Option<MonotonicTime> {
@@ -103,7 +115,9 @@ impl Simulation {
         self.faults.next_fault_at = Some(scheduler.now);
         self.world.network.delay_probability = self.profile.packet_delay_probability;
         let max_skew_us = CLOCK_TOLERANCE.as_micros() as i64 / 2;
+        let added_write_latency = Duration::from_millis(scheduler.draw_item(&[0, 0, 10]));
         for host in self.world.hosts.values_mut() {
+            host.added_write_latency = added_write_latency;
             host.clock_offset_us = scheduler.random.random_range(-max_skew_us..max_skew_us);
         }
     }
@@ -133,6 +147,7 @@ impl Simulation {
             let gap =
                 scheduler.draw_duration(Duration::from_millis(30), self.profile.max_fault_gap);
             self.faults.next_fault_at = Some(now + gap);
+            self.faults.armed_at = scheduler.random.random_bool(0.5).then_some(now + gap * 3 / 4);
             let kind = scheduler.draw_item(&self.profile.fault_kinds);
             for node in &self.faults.unreliable_nodes {
                 if self.profile.fault_kinds.contains(&FaultKind::OldImage)
@@ -166,6 +181,10 @@ impl Simulation {
                 self.start_node(node)?;
             }
             Repair::ReconnectArchive => self.set_archive_outage(false),
+            Repair::ResumeDeposedLeader(node) => {
+                self.world.resume_process(node);
+                self.describe_all_workloads(node);
+            }
             Repair::Resume(node) => self.world.resume_process(node),
             Repair::UnblockPaths(paths) => {
                 tracing::info!(
@@ -289,7 +308,9 @@ impl Simulation {
             OldImage | EmptiedDisk | BitFlip | HostMove | ClockJump => {
                 self.world.scheduler.draw_item(&self.faults.unreliable_nodes)
             }
-            CrashDuringWrite | SlowDisk | FullDisk | WriteError | SyncError => self.draw_log_node(),
+            CrashDuringWrite | DeposedLeader | SlowDisk | FullDisk | WriteError | SyncError => {
+                self.draw_log_node()
+            }
             _ => self.draw_node(),
         };
         tracing::info!(time = self.world.scheduler.now.0, ?kind, %node, "injecting");
@@ -323,6 +344,15 @@ impl Simulation {
             Freeze => {
                 self.world.freeze_process(node);
                 self.schedule_repair(Repair::Resume(node));
+            }
+            DeposedLeader => {
+                self.world.freeze_process(node);
+                let paths = self.block_paths(&[node], &self.list_servers(), false);
+                let resume_at = self.world.scheduler.now + Duration::from_secs(1);
+                self.faults.repairs.push((resume_at, Repair::ResumeDeposedLeader(node)));
+                self.faults
+                    .repairs
+                    .push((resume_at + Duration::from_millis(300), Repair::UnblockPaths(paths)));
             }
             Isolation | Partition | OneWayPartition => self.inject_partition(kind, node),
             ConnectionReset => {
@@ -361,6 +391,9 @@ impl Simulation {
             ClockJump => {
                 const HOUR_US: i64 = 3_600_000_000;
                 let offset_hours = self.world.scheduler.draw_item(&[-8_760, -1, 0, 1, 8_760]);
+                if offset_hours < 0 {
+                    self.history.max_time_lag = Duration::MAX;
+                }
                 let other = self.draw_node();
                 for node in [node].into_iter().chain((other.role != Role::Log).then_some(other)) {
                     self.world.get_host(node).clock_offset_us = offset_hours * HOUR_US;

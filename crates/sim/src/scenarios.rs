@@ -51,8 +51,12 @@ pub fn run_old_disk_scenario(seed: u64) -> Result<(), Violation> {
     let leader = simulation.world.monitor.find_leader(SHARD);
 
     let id = simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitOnce])[0];
-    for _ in 0..10 {
-        simulation.run_for(Duration::from_secs(2))?;
+    for _ in 0..5 {
+        simulation.run_for(Duration::from_secs(1))?;
+        // Nothing that B has written meanwhile may pass for proof at its next start.
+        simulation.world.kill_process(node_b);
+        simulation.start_node(node_b)?;
+        simulation.run_for(Duration::from_secs(3))?;
         for node in [node_b, node_c] {
             let (_, request) = simulation.prepare_read(0, WorkloadQuery::Describe);
             let result = simulation.send_request(

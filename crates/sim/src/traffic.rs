@@ -249,6 +249,23 @@ impl Simulation {
         // A client that follows announcements would rarely ask a deposed leader.
         let replica = Recipient::Replica(shard, scheduler.draw_item(&log_nodes));
         let recipient = scheduler.draw_item(&[replica, Recipient::Leader(shard)]);
+        self.start_read(client, recipient, workload, query);
+    }
+
+    pub fn describe_all_workloads(&mut self, node: NodeId) {
+        for workload in 0..self.profile.workload_count {
+            let recipient = Recipient::Replica(self.locate_shard(workload), node);
+            self.start_read(Traffic::CLIENTS[0], recipient, workload, WorkloadQuery::Describe);
+        }
+    }
+
+    fn start_read(
+        &mut self,
+        client: NodeId,
+        recipient: Recipient,
+        workload: usize,
+        query: WorkloadQuery,
+    ) {
         let (read, request) = self.prepare_read(workload, query);
         let sender = self.traffic.sender.clone();
         let callback = Box::new(move |result| drop(sender.send(Completion::Read(read, result))));
@@ -269,6 +286,9 @@ impl Simulation {
         while let Ok(completion) = self.traffic.completions.try_recv() {
             match completion {
                 Completion::Append { ids, result } => {
+                    if result.is_ok() {
+                        self.faults.handle_acknowledgement(self.world.scheduler.now);
+                    }
                     for (position, id) in ids.into_iter().enumerate() {
                         let result = result
                             .as_ref()

@@ -186,6 +186,10 @@ impl Simulation {
                 _ => self.world.freeze_process(node),
             }
         }
+        if self.world.scheduler.random.random_bool(0.1) {
+            // One more log node reaches no agent, so it must hand over the shards that it leads.
+            self.block_paths(&remaining_log_nodes[..1], &agents, false);
+        }
         for node in remaining_log_nodes {
             // A restart would expose latent damage, which makes this a second failed replica.
             if !self.faults.is_damaged(node) && self.world.scheduler.random.random_bool(0.2) {

@@ -13,8 +13,8 @@ use crate::guest::{Input, Output};
 
 /// Correct clocks differ from the true time by less than this.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
-/// A leader whose own clock is behind stamps the last time that it heard from a majority.
-const MAX_TIMESTAMP_LAG: Duration = Duration::from_secs(10);
+/// A leader that hears no majority keeps the last time that it knew.
+const MAX_TIME_LAG: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AppendState {
@@ -63,13 +63,22 @@ pub struct History {
     pub appends: Vec<Append>,
     pub workloads: Vec<WorkloadHistory>,
     pub restored_snapshot_count: u64,
+    /// How far timestamps and the horizon may trail the true time. Unbounded once a log node's clock
+    /// is behind: a leader that hears only that clock and one other takes the earlier one.
+    pub max_time_lag: Duration,
     audit_horizon: Duration,
 }
 
 impl History {
     pub fn new(workload_count: usize, audit_horizon: Duration) -> Self {
         let workloads = (0..workload_count).map(|_| WorkloadHistory::default()).collect();
-        Self { appends: Vec::new(), workloads, restored_snapshot_count: 0, audit_horizon }
+        Self {
+            appends: Vec::new(),
+            workloads,
+            restored_snapshot_count: 0,
+            max_time_lag: MAX_TIME_LAG,
+            audit_horizon,
+        }
     }
 
     /// Records an input whose id is `self.appends.len()`, before its first attempt.
@@ -173,7 +182,7 @@ impl History {
             "input {id} is at offset {offset}, before the earlier tail {}",
             append.min_offset
         );
-        let valid_times = append.first_sent_at.saturating_sub(MAX_TIMESTAMP_LAG)
+        let valid_times = append.first_sent_at.saturating_sub(self.max_time_lag)
             ..=now.saturating_add(CLOCK_TOLERANCE);
         ensure!(
             valid_times.contains(&timestamp),
@@ -310,7 +319,7 @@ impl History {
         match result {
             Ok(offset) => {
                 let min_horizon_start =
-                    sent_at.saturating_sub(self.audit_horizon + MAX_TIMESTAMP_LAG);
+                    sent_at.saturating_sub(self.audit_horizon).saturating_sub(self.max_time_lag);
                 ensure!(
                     time >= min_horizon_start,
                     Audit,

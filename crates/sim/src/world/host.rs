@@ -80,6 +80,7 @@ pub struct Host {
     pub mark_disk: MemoryFileSystem,
     pub clock_offset_us: i64,
     pub is_disk_slow: bool,
+    pub added_write_latency: Duration,
     pub is_disk_full: bool,
     /// Whether an injected fault permits the process to exit with an error.
     pub may_fail: bool,

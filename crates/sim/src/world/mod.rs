@@ -211,7 +211,7 @@ impl World {
                     factor * host.get_max_write_latency(),
                 );
                 self.scheduler.schedule_task(
-                    self.scheduler.now + duration,
+                    self.scheduler.now + duration + host.added_write_latency,
                     LoopId { node, lane },
                     Task::RunJob(job),
                 );
