@@ -19,6 +19,8 @@ use crate::{
     shard::{Environment, Shard},
 };
 
+/// The estimated time after which the queued work of all shards yields to the network.
+const RUN_BUDGET_NS: u64 = 2_000_000;
 /// The interval of load reports and of eviction.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Programs of old deployments are forgotten while more than this many are compiled.
@@ -220,6 +222,7 @@ impl StateMachine for Agent {
         }
         let environment = &mut Environment { now, host: &mut self.host, network };
         let mut deadline = Some(self.next_tick_at);
+        let budget_ns = RUN_BUDGET_NS / self.shards.len().max(2) as u64;
         for shard in self.shards.values_mut() {
             if self.stop_deadline.is_some_and(|stop_deadline| stop_deadline <= now) {
                 shard.detach_leader(environment);
@@ -227,7 +230,7 @@ impl StateMachine for Agent {
             if is_tick {
                 shard.handle_tick(environment);
             }
-            deadline = select_earliest(deadline, shard.poll(environment));
+            deadline = select_earliest(deadline, shard.poll(environment, budget_ns));
         }
         deadline
     }

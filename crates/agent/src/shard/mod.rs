@@ -184,13 +184,17 @@ impl Shard {
     }
 
     /// Sends the steps, does queued work, and returns when more is due.
-    pub fn poll(&mut self, environment: &mut Environment<'_>) -> Option<MonotonicTime> {
+    pub fn poll(
+        &mut self,
+        environment: &mut Environment<'_>,
+        budget_ns: u64,
+    ) -> Option<MonotonicTime> {
         if !self.has_leader {
             return None;
         }
         let (mut scope, slots, queues) = self.enter_scope(environment);
         slots.settle_dirty_slots(&mut scope, queues);
-        let run_deadline = slots.run_slots(&mut scope, queues);
+        let run_deadline = slots.run_slots(&mut scope, queues, budget_ns);
         let Scope { now, network, port, fetcher, uploader, .. } = scope;
         port.send_report(network);
         fetcher.send_requests(now, port, network);

@@ -7,8 +7,6 @@ use tailfold_protocol::{MonotonicTime, WorkloadIndex, agent::Assignment};
 use super::Scope;
 use crate::slot::{Need, Slot};
 
-/// The estimated fold time after which queued work yields to the network.
-const RUN_BUDGET_NS: u64 = 1_000_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -95,11 +93,12 @@ impl Slots {
         queues.dirty = dirty;
     }
 
-    /// Runs queued slots within a budget, and returns when more can run.
+    /// Runs queued slots for an estimated `budget_ns`, and returns when more can run.
     pub fn run_slots(
         &mut self,
         scope: &mut Scope<'_>,
         queues: &mut Queues,
+        budget_ns: u64,
     ) -> Option<MonotonicTime> {
         if !queues.retry.is_empty() && queues.retry_at <= scope.now {
             for index in std::mem::take(&mut queues.retry) {
@@ -117,7 +116,7 @@ impl Slots {
                 queues.run_slot(scope, slot);
             }
         }
-        let limit_ns = scope.host.fold_ns + RUN_BUDGET_NS;
+        let limit_ns = scope.host.fold_ns + budget_ns;
         while scope.host.fold_ns < limit_ns
             && let Some(index) = queues.runnable.pop_front()
         {

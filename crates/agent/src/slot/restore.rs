@@ -19,7 +19,7 @@ use crate::{
 const MAX_INLINE_RESTORE_BYTES: u64 = 64 << 10;
 const MAX_INLINE_RESTORE_CHUNKS: usize = 4;
 /// The time that a restore on the event loop is charged.
-const INLINE_RESTORE_NS: u64 = 50_000;
+const INLINE_RESTORE_NS: u64 = 100_000;
 /// The next inputs are read while fewer bytes than this precede them in the queue.
 const READ_AHEAD_BYTES: usize = 2 << 20;
 

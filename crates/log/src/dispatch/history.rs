@@ -63,8 +63,8 @@ impl HistoryReader {
         let needs_snapshot = match request.from {
             None => snapshots.latest_offset.0 > 0,
             Some(from) => {
-                from + snapshots.latest_size_bytes / SNAPSHOT_BYTES_PER_INPUT
-                    < snapshots.latest_offset
+                let skipped_count = snapshots.latest_offset.0.saturating_sub(from.0);
+                skipped_count > snapshots.latest_size_bytes / SNAPSHOT_BYTES_PER_INPUT
             }
         };
         let next_offset =

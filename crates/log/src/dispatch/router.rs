@@ -181,6 +181,7 @@ impl Router {
     pub fn sweep_routes(&mut self, state: &ShardState) -> Vec<u32> {
         let roster = &mut self.roster;
         let mut feed_counts = vec![0; roster.links.len()];
+        let has_substitute = roster.has_responsive_agent();
         let can_hedge = roster.config.takeover_policy.is_hedging();
         let mut hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_SWEEP } else { 0 };
         for ((index, route), workload) in
@@ -199,7 +200,7 @@ impl Router {
                 status => {
                     is_leaving |= status == Status::Leaving;
                     // The agent must report again that it is ready after it recovers.
-                    if status == Status::Suspected && !feed.is_stale {
+                    if status == Status::Suspected && has_substitute && !feed.is_stale {
                         (feed.is_ready, feed.is_stale) = (false, true);
                         roster.get_link_mut(feed.link).channel.stale_workloads.push_back(index);
                     }
