@@ -1,6 +1,6 @@
 //! The interface between a lane, which replicates groups, and the service of one group.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tailfold_protocol::{
@@ -31,6 +31,9 @@ pub trait Consensus {
     /// Returns whether a proposal would be accepted. False during a leadership transfer and while
     /// too many entries are unapplied.
     fn can_propose(&self) -> bool;
+
+    /// Returns the interval at whose multiples a service should propose, or zero at low load.
+    fn get_proposal_interval(&self) -> Duration;
 
     /// Appends an entry and returns its index. Requires [`Self::can_propose`]. The entry is either
     /// applied at that index or [`Service::handle_leadership_change`] is called first.
@@ -94,8 +97,8 @@ pub trait Service: Send {
     }
 
     /// Returns for how long this leader has been unable to reach nodes that its work needs.
-    fn get_outage_duration(&self, _now: MonotonicTime) -> std::time::Duration {
-        std::time::Duration::ZERO
+    fn get_outage_duration(&self, _now: MonotonicTime) -> Duration {
+        Duration::ZERO
     }
 
     /// Encodes the replicated state that is not in the store, for a checkpoint.

@@ -40,6 +40,11 @@ impl fmt::Display for Timestamp {
 pub struct MonotonicTime(pub u64);
 
 impl MonotonicTime {
+    /// Returns the first multiple of `interval` that is not before `self`; `self` if it is zero.
+    pub fn round_up(self, interval: Duration) -> Self {
+        Self(self.0.next_multiple_of(to_micros(interval).max(1)))
+    }
+
     /// Returns zero if `earlier` is later than `self`.
     pub fn duration_since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))

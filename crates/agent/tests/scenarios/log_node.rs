@@ -47,6 +47,10 @@ impl Consensus for SingleReplica {
         true
     }
 
+    fn get_proposal_interval(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     fn propose_entry(&mut self, data: Bytes) -> LogIndex {
         self.uncommitted.push(data);
         LogIndex(0)

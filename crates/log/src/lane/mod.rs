@@ -11,6 +11,7 @@
 //!
 //! A lane that fails stops at once and sends nothing more.
 
+mod cadence;
 mod exports;
 mod fetcher;
 mod hosting;
@@ -138,6 +139,7 @@ impl Lane {
     fn tick(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         let lane = &mut self.state;
         lane.writes.tick();
+        lane.cadence.tick(lane.node.config.replication.max_proposal_interval);
         let disconnected_peers = lane.peers.tick(network);
         for replica in self.replicas.values_mut() {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));

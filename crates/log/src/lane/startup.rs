@@ -41,6 +41,7 @@ impl Lane {
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             catching_up_until: Default::default(),
             stop_deadline: None,
+            cadence: Default::default(),
             cut_off_until: Default::default(),
             node,
         };

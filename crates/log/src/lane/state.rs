@@ -7,7 +7,7 @@ use tailfold_protocol::{
     GroupId, LaneId, MonotonicTime, NodeId, Now, cluster::ClusterMap, machine::Executor,
 };
 
-use super::{peers::Peers, sessions::Sessions, write_queue::WriteQueue};
+use super::{cadence::Cadence, peers::Peers, sessions::Sessions, write_queue::WriteQueue};
 use crate::server::{NodeState, ReplicationConfig};
 
 pub struct LaneState {
@@ -21,6 +21,7 @@ pub struct LaneState {
     pub peers: Peers,
     pub sessions: Sessions,
     pub writes: WriteQueue,
+    pub cadence: Cadence,
     /// Until this time, peers do not return leaderships to this lane, which reached no agent.
     pub cut_off_until: MonotonicTime,
     /// Until then, a leader's messages have shown that a replica lacks committed entries.

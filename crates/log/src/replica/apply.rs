@@ -1,5 +1,7 @@
 //! Drives the service: committed entries, read barriers, leadership changes and requests.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tailfold_protocol::{
     ConnectionId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
@@ -26,6 +28,7 @@ struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
     peers: &'a Peers,
     max_unapplied_bytes: u64,
+    proposal_interval: Duration,
 }
 
 impl Consensus for ConsensusView<'_> {
@@ -43,6 +46,10 @@ impl Consensus for ConsensusView<'_> {
 
     fn can_propose(&self) -> bool {
         self.raft.can_propose() && self.raft.get_unapplied_bytes() < self.max_unapplied_bytes
+    }
+
+    fn get_proposal_interval(&self) -> Duration {
+        self.proposal_interval
     }
 
     fn propose_entry(&mut self, data: Bytes) -> LogIndex {
@@ -107,6 +114,7 @@ impl Replica {
                 raft: &mut self.raft,
                 peers: &lane.peers,
                 max_unapplied_bytes,
+                proposal_interval: lane.cadence.get_interval(),
             },
             executor: &lane.executor,
             cluster_map: &lane.map,
@@ -208,6 +216,7 @@ impl Replica {
         }
         if applied_bytes > 0 {
             self.leadership.count_applied_bytes(applied_bytes);
+            lane.cadence.record_applied_bytes(applied_bytes);
             let (config, durable_index) =
                 (lane.get_config(), self.get_service().get_store().get_durable_index());
             self.raft.compact_log(

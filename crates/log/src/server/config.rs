@@ -43,6 +43,9 @@ pub struct ReplicationConfig {
     /// The longest time between two checkpoints of a group that has new entries.
     #[serde(deserialize_with = "deserialize_duration")]
     pub seal_interval: Duration,
+    /// The longest time for which a loaded lane collects commands before it proposes them.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub max_proposal_interval: Duration,
     /// The silence after which a log node's replicas move to other nodes.
     #[serde(deserialize_with = "deserialize_duration")]
     pub dead_node_timeout: Duration,
@@ -57,6 +60,7 @@ impl Default for ReplicationConfig {
             transfer_bytes_per_second: 64 << 20,
             min_available_bytes: 256 << 20,
             seal_interval: Duration::from_secs(60),
+            max_proposal_interval: Duration::from_micros(4096),
             dead_node_timeout: Duration::from_secs(60),
         }
     }

@@ -18,8 +18,6 @@ const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MAX_UNAPPLIED_BYTES: usize = 8 << 20;
 const MAX_UNAPPLIED_ENTRIES: usize = 16;
-/// While an entry is unapplied, the next one collects commands for at least this long.
-const PIPELINE_INTERVAL: Duration = Duration::from_micros(1000);
 /// The retry interval while consensus cannot take a proposal.
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// The accounted size of a command without its payload.
@@ -87,7 +85,8 @@ pub struct Proposals {
     snapshots: CommandQueue,
     proposed_waiters: VecDeque<Waiter>,
     unapplied_entry_sizes: VecDeque<usize>,
-    last_proposed_at: MonotonicTime,
+    /// The time at which the queued commands are proposed.
+    due_at: Option<MonotonicTime>,
 }
 
 impl Proposals {
@@ -152,10 +151,10 @@ impl Proposals {
                 let is_blocked = self.get_queued_agent_bytes() + self.appends.size_bytes > 0;
                 return is_blocked.then(|| now + RETRY_INTERVAL);
             }
-            let due_at = self.last_proposed_at + PIPELINE_INTERVAL;
-            let is_full =
-                append_bytes >= APPEND_BUDGET_BYTES || self.steps.size_bytes >= STEP_BUDGET_BYTES;
-            if !unapplied.is_empty() && now < due_at && !is_full {
+            let interval = context.consensus.get_proposal_interval();
+            let due_at = *self.due_at.get_or_insert_with(|| now.round_up(interval));
+            let is_full = due_bytes >= APPEND_BUDGET_BYTES;
+            if now < due_at && !is_full {
                 return Some(due_at);
             }
             let time = context.consensus.get_majority_time(context.now);
@@ -164,7 +163,7 @@ impl Proposals {
             };
             let entry = self.build_entry(time, admits_appends);
             self.unapplied_entry_sizes.push_back(entry.len());
-            self.last_proposed_at = now;
+            self.due_at = None;
             context.consensus.propose_entry(entry.into());
         }
     }
