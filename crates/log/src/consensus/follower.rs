@@ -10,7 +10,7 @@ use tailfold_protocol::{
 use super::{LEASE_TICKS, RaftNode, wire::encode_replica_id};
 
 /// With 50 ms ticks, an election starts 300 to 500 ms after the leader's last message.
-const MAX_ELECTION_TIMEOUT_TICKS: usize = 10;
+const ELECTION_SLOT_COUNT: usize = 4;
 
 /// Whether a replica that is not the leader may start an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,8 +23,8 @@ pub enum Candidacy {
 }
 
 impl RaftNode {
-    /// Advances the timers by one tick.
-    pub fn tick(&mut self, candidacy: Candidacy, random: &mut Xoshiro256PlusPlus) {
+    /// Advances the timers by one tick. `rotation` must be the same on all replicas of a group.
+    pub fn tick(&mut self, candidacy: Candidacy, rotation: usize, random: &mut Xoshiro256PlusPlus) {
         if self.is_leader() {
             (self.leaderless_ticks, self.has_seen_leader) = (0, true);
             return self.tick_leader();
@@ -33,8 +33,7 @@ impl RaftNode {
         self.raft.election_elapsed += 1;
         // Each leader message and each campaign resets the timer, so each wait has a new timeout.
         if self.raft.election_elapsed == 1 || self.election_timeout_ticks == 0 {
-            self.election_timeout_ticks =
-                random.random_range(LEASE_TICKS + 1..=MAX_ELECTION_TIMEOUT_TICKS);
+            self.election_timeout_ticks = self.select_election_timeout(rotation, random);
         }
         let is_eager = candidacy == Candidacy::Preferred
             && !self.has_seen_leader
@@ -50,6 +49,28 @@ impl RaftNode {
         } else if !is_eager {
             self.raft.leader_id = raft::INVALID_ID;
         }
+    }
+
+    fn select_election_timeout(&self, rotation: usize, random: &mut Xoshiro256PlusPlus) -> usize {
+        // A pre-vote disrupts nobody, and often fails only because a voter's lease has a tick left.
+        if self.raft.state == StateRole::PreCandidate {
+            return random.random_range(1..ELECTION_SLOT_COUNT);
+        }
+        // The followers' timers can differ by a tick, so the first turn has two.
+        let delay_ticks = match self.find_succession_rank(rotation) {
+            Some(rank) => rank + usize::from(rank > 0),
+            None => random.random_range(0..ELECTION_SLOT_COUNT),
+        };
+        LEASE_TICKS + 1 + delay_ticks
+    }
+
+    /// Returns this replica's turn among the followers of a known leader. Distinct turns avoid a
+    /// split vote in the first election; any further one uses random timeouts.
+    fn find_succession_rank(&self, rotation: usize) -> Option<usize> {
+        let leader = self.get_leader()?;
+        let followers = || self.membership.voters.iter().filter(|it| it.get_node() != leader);
+        let index = followers().position(|voter| *voter == self.get_replica_id())?;
+        Some((index + rotation) % followers().count())
     }
 
     /// Returns the ticks since the last contact with a leader, or `None` if there was none yet.

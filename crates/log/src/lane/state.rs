@@ -24,7 +24,7 @@ pub struct LaneState {
     pub cadence: Cadence,
     /// Until this time, peers do not return leaderships to this lane, which reached no agent.
     pub cut_off_until: MonotonicTime,
-    /// Until then, a leader's messages have shown that a replica lacks committed entries.
+    /// Until this time, peers do not return leaderships to this lane, one of whose replicas lags.
     pub catching_up_until: MonotonicTime,
     /// Set during a graceful stop.
     pub stop_deadline: Option<MonotonicTime>,
@@ -47,6 +47,12 @@ impl LaneState {
     /// Returns whether `group` exists and belongs to this lane on every node.
     pub fn is_assigned(&self, group: GroupId) -> bool {
         self.map.get_placement(group).is_some() && self.map.get_lane(group) == self.id
+    }
+
+    /// Returns the index of `group` among this lane's groups. Choices that rotate by it spread the
+    /// groups of a failed leader over its followers.
+    pub fn get_rotation(&self, group: GroupId) -> usize {
+        (group.0 / u32::from(self.map.lane_count)) as usize
     }
 
     pub fn is_stopping(&self) -> bool {

@@ -100,8 +100,7 @@ impl Replica {
         };
         let followers = self.raft.list_followers().filter(|follower| follower.can_lead);
         let mut successors: Vec<_> = followers.map(|it| it.replica).filter(is_usable).collect();
-        let rotation = (self.group.0 / u32::from(lane.map.lane_count)) as usize;
-        let rotation = rotation.checked_rem(successors.len()).unwrap_or(0);
+        let rotation = lane.get_rotation(self.group).checked_rem(successors.len()).unwrap_or(0);
         successors.rotate_left(rotation);
         successors.sort_by_key(|replica| {
             let node = replica.get_node();

@@ -162,6 +162,9 @@ impl Replica {
 
     pub fn tick(&mut self, lane: &mut LaneState) {
         self.tick_count += 1;
+        if self.is_backlogged(lane) {
+            lane.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
+        }
         self.tick_confirmation(lane);
         self.tick_membership(lane);
         self.tick_leadership(lane);
@@ -172,7 +175,7 @@ impl Replica {
             true if preferred_leader == Some(&lane.get_node_id()) => Candidacy::Preferred,
             true => Candidacy::Normal,
         };
-        self.raft.tick(candidacy, &mut lane.random);
+        self.raft.tick(candidacy, lane.get_rotation(self.group), &mut lane.random);
     }
 
     fn build_mark(&self, write_sequence: u64) -> Mark {

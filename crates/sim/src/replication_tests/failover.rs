@@ -18,7 +18,7 @@ fn replaces_a_frozen_leader_within_a_second() {
 fn replaces_a_killed_leader_without_waiting_for_its_lease() {
     run_scenario(3, 3, |simulation, nodes| {
         simulation.world.kill_process(nodes[0]);
-        simulation.require_append_latency(2 * SECOND, 700)
+        simulation.require_append_latency(2 * SECOND, 250)
     });
 }
 
@@ -144,8 +144,8 @@ fn a_group_without_a_majority_does_not_pin_the_shared_wal() {
         let (shared, others): (Vec<_>, Vec<_>) =
             metadata_nodes.into_iter().partition(|it| nodes.contains(it));
         assert_eq!(shared.len(), 1);
-        let request = simulation.build_deploy_request();
-        simulation.require_response(GroupId::METADATA, request)?;
+        // A small entry, which causes no seal.
+        simulation.apply_change(Change::SetReplicaCount(3))?;
         simulation.run_for(SECOND / 2)?;
         others.iter().for_each(|node| simulation.world.kill_process(*node));
         // Each append writes at least two blocks, so this writes more than 16 MiB.
@@ -158,7 +158,6 @@ fn a_group_without_a_majority_does_not_pin_the_shared_wal() {
         // The rewritten entries must survive a restart.
         simulation.world.kill_process(shared[0]);
         [shared[0], others[0]].into_iter().try_for_each(|node| simulation.start_node(node))?;
-        let request = simulation.build_deploy_request();
-        simulation.require_response(GroupId::METADATA, request).map(drop)
+        simulation.apply_change(Change::SetReplicaCount(3))
     });
 }

@@ -1,16 +1,9 @@
 //! Changes of the set of log nodes while inputs arrive.
 
-use tailfold_protocol::metadata::Change;
-
 use super::*;
 use crate::profile::describe_node;
 
 impl Simulation {
-    fn apply_change(&mut self, change: Change) -> Result<(), Violation> {
-        let request = self.build_change_request(change);
-        self.require_response(GroupId::METADATA, request).map(drop)
-    }
-
     fn fetch_voters(&mut self) -> Result<Vec<NodeId>, Violation> {
         let mut voters =
             self.fetch_status(self.get_leader())?.expect("the leader has a replica").voters;

@@ -11,6 +11,7 @@ use tailfold_client::core::Recipient;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Role,
     message::{Request, Response},
+    metadata::Change,
     replication::ReplicaStatus,
 };
 
@@ -119,9 +120,14 @@ impl Simulation {
         limit_ms: u64,
     ) -> Result<(), Violation> {
         let latency = self.measure_append_latency(duration)?;
-        eprintln!("longest append: {latency:?}");
+        eprintln!("longest append: {latency:.0?}");
         assert!(latency <= Duration::from_millis(limit_ms), "an append took {latency:?}");
         Ok(())
+    }
+
+    fn apply_change(&mut self, change: Change) -> Result<(), Violation> {
+        let request = self.build_change_request(change);
+        self.require_response(GroupId::METADATA, request).map(drop)
     }
 
     fn list_log_nodes(&self) -> Vec<NodeId> {
