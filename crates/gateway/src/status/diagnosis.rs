@@ -183,6 +183,23 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
             *reason,
         ));
     }
+    let is_voter_of = |group| {
+        let mut replicas = answer.lanes.iter().flat_map(|lane| &lane.replicas);
+        replicas.any(|replica| replica.group == group && replica.voters.contains(&node))
+    };
+    let map = &status.cluster_map;
+    let is_placed_here = |group| {
+        map.get_placement(group).is_some_and(|placement| placement.replicas.contains(&node))
+    };
+    let groups = map.list_shards().chain([GroupId::METADATA]);
+    let joining_count =
+        groups.filter(|group| is_placed_here(*group) && !is_voter_of(*group)).count();
+    if joining_count > 0 && reasons.is_empty() {
+        problems.push(Problem::new(
+            format!("{node} is still joining {joining_count} groups."),
+            "Wait until it has copied their data before stopping another log node.",
+        ));
+    }
     problems
 }
 
