@@ -13,6 +13,7 @@ mod manifest;
 mod manual_executor;
 mod memtable;
 mod node;
+mod pool;
 mod query;
 mod record;
 mod segment;

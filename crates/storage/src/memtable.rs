@@ -3,13 +3,14 @@
 //! Each stream is stored in arrival order, so an append writes sequential memory and one slot of
 //! its workload. The records of a workload form a backward linked list. The flush job sorts.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tailfold_protocol::Digest;
 
 use crate::{
     KeyRecord,
+    pool::BufferPool,
     record::{Bound, Record, RecordId, Stream, Tail, Tails, Visitor},
 };
 
@@ -17,6 +18,7 @@ use crate::{
 const PAGE_SIZE_BYTES: usize = 256 << 10;
 const PRELOAD_COUNT: usize = 64;
 const PRELOAD_BYTES: usize = 128;
+const MIN_POOLED_ENTRY_COUNT: usize = 16 << 10;
 const NO_ENTRY: u32 = u32::MAX;
 /// What an entry or a key counts toward the seal threshold, in addition to its payload.
 const ENTRY_SIZE_BYTES: usize = 40;
@@ -39,6 +41,23 @@ struct Entry {
 struct Slot {
     tail: Tail,
     last_entry: u32,
+}
+
+/// The buffers that the memtables of one node reuse.
+pub(crate) struct MemtablePools {
+    pages: BufferPool<u8>,
+    entries: BufferPool<Entry>,
+}
+
+impl MemtablePools {
+    /// Keeps the buffers of a few memtables of `seal_size_bytes`.
+    pub fn new(seal_size_bytes: usize) -> Self {
+        let max_size_bytes = 4 * seal_size_bytes;
+        Self {
+            pages: BufferPool::new(PAGE_SIZE_BYTES.min(seal_size_bytes), max_size_bytes),
+            entries: BufferPool::new(MIN_POOLED_ENTRY_COUNT, max_size_bytes),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -95,8 +114,12 @@ impl StreamBuffer {
         indexes.iter().rev().all(|&index| visit(&self.get_record(index as usize)))
     }
 
-    /// Returns the records at `range` in arrival order, sorted by workload and key.
-    pub fn sort_records(&self, range: Range<usize>) -> impl Iterator<Item = Record<'_>> {
+    /// Returns the records at `range` in arrival order, sorted by workload and key in `sorted`.
+    fn sort_records<'a>(
+        &'a self,
+        range: Range<usize>,
+        sorted: &'a mut Vec<Entry>,
+    ) -> impl Iterator<Item = Record<'a>> {
         let entries = &self.entries[range];
         let mut positions = vec![0u32; self.slots.len()];
         entries.iter().for_each(|entry| positions[entry.workload as usize] += 1);
@@ -104,7 +127,7 @@ impl StreamBuffer {
         for position in &mut positions {
             (*position, total_count) = (total_count, total_count + *position);
         }
-        let mut sorted = vec![Entry::default(); entries.len()];
+        sorted.resize(entries.len(), Entry::default());
         for entry in entries {
             let position = &mut positions[entry.workload as usize];
             sorted[*position as usize] = *entry;
@@ -146,11 +169,12 @@ pub(crate) struct Memtable {
     pub keys: hashbrown::HashMap<u128, KeyRecord>,
     pub blobs: BTreeMap<Digest, Bytes>,
     size_bytes: usize,
+    pools: Arc<MemtablePools>,
 }
 
 impl Memtable {
     /// Returns an empty memtable whose streams continue after `tails` and `output_tail`.
-    pub fn new(tails: &[Tails], output_tail: u64) -> Self {
+    pub fn new(pools: &Arc<MemtablePools>, tails: &[Tails], output_tail: u64) -> Self {
         let streams = Stream::ALL.map(|stream| {
             let create_slot =
                 |tails: &Tails| Slot { tail: tails[stream as usize], last_entry: NO_ENTRY };
@@ -160,13 +184,21 @@ impl Memtable {
                 ..StreamBuffer::default()
             }
         });
-        Self { streams, keys: Default::default(), blobs: BTreeMap::new(), size_bytes: 0 }
+        Self {
+            streams,
+            keys: Default::default(),
+            blobs: BTreeMap::new(),
+            size_bytes: 0,
+            pools: pools.clone(),
+        }
     }
 
     /// Reserves the capacity that `previous` used, to avoid reallocation on the lane.
     pub fn reserve_like(&mut self, previous: &Self) {
         for (buffer, previous) in self.streams.iter_mut().zip(&previous.streams) {
-            buffer.entries.reserve(previous.entries.len() * 3 / 2);
+            if previous.entries.len() >= MIN_POOLED_ENTRY_COUNT {
+                buffer.entries = self.pools.entries.take_buffer(previous.entries.len() * 3 / 2);
+            }
         }
         self.keys.reserve(previous.keys.len());
     }
@@ -177,6 +209,27 @@ impl Memtable {
 
     pub fn get_stream(&self, stream: Stream) -> &StreamBuffer {
         &self.streams[stream as usize]
+    }
+
+    /// Visits the records of `stream` at `range` in arrival order, sorted by workload and key.
+    pub fn visit_sorted<E>(
+        &self,
+        stream: Stream,
+        range: Range<usize>,
+        mut visit: impl FnMut(&Record<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut sorted = self.pools.entries.take_buffer(range.len());
+        let result = self
+            .get_stream(stream)
+            .sort_records(range, &mut sorted)
+            .try_for_each(|record| visit(&record));
+        self.pools.entries.return_buffer(sorted);
+        result
+    }
+
+    /// Returns whether this memtable or an earlier one has an input.
+    pub fn has_workloads(&self) -> bool {
+        !self.get_stream(Stream::Inputs).slots.is_empty()
     }
 
     pub fn has_records(&self) -> bool {
@@ -225,7 +278,7 @@ impl Memtable {
             slot.tail
         );
         if pages.last().is_none_or(|page| page.capacity() - page.len() < capacity_bytes) {
-            pages.push(Vec::with_capacity(PAGE_SIZE_BYTES.max(capacity_bytes)));
+            pages.push(self.pools.pages.take_buffer(capacity_bytes));
         }
         let page_index = pages.len() - 1;
         let page = &mut pages[page_index];
@@ -244,5 +297,14 @@ impl Memtable {
         });
         *slot = Slot { tail, last_entry: index };
         self.size_bytes += page.len() - payload_start + ENTRY_SIZE_BYTES;
+    }
+}
+
+impl Drop for Memtable {
+    fn drop(&mut self) {
+        for StreamBuffer { entries, pages, .. } in std::mem::take(&mut self.streams) {
+            self.pools.entries.return_buffer(entries);
+            pages.into_iter().for_each(|page| self.pools.pages.return_buffer(page));
+        }
     }
 }

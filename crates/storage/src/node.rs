@@ -15,6 +15,7 @@ use crate::{
     StorageError, StoreConfig,
     archive::{Archive, ObjectStoreArchive},
     fs::FileSystem,
+    memtable::MemtablePools,
 };
 
 /// Leaves threads of `JobClass::Archive` free for queries.
@@ -28,6 +29,7 @@ pub struct Storage {
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) archive: Option<Arc<dyn Archive>>,
     pub(crate) cache: Arc<Cache>,
+    pub(crate) memtable_pools: Arc<MemtablePools>,
     pub(crate) key_filter_quota: Arc<Quota>,
     pub(crate) archive_job_quota: Arc<Quota>,
 }
@@ -39,6 +41,7 @@ impl Storage {
             file_system,
             archive: None,
             cache: Arc::new(Cache::new(config.cache_size_bytes)),
+            memtable_pools: Arc::new(MemtablePools::new(config.seal_size_bytes)),
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
             archive_job_quota: Quota::new(MAX_ARCHIVE_JOB_COUNT),
             config: Arc::new(config),

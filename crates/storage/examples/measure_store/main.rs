@@ -129,5 +129,7 @@ fn main() -> anyhow::Result<()> {
     let (storage, start) = (arguments.create_storage()?, Instant::now());
     let (store, _) = open_store(storage)?;
     println!("open: {:.2?}", start.elapsed());
-    reads::measure_reads(&store, &history, arguments.seed)
+    reads::measure_reads(&store, &history, arguments.seed)?;
+    println!("peak memory with reads: {} MiB", read_process_counter("status", "VmHWM:") >> 10);
+    Ok(())
 }

@@ -59,6 +59,8 @@ struct TaskState {
 pub(super) struct Scheduler {
     executor: Arc<dyn Executor>,
     pub random: SmallRng,
+    /// In `0..1`. Differs between shards and between replicas.
+    merge_delay_fraction: f64,
     sender: mpsc::Sender<JobResult>,
     receiver: mpsc::Receiver<JobResult>,
     tasks: [TaskState; TASK_COUNT],
@@ -71,9 +73,11 @@ pub(super) struct Scheduler {
 impl Scheduler {
     pub fn new(executor: Arc<dyn Executor>, seed: u64) -> Self {
         let (sender, receiver) = mpsc::channel();
+        let mut random = SmallRng::seed_from_u64(seed);
         Self {
             executor,
-            random: SmallRng::seed_from_u64(seed),
+            merge_delay_fraction: random.random(),
+            random,
             sender,
             receiver,
             tasks: Default::default(),
@@ -229,6 +233,11 @@ impl GroupStore {
         let flushed_time = self.sealed.front().map_or(self.times, |sealed| sealed.times).shard_time;
         let config = &self.directory.storage.config;
         let (range, stage) = policy::select_merge(&self.manifest.segments, config, flushed_time)?;
+        let merge_time = policy::compute_merge_time(
+            &self.manifest.segments[range.clone()],
+            self.scheduler.merge_delay_fraction,
+        );
+        (merge_time <= self.times.shard_time).then_some(())?;
         let previous = self.manifest.segments[..range.start].last().cloned();
         let (inputs, directory) = (self.manifest.segments[range].to_vec(), self.directory.clone());
         self.scheduler.spawn_job(Task::MergeSegments, JobClass::Maintenance, move || {

@@ -185,7 +185,11 @@ impl GroupStore {
             checkpoint.index
         );
         let tails = Arc::new(self.active.collect_tails());
-        let mut memtable = Memtable::new(&tails, self.active.get_output_range().end);
+        let mut memtable = Memtable::new(
+            &self.directory.storage.memtable_pools,
+            &tails,
+            self.active.get_output_range().end,
+        );
         memtable.reserve_like(&self.active);
         std::mem::swap(&mut memtable, &mut self.active);
         let (first_index, times) = (sealed_index + 1, self.times);
@@ -232,16 +236,17 @@ impl GroupStore {
         self.sealed.back().map_or(self.manifest.get_index(), |sealed| sealed.checkpoint.index)
     }
 
-    /// Varies the threshold from 75% to 125% of the configured size, so that shards with equal
-    /// load do not flush at the same time.
+    /// Varies the threshold from 75% to 125% of the configured size, and from 25% for the first
+    /// segment, so that shards with equal load do not flush at the same time.
     fn update_seal_threshold(&mut self) {
-        let mean_bytes = self.directory.storage.config.seal_size_bytes;
+        let quarter_bytes = self.directory.storage.config.seal_size_bytes / 4;
+        let min_bytes = if self.active.has_workloads() { 3 * quarter_bytes } else { quarter_bytes };
         let hash = xxh3_64_with_seed(
             &self.get_sealed_index().0.to_le_bytes(),
             self.directory.group.0.into(),
         );
         self.seal_threshold_bytes =
-            mean_bytes - mean_bytes / 4 + hash as usize % (mean_bytes / 2 + 1);
+            (min_bytes + hash as usize % (5 * quarter_bytes - min_bytes + 1)).max(1);
     }
 
     fn edit_manifest(&mut self, edit: impl FnOnce(&mut Manifest)) {

@@ -89,8 +89,12 @@ impl GroupStore {
     ) -> Self {
         let manifest = Arc::new(manifest);
         let mut store = Self {
+            active: Memtable::new(
+                &directory.storage.memtable_pools,
+                &manifest.tails,
+                manifest.get_output_tail(),
+            ),
             directory,
-            active: Memtable::new(&manifest.tails, manifest.get_output_tail()),
             seal_threshold_bytes: 0,
             sealed: Default::default(),
             times: manifest.times,

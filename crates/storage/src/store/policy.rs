@@ -18,6 +18,7 @@ use crate::{
 /// expired data on disk.
 const WINDOWS_PER_RETENTION_PERIOD: i64 = 8;
 const MIN_WINDOW_MICROS: i64 = 1 << 20;
+const MAX_MERGE_DELAY_MICROS: i64 = 120_000_000;
 const KEY_MERGE_FAN_IN: usize = 4;
 const MAX_TRIMMED_SEGMENT_COUNT: usize = 32;
 
@@ -79,6 +80,14 @@ pub(super) fn select_merge(
         }
     }
     None
+}
+
+/// Returns the shard time at which the merge of `group` should start: `fraction` of the time that
+/// the group took to fill, after its last seal. Shards with equal load fill their groups together,
+/// and merges that start together saturate the disk.
+pub(super) fn compute_merge_time(group: &[Segment], fraction: f64) -> Timestamp {
+    let (first, last) = (group[0].extent.sealed_at, group[group.len() - 1].extent.sealed_at);
+    Timestamp(last.0 + ((last.0 - first.0).min(MAX_MERGE_DELAY_MICROS) as f64 * fraction) as i64)
 }
 
 /// Returns the maximal ranges with an equal key, numbered from `start`.

@@ -164,7 +164,11 @@ impl GroupStore {
     pub fn install_checkpoint(&mut self, import: CheckpointImport) -> Checkpoint {
         let installed = import.into_manifest();
         self.sealed.clear();
-        self.active = Memtable::new(&installed.tails, installed.get_output_tail());
+        self.active = Memtable::new(
+            &self.directory.storage.memtable_pools,
+            &installed.tails,
+            installed.get_output_tail(),
+        );
         self.times = installed.times;
         self.edit_manifest(|manifest| *manifest = installed);
         self.update_seal_threshold();

@@ -96,7 +96,8 @@ fn deletes_nothing_when_the_manifest_is_damaged_or_missing() {
         replica.run_until_idle();
         replica.reopen().unwrap();
         replica.run_until_idle();
-        assert_eq!(replica.disk.list_files().len(), peer.disk.list_files().len());
+        let is_old = |file: &(_, _)| file.0 != manifest_path && files.contains(file);
+        assert!(!replica.disk.list_files().iter().any(is_old));
         check_replica(&replica, &model).unwrap();
     }
 }
