@@ -21,6 +21,17 @@ pub enum StatePoint {
     Time(Timestamp),
 }
 
+impl StatePoint {
+    /// Parses `earliest`, `latest` or a count of inputs.
+    pub fn parse_offset(text: &str) -> Option<Self> {
+        match text {
+            "earliest" => Some(Self::Earliest),
+            "latest" => Some(Self::Latest),
+            _ => text.parse().ok().map(|offset| Self::Offset(InputOffset(offset))),
+        }
+    }
+}
+
 /// The inputs that lead from the state at `from` to the state at `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Period {

@@ -14,7 +14,7 @@ use crate::output::{OutputArguments, escape_controls, format_payload, write_stdo
 #[derive(clap::Args)]
 pub struct PrinterArguments {
     #[command(flatten)]
-    output: OutputArguments,
+    pub output: OutputArguments,
     /// With --json: `base64` puts every payload in `data`; `text` puts UTF-8 payloads in `text`
     #[arg(long, default_value = "base64", value_parser = ["base64", "text"], requires = "json", help_heading = "Output")]
     encoding: String,

@@ -28,7 +28,11 @@ impl LimitOverrides {
             Err(Error::UnknownApplication(_)) => GuestLimits::default(),
             result => result?.last().map(|deployment| deployment.limits).unwrap_or_default(),
         };
-        Ok(GuestLimits {
+        Ok(self.apply_to(current))
+    }
+
+    pub fn apply_to(self, current: GuestLimits) -> GuestLimits {
+        GuestLimits {
             gas_per_input: self.gas_per_input.unwrap_or(current.gas_per_input),
             memory_bytes: self.memory_bytes.unwrap_or(current.memory_bytes),
             stack_size: self.stack_size.unwrap_or(current.stack_size),
@@ -38,7 +42,7 @@ impl LimitOverrides {
             output_count_per_input: self
                 .output_count_per_input
                 .unwrap_or(current.output_count_per_input),
-        })
+        }
     }
 }
 

@@ -12,6 +12,8 @@
 
 mod accounts;
 mod payment;
+#[cfg(test)]
+mod tests;
 mod traffic;
 
 use std::collections::VecDeque;
@@ -47,6 +49,7 @@ pub struct Ledger {
     open_authorizations: Vec<OpenAmount>,
     /// The refundable amounts, oldest first.
     recent_captures: VecDeque<OpenAmount>,
+    max_captured_id: u64,
 }
 
 impl Ledger {
@@ -73,6 +76,9 @@ impl Ledger {
         let status = match (payment.kind, authorization) {
             (Kind::Authorize | Kind::Refund | Kind::Fee, _) if amount == 0 => Status::InvalidAmount,
             (Kind::Authorize, Ok(_)) => Status::DuplicatePayment,
+            (Kind::Authorize, _) if self.is_recently_captured(payment_id) => {
+                Status::DuplicatePayment
+            }
             (Kind::Authorize, _) if self.open_authorizations.len() >= MAX_OPEN_AUTHORIZATIONS => {
                 Status::TooManyAuthorizations
             }
@@ -97,6 +103,7 @@ impl Ledger {
                 if self.recent_captures.len() >= RECENT_CAPTURE_COUNT {
                     self.recent_captures.pop_front();
                 }
+                self.max_captured_id = self.max_captured_id.max(payment_id);
                 self.recent_captures.push_back(OpenAmount { payment_id, amount: captured });
                 Status::Approved
             }
@@ -124,6 +131,12 @@ impl Ledger {
             _ => self.declined_count += 1,
         }
         Receipt { kind: payment.kind, status, payment_id, fee, balance: self.balances.merchant }
+    }
+
+    /// Ids usually increase, so the scan is usually skipped.
+    fn is_recently_captured(&self, payment_id: u64) -> bool {
+        payment_id <= self.max_captured_id
+            && self.recent_captures.iter().any(|capture| capture.payment_id == payment_id)
     }
 
     /// Checks a refund and deducts it from the refundable amount of its capture.

@@ -1,19 +1,15 @@
 //! `tailfold deploy` and `tailfold deployments`
 
-use std::{
-    fs::File,
-    io::Read,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use tailfold_audit::{Auditor, DryRunOptions, DryRunReport, Output};
-use tailfold_gateway::deploy::{LimitOverrides, deploy_source};
-use tailfold_protocol::{Error, limits::MAX_MODULE_BYTES};
+use tailfold_gateway::deploy::deploy_source;
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use crate::{
     connection::ClusterArguments,
+    module_arguments::{LimitArguments, read_module},
     output::{OutputArguments, escape_controls, format_payload, format_table},
     progress::create_spinner,
 };
@@ -28,7 +24,7 @@ pub struct Arguments {
     /// Replay real inputs on the module and show which outputs would differ, without deploying
     #[arg(long)]
     dry_run: bool,
-    /// A workload for the dry run; can be repeated [default: the first --workloads]
+    /// A workload for the dry run; can be repeated [default: the --workloads with the most inputs]
     #[arg(long = "key", value_name = "KEY", requires = "dry_run")]
     keys: Vec<String>,
     /// The number of workloads for the dry run
@@ -45,40 +41,12 @@ pub struct Arguments {
     cluster: ClusterArguments,
 }
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Limits (an absent one keeps its value from the latest deployment)")]
-struct LimitArguments {
-    /// The gas that one input may use; an instruction costs about 1
-    #[arg(long, value_name = "N")]
-    gas_per_input: Option<u64>,
-    /// The linear memory of one workload
-    #[arg(long, value_name = "N")]
-    memory_bytes: Option<u64>,
-    /// The call stack of one input, in stack slots
-    #[arg(long, value_name = "N")]
-    stack_size: Option<u32>,
-    /// The total size of one input's outputs
-    #[arg(long, value_name = "N")]
-    output_bytes_per_input: Option<u32>,
-    /// The number of one input's outputs
-    #[arg(long, value_name = "N")]
-    output_count_per_input: Option<u32>,
-}
-
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { app, module, limits, output, .. } = arguments;
-    let source =
-        read_module(&module).with_context(|| format!("cannot read {}", module.display()))?.into();
+    let source = read_module(&module)?.into();
     let client = arguments.cluster.connect_client().await?;
     let runtime = Runtime::new(RuntimeConfig::default())?;
-    let overrides = LimitOverrides {
-        gas_per_input: limits.gas_per_input,
-        memory_bytes: limits.memory_bytes,
-        stack_size: limits.stack_size,
-        output_bytes_per_input: limits.output_bytes_per_input,
-        output_count_per_input: limits.output_count_per_input,
-    };
-    let limits = overrides.resolve_limits(&client, &app).await?;
+    let limits = limits.to_overrides().resolve_limits(&client, &app).await?;
     let spinner = create_spinner(if arguments.dry_run { "Replaying" } else { "Deploying" });
     if arguments.dry_run {
         let options = DryRunOptions {
@@ -97,14 +65,6 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     output.print_result(&report, |report| {
         format!("{app} runs deployment {} (module {:.16}).", report.deployment, report.module_hash)
     })
-}
-
-fn read_module(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let (file, mut source) = (File::open(path)?, Vec::new());
-    Error::check_size("the module", file.metadata()?.len() as usize, MAX_MODULE_BYTES)?;
-    // A pipe has no size.
-    file.take(MAX_MODULE_BYTES as u64 + 1).read_to_end(&mut source)?;
-    Ok(source)
 }
 
 fn format_dry_run(report: &DryRunReport) -> String {

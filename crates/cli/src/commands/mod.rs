@@ -9,16 +9,22 @@ mod completions;
 mod demo;
 mod deploy;
 mod dev;
+mod explain;
+mod export;
 mod init;
 mod inspect;
+mod new;
 mod node;
 mod node_overrides;
 mod read;
 mod retention;
+mod run;
 mod serve;
+mod state;
 mod status;
 mod subscribe;
 mod token;
+mod verify;
 
 use anyhow::Context;
 use tailfold_protocol::Role;
@@ -34,6 +40,10 @@ pub enum Command {
     Init(init::Arguments),
 
     // Develop a guest.
+    /// Create a Rust guest project
+    New(new::Arguments),
+    /// Fold a file of inputs through a module, with no cluster
+    Run(run::Arguments),
 
     // Use a cluster.
     /// Create or upgrade an application from a WebAssembly module
@@ -50,6 +60,14 @@ pub enum Command {
     Status(status::Arguments),
 
     // Audit.
+    /// Show a workload's state: the latest, or at an offset or a time
+    State(state::Arguments),
+    /// Show each input of a period, its outputs, the module that ran and the change in the state
+    Explain(explain::Arguments),
+    /// Replay a workload, an application or an export, and compare it with its stored history
+    Verify(verify::Arguments),
+    /// Write a period of one workload to a file that `verify` checks with no cluster
+    Export(export::Arguments),
 
     // Administer a cluster.
     /// Create, list and revoke access tokens
@@ -92,6 +110,8 @@ impl Command {
             Self::Init(arguments) => init::run_command(arguments),
 
             // Develop a guest.
+            Self::New(arguments) => new::run_command(arguments),
+            Self::Run(arguments) => run::run_command(arguments),
 
             // Use a cluster.
             Self::Deploy(arguments) => block_on(deploy::run_command(arguments)),
@@ -102,6 +122,10 @@ impl Command {
             Self::Status(arguments) => block_on(status::run_command(arguments)),
 
             // Audit.
+            Self::State(arguments) => block_on(state::run_command(arguments)),
+            Self::Explain(arguments) => block_on(explain::run_command(arguments)),
+            Self::Verify(arguments) => block_on(verify::run_command(arguments)),
+            Self::Export(arguments) => block_on_pool(export::run_command(arguments)),
 
             // Administer a cluster.
             Self::Token(command) => block_on(token::run_command(command)),

@@ -1,10 +1,12 @@
 //! Tests with real processes. They share one binary because linking is slow.
 
 mod agent_faults;
+mod audit;
 mod clock_faults;
 mod disk_faults;
 mod end_to_end;
 mod gateway_faults;
+mod guests;
 mod interface;
 mod log_faults;
 mod membership;

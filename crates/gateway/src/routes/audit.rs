@@ -30,14 +30,6 @@ const EXPORT_CHUNK_BYTES: usize = 256 << 10;
 /// An export occupies one of the auditor's replay slots, so a reader that stops must not keep it.
 const EXPORT_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn parse_offset(text: &str) -> Option<StatePoint> {
-    match text {
-        "earliest" => Some(StatePoint::Earliest),
-        "latest" => Some(StatePoint::Latest),
-        _ => text.parse().ok().map(|offset| StatePoint::Offset(InputOffset(offset))),
-    }
-}
-
 /// Accepts an offset whose `+` was not percent-encoded, and so was decoded as a space.
 fn parse_query_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, ApiError> {
     let timezone = timezone.map(|zone| zone.replacen(' ', "+", 1));
@@ -80,7 +72,7 @@ pub(super) async fn get_state(
     caller.authorize_workload(Action::Audit, &path).await?;
     let point = match (&parameters.offset, &parameters.time) {
         (None, None) => StatePoint::Latest,
-        (Some(offset), None) => parse_offset(offset).ok_or_else(|| {
+        (Some(offset), None) => StatePoint::parse_offset(offset).ok_or_else(|| {
             ApiError::new_invalid(format!(
                 "invalid offset {offset:?}: expected a count of inputs, earliest or latest"
             ))
@@ -123,7 +115,7 @@ impl PeriodParameters {
             let Some(text) = text else { return Ok(default) };
             let parse_as_time =
                 || parse_query_time(text, self.timezone.as_deref()).map(StatePoint::Time);
-            parse_offset(text).map_or_else(parse_as_time, Ok)
+            StatePoint::parse_offset(text).map_or_else(parse_as_time, Ok)
         };
         match self.offset {
             None => Ok(Period {

@@ -1,0 +1,92 @@
+//! `tailfold explain`
+
+use serde_json::Value;
+use tailfold_audit::{Auditor, ExplainedInput, Explanation, Output};
+use tailfold_runtime::{Runtime, RuntimeConfig};
+
+use crate::{
+    connection::ClusterArguments,
+    output::{OutputArguments, escape_controls, format_payload},
+    period::PeriodArguments,
+    progress::create_spinner,
+};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example: tailfold explain ledger 4711 --from '2026-12-03 10:30' --to '2026-12-03 10:31' --timezone UTC"
+)]
+pub struct Arguments {
+    app: String,
+    key: String,
+    #[command(flatten)]
+    period: PeriodArguments,
+    /// The most inputs to explain
+    #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { app, key, limit, .. } = &arguments;
+    let period = arguments.period.parse_period()?;
+    let client = arguments.cluster.connect_client().await?;
+    let spinner = create_spinner("Replaying");
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
+    let explanation = auditor.explain_period(&client, app, key, period, *limit).await?;
+    drop(spinner);
+    arguments.output.print_result(&explanation, format_explanation)
+}
+
+fn format_explanation(explanation: &Explanation) -> String {
+    let Explanation { to_offset, next_offset, inputs, .. } = explanation;
+    let mut paragraphs: Vec<_> = inputs.iter().map(format_input).collect();
+    if next_offset < to_offset {
+        paragraphs.push(format!(
+            "The period has more inputs. Continue with --from {next_offset} --to {to_offset}."
+        ));
+    } else if inputs.is_empty() {
+        paragraphs
+            .push(format!("The period has no inputs. Its state is the one at offset {to_offset}."));
+    }
+    paragraphs.join("\n\n")
+}
+
+fn format_input(input: &ExplainedInput) -> String {
+    let mut lines = vec![format!(
+        "input {} at {}, deployment {} (module {:.16})",
+        input.offset, input.timestamp, input.deployment, input.module_hash
+    )];
+    let mut add_line =
+        |label: &str, text: &str| lines.push(format!("  {label:9}{}", escape_controls(text)));
+    for migration in &input.migrations {
+        let verdict = migration
+            .failure
+            .as_ref()
+            .map_or("succeeded".into(), |reason| format!("failed: {reason}"));
+        add_line(
+            "upgrade",
+            &format!("the migration to deployment {} {verdict}", migration.deployment),
+        );
+    }
+    add_line("data", &format_payload(&input.data.0));
+    for output in &input.outputs {
+        match output {
+            Output::Data(payload) => add_line("output", &format_payload(&payload.0)),
+            Output::Rejected { reason } => add_line("rejected", reason),
+        }
+    }
+    let format_value =
+        |value: &Option<Value>| value.as_ref().map_or("(absent)".into(), Value::to_string);
+    match input.changes.as_deref() {
+        None => add_line("change", "unknown: the module has no working `query`"),
+        Some([]) => add_line("change", "none"),
+        Some(changes) => changes.iter().for_each(|change| {
+            let (before, after) = (format_value(&change.before), format_value(&change.after));
+            add_line("change", &format!("{}: {before} -> {after}", change.path));
+        }),
+    }
+    lines.join("\n")
+}

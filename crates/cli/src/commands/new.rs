@@ -1,0 +1,73 @@
+//! `tailfold new`
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+
+use crate::output::{OutputArguments, escape_controls};
+
+const MANIFEST_TEMPLATE: &str = include_str!("../../templates/guest/Cargo.toml.template");
+/// The project has its own copy of the SDK, so it builds without this repository.
+const FILES: [(&str, &str); 7] = [
+    (".cargo/config.toml", include_str!("../../templates/guest/config.toml")),
+    (".gitignore", "/target\n"),
+    ("inputs.jsonl", include_str!("../../templates/guest/inputs.jsonl")),
+    ("src/lib.rs", include_str!("../../templates/guest/lib.rs")),
+    ("sdk/Cargo.toml", include_str!("../../templates/guest/sdk.toml")),
+    ("sdk/src/abi.rs", include_str!("../../../guest/src/abi.rs")),
+    ("sdk/src/lib.rs", include_str!("../../../guest/src/lib.rs")),
+];
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: tailfold new accounts")]
+pub struct Arguments {
+    /// A new or empty directory. Its name is the package name
+    directory: PathBuf,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Serialize)]
+struct Project<'a> {
+    name: &'a str,
+    directory: String,
+    /// The module that a release build produces, relative to `directory`.
+    module: String,
+}
+
+pub fn run_command(Arguments { directory, output }: Arguments) -> anyhow::Result<()> {
+    let absolute_directory = std::path::absolute(&directory)?;
+    let name = absolute_directory.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+    let is_valid_name = name.starts_with(|first: char| first.is_ascii_alphabetic())
+        && name
+            .chars()
+            .all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))
+        && name.replace('_', "-") != "tailfold-guest";
+    ensure!(
+        is_valid_name,
+        "invalid project name {name:?}: expected a letter, then letters, digits, `-` or `_`, and not the SDK's name"
+    );
+    let is_used = fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(!is_used, "{} is not empty; choose another directory", directory.display());
+
+    let manifest = MANIFEST_TEMPLATE.replace("{name}", name);
+    for (relative_path, content) in FILES.into_iter().chain([("Cargo.toml", manifest.as_str())]) {
+        let path = directory.join(relative_path);
+        fs::create_dir_all(path.parent().expect("the path is inside the directory"))
+            .and_then(|()| fs::write(&path, content))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let module = format!("target/wasm32-unknown-unknown/release/{}.wasm", name.replace('-', "_"));
+    let project = Project { name, directory: directory.display().to_string(), module };
+    output.print_result(&project, |Project { name, directory, module }| {
+        format!(
+            "Created {}. Edit src/lib.rs, then run in that directory:\n\n  \
+             rustup target add wasm32-unknown-unknown\n  \
+             cargo build --release --target wasm32-unknown-unknown\n  \
+             tailfold run {module} inputs.jsonl\n  \
+             tailfold deploy {name} {module} --cluster CLUSTER_DIRECTORY",
+            escape_controls(directory)
+        )
+    })
+}

@@ -1,0 +1,68 @@
+//! `tailfold state`
+
+use tailfold_audit::{Auditor, StatePoint, StateReport};
+use tailfold_runtime::{Runtime, RuntimeConfig};
+
+use crate::{
+    connection::ClusterArguments,
+    output::{OutputArguments, escape_controls},
+    progress::create_spinner,
+    time::TimezoneArguments,
+};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example: tailfold state ledger 4711 --time '2026-12-03 10:31' --timezone Europe/Berlin"
+)]
+pub struct Arguments {
+    app: String,
+    key: String,
+    /// The state after this many inputs, or `earliest` for the oldest one inside the audit horizon
+    #[arg(long, value_name = "N", default_value = "latest", value_parser = parse_offset)]
+    offset: StatePoint,
+    /// The state after every input stamped at or before this time
+    #[arg(long, conflicts_with = "offset")]
+    time: Option<String>,
+    #[command(flatten)]
+    timezone: TimezoneArguments,
+    /// The argument of the guest's `query`
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    argument: String,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+fn parse_offset(text: &str) -> Result<StatePoint, &'static str> {
+    StatePoint::parse_offset(text).ok_or("expected a count of inputs, `earliest` or `latest`")
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { app, key, argument, .. } = &arguments;
+    let point = match &arguments.time {
+        Some(time) => StatePoint::Time(arguments.timezone.parse_time(time)?),
+        None => arguments.offset,
+    };
+    let client = arguments.cluster.connect_client().await?;
+    let spinner = create_spinner("Replaying");
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
+    let report = auditor.fetch_state(&client, app, key, point, argument.as_bytes()).await?;
+    drop(spinner);
+    arguments.output.print_result(&report, format_state)
+}
+
+/// Prints the guest's JSON as it was emitted, because parsing it could round its numbers.
+pub fn format_state(report: &StateReport) -> String {
+    let state =
+        report.state.as_ref().map_or("(the module does not export `query`)", |state| state.get());
+    format!(
+        "offset      {}\ndigest      {}\nchain hash  {}\ndeployment  {} (module {:.16})\nstate       {}",
+        report.offset,
+        report.digest,
+        report.chain_hash,
+        report.deployment,
+        report.module_hash,
+        escape_controls(state)
+    )
+}

@@ -1,0 +1,89 @@
+//! `tailfold verify`
+
+use std::{
+    fs::File,
+    io::BufReader,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use tailfold_audit::{Auditor, Mismatch, Verification, WorkloadVerification, verify_export};
+use tailfold_runtime::{Runtime, RuntimeConfig};
+
+use crate::{
+    connection::ClusterArguments,
+    output::{OutputArguments, escape_controls},
+    progress::{create_byte_bar, create_count_bar},
+};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  tailfold verify ledger 4711\n  tailfold verify --file december.tfx"
+)]
+pub struct Arguments {
+    #[arg(required_unless_present = "file")]
+    app: Option<String>,
+    /// The workload to verify [default: all workloads of the application]
+    key: Option<String>,
+    /// Verify a file that `tailfold export` wrote, with no cluster
+    #[arg(long, value_name = "PATH", conflicts_with = "app")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let runtime = Runtime::new(RuntimeConfig::default())?;
+    if let Some(path) = &arguments.file {
+        let report = verify_file(&runtime, path)
+            .with_context(|| format!("cannot verify {}", path.display()))?;
+        return arguments.output.print_result(&report, |report| format_period("Verified", report));
+    }
+    let (app, key) =
+        (arguments.app.as_deref().expect("clap requires it"), arguments.key.as_deref());
+    let client = arguments.cluster.connect_client().await?;
+    let progress = create_count_bar("Replayed inputs:", None);
+    let report_progress = move |input_count| progress.inc(input_count);
+    let report = Auditor::new(runtime).verify_history(&client, app, key, report_progress).await?;
+    arguments.output.print_result(&report, format_verification)?;
+    ensure!(
+        report.mismatches.is_empty(),
+        "{} workloads do not match their replay",
+        report.mismatches.len()
+    );
+    Ok(())
+}
+
+fn verify_file(runtime: &Runtime, path: &Path) -> anyhow::Result<WorkloadVerification> {
+    let file = File::open(path)?;
+    let progress = create_byte_bar("Verifying", Some(file.metadata()?.len()));
+    Ok(verify_export(runtime, BufReader::new(progress.wrap_read(file)))?)
+}
+
+fn format_verification(report: &Verification) -> String {
+    let format_mismatch = |Mismatch { key, offset, description }: &Mismatch| {
+        format!("{}, input {offset}: {}\n", escape_controls(key), escape_controls(description))
+    };
+    let Verification { workload_count, input_count, output_count, snapshot_count, mismatches } =
+        report;
+    let matching_count = workload_count - mismatches.len() as u64;
+    mismatches.iter().map(format_mismatch).collect::<String>()
+        + &format!(
+            "{matching_count} of {workload_count} workloads match their replay: \
+             {input_count} inputs, {output_count} outputs and {snapshot_count} snapshots."
+        )
+}
+
+pub fn format_period(verb: &str, report: &WorkloadVerification) -> String {
+    let WorkloadVerification {
+        from_offset, to_offset, output_count, chain_hash, state_digest, ..
+    } = report;
+    format!(
+        "{verb} {}/{} from offset {from_offset} to {to_offset}, with {output_count} outputs. At offset {to_offset}:\n\
+         digest      {state_digest}\nchain hash  {chain_hash}",
+        escape_controls(&report.app),
+        escape_controls(&report.key)
+    )
+}

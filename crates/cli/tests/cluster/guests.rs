@@ -1,0 +1,53 @@
+//! The commands for guest authors, which need no cluster.
+
+use std::{
+    path::Path,
+    process::{Command, Output},
+};
+
+use serde_json::Value;
+
+use crate::support::BINARY;
+
+fn run_binary(arguments: &str, directory: impl AsRef<Path>) -> Output {
+    Command::new(BINARY).args(arguments.split(' ')).current_dir(directory).output().unwrap()
+}
+
+#[test]
+fn run_folds_the_sample_inputs() {
+    let examples = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+    let run_example = |name: &str| -> Vec<Value> {
+        let output = run_binary(
+            &format!("run modules/{name}.wasm {name}/inputs.jsonl --state --json"),
+            examples,
+        );
+        assert!(output.status.success(), "{output:?}");
+        serde_json::Deserializer::from_slice(&output.stdout)
+            .into_iter()
+            .map(Result::unwrap)
+            .collect()
+    };
+    let ledger = run_example("ledger");
+    assert!(
+        ledger[8]["rejected"]["reason"].as_str().unwrap().contains("unknown variant `transfer`")
+    );
+    assert_eq!(ledger[9]["state"]["balances"]["merchant"], 10_000 - 320 - 2_500 - 1_500);
+    assert_eq!(run_example("fraud-scorer").last().unwrap()["state"]["payment_count"], 7);
+}
+
+#[test]
+fn new_project_passes_its_test_outside_the_repository() {
+    let parent = tempfile::tempdir().unwrap();
+    assert!(run_binary("new my-guest", &parent).status.success());
+    for (arguments, expected) in
+        [("new my-guest", "is not empty"), ("new 1\"x", "invalid project name")]
+    {
+        assert!(String::from_utf8_lossy(&run_binary(arguments, &parent).stderr).contains(expected));
+    }
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo
+        .args(["test", "--offline", "--target-dir", "target"])
+        .current_dir(parent.path().join("my-guest"));
+    let output = cargo.output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+}
