@@ -1,7 +1,11 @@
 """The client against a running cluster."""
 
 import json
+import os
+import socket
+import subprocess
 from datetime import datetime
+from pathlib import Path
 
 import pytest
 from conftest import wait_until
@@ -94,3 +98,21 @@ def test_a_cursor_resumes_exactly(client, app):
         assert sorted(positions) == sorted((key, offset) for key in keys)
     batches = client.subscribe(app, key_prefix="m19", follow=False)
     assert [output.offset for batch in batches for output in batch.outputs] == [0, 1, 2]
+
+
+def test_verifies_an_https_gateway(cluster, data_dir, app):
+    binary = os.environ["TAILFOLD_BINARY"]
+    with socket.create_server(("127.0.0.1", 0)) as reserved:
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+    command = [binary, "node", "add", "gateway", address, "--cluster", data_dir, "--json"]
+    directory = Path(json.loads(subprocess.check_output(command))["nodes"][0]["directory"])
+    with (directory / "node.toml").open("a") as config:
+        config.write('[tuning.gateway]\ntls_identity_file = "identity.pem"\n')
+    url, ca_file = f"https://{address}", directory / "trusted-cas.pem"
+    with subprocess.Popen([binary, "gateway", "--config", directory]) as gateway:
+        try:
+            assert Client(url, cluster["token"], ca_file=ca_file).append(app, "m", b"a").offset == 0
+            with pytest.raises(TailfoldError, match=r"untrusted_certificate.*not_saved"):
+                Client(url, cluster["token"]).append(app, "m", b"a")
+        finally:
+            gateway.terminate()

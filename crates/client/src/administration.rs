@@ -18,7 +18,6 @@ use tailfold_protocol::{
     replication::{LaneStatus, ReplicaStatus},
     shard::{ShardRequest, ShardResponse, ShardStatus},
 };
-use tokio::sync::oneshot;
 
 use crate::{Client, core::Recipient};
 
@@ -111,18 +110,8 @@ impl Client {
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable(format!("pending_shards={pending_shards:?}")));
             }
-            self.sleep_for(DEPLOYMENT_POLL_INTERVAL).await;
+            futures_timer::Delay::new(DEPLOYMENT_POLL_INTERVAL).await;
         }
-    }
-
-    /// Sleeps without a timer of the caller's executor.
-    async fn sleep_for(&self, duration: Duration) {
-        let (sender, receiver) = oneshot::channel::<()>();
-        std::thread::spawn(move || {
-            std::thread::sleep(duration);
-            drop(sender);
-        });
-        let _ = receiver.await;
     }
 
     /// Creates a token with `grant`. The cluster stores only its hash.

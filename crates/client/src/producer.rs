@@ -41,7 +41,7 @@ fn count_permits(records: &AppendBatch) -> u32 {
 }
 
 impl Client {
-    /// Appends one record. Concurrent calls share batches, and fail independently of each other.
+    /// Appends one record. Concurrent calls share batches. A failure does not affect later calls.
     pub async fn append(&self, record: &AppendRecord<'_>) -> Result<Receipt, AppendError> {
         record.check_limits().map_err(AppendError::NotSaved)?;
         let shard = self.locate_shard(record.app, record.key);

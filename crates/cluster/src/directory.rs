@@ -143,7 +143,11 @@ impl ClusterDirectory {
     /// Returns an id of `role` that neither this directory nor `map` uses.
     pub fn allocate_id(&self, role: Role, map: &ClusterMap) -> Result<NodeId, ClusterError> {
         let nodes = self.list_nodes()?;
-        let used = nodes.iter().chain(map.nodes.keys()).filter(|node| node.role == role);
+        let used = nodes
+            .iter()
+            .chain(map.nodes.keys())
+            .chain(&map.removed_nodes)
+            .filter(|node| node.role == role);
         Ok(NodeId::new(role, used.map(|node| node.index + 1).max().unwrap_or(0)))
     }
 

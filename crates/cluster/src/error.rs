@@ -22,7 +22,7 @@ pub enum ClusterError {
     #[error("cannot prepare the data directory of {node}: {cause}")]
     Bootstrap { node: NodeId, cause: String },
     #[error("port {0} is not free; choose another base port")]
-    PortInUse(u32),
+    PortInUse(u16),
     #[error("{0} is not a node of this cluster")]
     UnknownNode(NodeId),
     #[error("{0} is not running")]

@@ -20,11 +20,8 @@ pub struct LocalOptions {
     /// The nodes of each role are assigned to this many zones in rotation.
     pub zone_count: u32,
     pub settings: ClusterSettings,
-    /// The first gateway's port; the other nodes follow it. `None` selects free ports.
+    /// The first gateway's port; the other nodes use the next free ones. `None` selects free ports.
     pub base_port: Option<u16>,
-    /// Gives each node an advertised address other than its listen address. The caller forwards
-    /// one to the other, and can interrupt that to partition the network.
-    pub has_proxies: bool,
     /// Added to the environment of every node.
     pub environment: Vec<(OsString, OsString)>,
 }
@@ -40,7 +37,6 @@ impl LocalOptions {
             zone_count: 3,
             settings: ClusterSettings::default(),
             base_port: None,
-            has_proxies: false,
             environment: Vec::new(),
         }
     }
@@ -55,15 +51,7 @@ impl LocalOptions {
             (Role::Agent, self.agent_count),
         ];
         let ids = counts.map(|(role, count)| (0..count).map(move |index| NodeId::new(role, index)));
-        let nodes = ids.into_iter().flatten().map(|id| self.plan_node(id, ports));
-        let mut nodes = nodes.collect::<Result<Vec<_>, _>>()?;
-        for node in &mut nodes {
-            if node.id.role != Role::Gateway && node.id.index < METRICS_NODES_PER_ROLE {
-                // Metrics are optional, so they use no port from the requested range.
-                node.metrics_address = ports.allocate_spare_address().ok();
-            }
-        }
-        Ok(nodes)
+        ids.into_iter().flatten().map(|id| self.plan_node(id, ports)).collect()
     }
 
     pub(crate) fn plan_node(
@@ -72,10 +60,7 @@ impl LocalOptions {
         ports: &mut PortAllocator,
     ) -> Result<NodeSpec, ClusterError> {
         let listen_address = ports.allocate_address()?.to_string();
-        let advertised_address = match self.has_proxies {
-            true => ports.allocate_address()?.to_string(),
-            false => listen_address.clone(),
-        };
+        let advertised_address = listen_address.clone();
         let zone = format!("zone-{}", id.index % self.zone_count.max(1));
         Ok(NodeSpec { id, zone, listen_address, advertised_address, metrics_address: None })
     }
@@ -98,6 +83,22 @@ pub(crate) fn move_nodes(
             .filter(|(peer, _)| peer.role == Role::Log || config.id.role == Role::Log);
         config.address_overrides = dialed.map(|(peer, address)| (*peer, address.clone())).collect();
         config.save()?;
+    }
+    Ok(())
+}
+
+/// Gives the first nodes of each role a metrics port that is free now.
+pub(crate) fn assign_metrics_ports(
+    configs: &mut [NodeConfig],
+    ports: &mut PortAllocator,
+) -> Result<(), ClusterError> {
+    for config in configs {
+        if matches!(config.id.role, Role::Log | Role::Agent)
+            && config.id.index < METRICS_NODES_PER_ROLE
+        {
+            config.metrics_address = Some(ports.allocate_automatic_address()?);
+            config.save()?;
+        }
     }
     Ok(())
 }

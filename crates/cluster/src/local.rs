@@ -21,7 +21,7 @@ use tailfold_transport::{
 
 use crate::{
     ClusterDirectory, ClusterError, LocalOptions, PortAllocator,
-    layout::move_nodes,
+    layout::{assign_metrics_ports, move_nodes},
     process::NodeProcess,
     readiness::{PROBE_TIMEOUT, probe_groups, probe_node},
 };
@@ -102,6 +102,8 @@ impl LocalCluster {
                 ports = PortAllocator::new(None);
             }
         }
+        configs.iter().for_each(|config| ports.exclude_address(&config.listen_address));
+        assign_metrics_ports(&mut configs, &mut ports)?;
         let nodes = configs.into_iter().filter(|config| config.id.role != Role::Client);
         Ok(Self {
             nodes: nodes.map(|config| (config.id, NodeProcess::new(config))).collect(),

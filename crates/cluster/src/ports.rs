@@ -1,6 +1,7 @@
 //! Loopback ports for local nodes.
 
 use std::{
+    collections::BTreeSet,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
     os::{
@@ -11,67 +12,79 @@ use std::{
 
 use crate::ClusterError;
 
-/// Below the range from which Linux assigns the ports of outbound connections.
-const AUTOMATIC_PORTS: Range<u32> = 27_008..32_768;
-const BLOCK_SIZE: u32 = 16;
+/// Below the ephemeral range, from which Linux assigns the ports of outbound connections.
+const AUTOMATIC_PORTS: Range<u16> = 27_008..32_768;
+const BLOCK_SIZE: u16 = 16;
 
 /// Hands out free ports. It reserves automatic ports against other allocators on this machine
 /// until it is dropped, so a port stays available while its node restarts.
 pub struct PortAllocator {
-    /// The remainder of the current block, or all ports from the base port.
-    available: Range<u32>,
-    is_automatic: bool,
+    base_port: Option<u16>,
+    /// The unused ports after `base_port`.
+    following_ports: Range<u16>,
+    /// The unused ports of the last reserved block.
+    automatic_ports: Range<u16>,
+    /// Ports that a node has or will have, although it may not listen yet.
+    assigned_ports: BTreeSet<u16>,
     /// One abstract Unix socket for each block. The kernel releases them when the process exits.
     reservations: Vec<UnixDatagram>,
-    spare_ports: Option<Box<Self>>,
 }
 
 impl PortAllocator {
-    /// Uses consecutive ports from `base_port`, or any free ports without one.
+    /// With a `base_port`, hands out that port and then the next free ones, as long as those are
+    /// below the ephemeral range. All other ports are automatic.
     pub fn new(base_port: Option<u16>) -> Self {
-        let available = base_port.map_or(0..0, |port| port.into()..u32::MAX);
         Self {
-            available,
-            is_automatic: base_port.is_none(),
+            base_port,
+            following_ports: base_port
+                .map_or(0..0, |port| port.saturating_add(1)..AUTOMATIC_PORTS.end),
+            automatic_ports: 0..0,
+            assigned_ports: BTreeSet::new(),
             reservations: Vec::new(),
-            spare_ports: None,
         }
     }
 
     pub fn allocate_address(&mut self) -> Result<SocketAddr, ClusterError> {
+        if let Some(port) = self.base_port.take() {
+            return self.claim_port(port).ok_or(ClusterError::PortInUse(port));
+        }
+        while let Some(port) = self.following_ports.next() {
+            if let Some(address) = self.claim_port(port) {
+                return Ok(address);
+            }
+        }
+        self.allocate_automatic_address()
+    }
+
+    pub(crate) fn allocate_automatic_address(&mut self) -> Result<SocketAddr, ClusterError> {
         loop {
-            let Some(port) = self.available.next() else {
-                self.reserve_block()?;
-                continue;
-            };
-            let address = u16::try_from(port).map(|port| (Ipv4Addr::LOCALHOST, port).into());
-            match address {
-                Ok(address) if port > 0 && TcpListener::bind(address).is_ok() => {
-                    return Ok(address);
-                }
-                _ if self.is_automatic => {}
-                _ => return Err(ClusterError::PortInUse(port)),
+            match self.automatic_ports.next().map(|port| self.claim_port(port)) {
+                Some(Some(address)) => return Ok(address),
+                Some(None) => {}
+                None => self.reserve_block()?,
             }
         }
     }
 
-    /// Returns a reserved automatic port, also if there is a base port.
-    pub fn allocate_spare_address(&mut self) -> Result<SocketAddr, ClusterError> {
-        if self.is_automatic {
-            return self.allocate_address();
-        }
-        self.spare_ports.get_or_insert_with(|| Box::new(Self::new(None))).allocate_address()
+    /// Excludes the port of an existing node's `address`.
+    pub(crate) fn exclude_address(&mut self, address: &str) {
+        self.assigned_ports.extend(address.parse::<SocketAddr>().map(|address| address.port()));
+    }
+
+    fn claim_port(&mut self, port: u16) -> Option<SocketAddr> {
+        let address = (Ipv4Addr::LOCALHOST, port).into();
+        (self.assigned_ports.insert(port) && TcpListener::bind(address).is_ok()).then_some(address)
     }
 
     fn reserve_block(&mut self) -> Result<(), ClusterError> {
-        let block_count = AUTOMATIC_PORTS.len() as u32 / BLOCK_SIZE;
+        let block_count = AUTOMATIC_PORTS.len() as u16 / BLOCK_SIZE;
         let first_index = rand::random_range(0..block_count);
         for index in first_index..first_index + block_count {
             let start = AUTOMATIC_PORTS.start + index % block_count * BLOCK_SIZE;
             let name = net::SocketAddr::from_abstract_name(format!("tailfold-ports-{start}"));
             if let Ok(reservation) = name.and_then(|name| UnixDatagram::bind_addr(&name)) {
                 self.reservations.push(reservation);
-                self.available = start..start + BLOCK_SIZE;
+                self.automatic_ports = start..start + BLOCK_SIZE;
                 return Ok(());
             }
         }
@@ -82,8 +95,6 @@ impl PortAllocator {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]
@@ -99,6 +110,6 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let port = listener.local_addr().unwrap().port();
         let result = PortAllocator::new(Some(port)).allocate_address();
-        assert!(matches!(result, Err(ClusterError::PortInUse(actual)) if actual == port.into()));
+        assert!(matches!(result, Err(ClusterError::PortInUse(actual)) if actual == port));
     }
 }

@@ -54,7 +54,12 @@ impl Context<'_> {
 impl Session {
     /// Returns the grant of a client's token, or `None` for a node.
     pub fn find_grant<'a>(&self, map: &'a ClusterMap) -> Result<Option<&'a Grant>, Error> {
-        if self.peer.role != Role::Client {
+        if map.removed_nodes.contains(&self.peer) {
+            return Err(Error::PermissionDenied(format!(
+                "{} was removed from the cluster",
+                self.peer
+            )));
+        } else if self.peer.role != Role::Client {
             return Ok(None);
         }
         map.find_grant(&self.token_hash.ok_or(Error::Unauthenticated)?).map(Some)

@@ -1,6 +1,9 @@
 //! The cluster map: the metadata group's state, which every node caches.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,9 @@ pub struct ClusterMap {
     pub replica_count: u8,
     pub retention: Retention,
     pub nodes: BTreeMap<NodeId, NodeInfo>,
+    /// Their certificates grant no requests, unless an administrator registers them again.
+    #[serde(default)]
+    pub removed_nodes: BTreeSet<NodeId>,
     /// The desired placement of each shard, by shard id. Its length never changes.
     pub shards: Vec<GroupPlacement>,
     pub metadata_group: GroupPlacement,
@@ -75,6 +81,7 @@ impl ClusterMap {
             nodes: BTreeMap::new(),
             shards: Vec::new(),
             metadata_group: GroupPlacement { replicas: Vec::new() },
+            removed_nodes: Default::default(),
             applications: Vec::new(),
             tokens: BTreeMap::new(),
         }

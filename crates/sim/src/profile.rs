@@ -90,6 +90,7 @@ impl Profile {
             nodes: log_nodes.chain(agents).map(|node| (node, describe_node(node))).collect(),
             shards: Vec::new(),
             metadata_group: GroupPlacement { replicas: Vec::new() },
+            removed_nodes: Default::default(),
             applications: Vec::new(),
             tokens: BTreeMap::new(),
         };

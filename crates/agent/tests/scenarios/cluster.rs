@@ -99,6 +99,7 @@ impl Cluster {
             // Only shard 0 runs. The second one's home agents are available as recruits.
             shards: vec![placement.clone(); 2],
             metadata_group: placement,
+            removed_nodes: Default::default(),
             applications: vec![Application {
                 name: "test".into(),
                 latest_deployment: DeploymentId(0),

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Gateways [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100))]
     gateways: Option<u32>,
-    /// The HTTP port; the other nodes use the following ports [default: 7400 if free]
+    /// The HTTP port; the other nodes use the next free ports [default: 7400 if free]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     #[command(flatten)]
@@ -78,11 +78,9 @@ fn build_options(arguments: &Arguments) -> anyhow::Result<LocalOptions> {
     options.agent_count = arguments.agents.unwrap_or(options.agent_count);
     options.gateway_count = arguments.gateways.unwrap_or(options.gateway_count);
     options.settings = arguments.settings.build_settings();
-    let port_count = options.log_node_count + options.agent_count + options.gateway_count;
     let is_default_usable = || {
-        let mut ports = (DEFAULT_BASE_PORT..).take(port_count as usize);
         !ClusterDirectory::has_cluster(&arguments.data_dir)
-            && ports.all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+            && TcpListener::bind(("127.0.0.1", DEFAULT_BASE_PORT)).is_ok()
     };
     options.base_port =
         arguments.base_port.or_else(|| is_default_usable().then_some(DEFAULT_BASE_PORT));

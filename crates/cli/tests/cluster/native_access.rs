@@ -137,6 +137,19 @@ async fn each_certificate_permits_only_the_messages_of_its_role() -> Result<()> 
         permitted == ["read_outputs", "subscribe", "read_inputs"],
         "an agent may {permitted:?}"
     );
+
+    let gateway = directory.load_node("gateway-0".parse()?)?;
+    let gateway_client = Client::connect(ClientConfig::from_node(&gateway)?).await?;
+    gateway_client.apply_change(Change::RemoveNode { node: gateway.id }, None).await?;
+    wait_until("the removed gateway is refused", async || {
+        list_permitted_operations(&gateway_client, app, "m")
+            .await
+            .is_ok_and(|permitted| permitted.is_empty())
+    })
+    .await?;
+    ensure!(
+        gateway_client.register_node(gateway.id, &gateway.advertised_address, "").await.is_err()
+    );
     Ok(())
 }
 

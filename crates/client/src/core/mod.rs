@@ -1,7 +1,9 @@
 //! The client's protocol logic, without I/O. Results are delivered to callbacks, each exactly once
 //! unless the core is dropped first. A submission takes effect in the next `poll`.
 
+mod batch;
 mod cadence;
+mod context;
 mod producer;
 mod requests;
 mod router;
@@ -20,17 +22,18 @@ use tailfold_protocol::{
     time::select_earliest,
 };
 
-use self::{
-    cadence::Cadence,
-    producer::ShardProducer,
-    requests::Requests,
-    router::{Context, Owner, Router},
-    subscriptions::Subscriptions,
-};
 pub use self::{
-    producer::{AppendCallback, FailureFlag, ShardAppend},
+    batch::{AppendCallback, FailureFlag, ShardAppend},
     requests::{Recipient, ResponseCallback},
     subscriptions::{OutputChunk, OutputSink, ShardSubscription, SubscriptionId},
+};
+use self::{
+    cadence::Cadence,
+    context::{Context, Owner},
+    producer::ShardProducer,
+    requests::Requests,
+    router::Router,
+    subscriptions::Subscriptions,
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -61,6 +64,7 @@ pub struct ClientCore {
     producers: BTreeMap<GroupId, ShardProducer>,
     subscriptions: Subscriptions,
     cadence: Cadence,
+    request_count: u64,
     is_stopping: bool,
 }
 
@@ -73,6 +77,7 @@ impl ClientCore {
             producers: BTreeMap::new(),
             subscriptions: Subscriptions::new(config.timeout),
             cadence: Cadence::new(config.max_flush_interval),
+            request_count: 0,
             is_stopping: false,
         }
     }
@@ -133,7 +138,12 @@ impl StateMachine for ClientCore {
         {
             self.router.update_cluster_map(map.clone());
         }
-        let context = &mut Context { now, network, router: &mut self.router };
+        let context = &mut Context {
+            now,
+            network,
+            router: &mut self.router,
+            request_count: &mut self.request_count,
+        };
         match Owner::from_request_id(id) {
             Owner::Request => self.requests.handle_response(context, id, result),
             Owner::Subscription(_) if self.subscriptions.is_current(id) => {
@@ -156,7 +166,12 @@ impl StateMachine for ClientCore {
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
         let has_route_changed = self.router.take_route_change();
-        let context = &mut Context { now, network, router: &mut self.router };
+        let context = &mut Context {
+            now,
+            network,
+            router: &mut self.router,
+            request_count: &mut self.request_count,
+        };
         let flush_time = self.cadence.get_flush_time();
         let mut deadline = None;
         for producer in self.producers.values_mut() {
@@ -178,14 +193,16 @@ impl StateMachine for ClientCore {
 }
 
 /// Returns whether the same request can succeed later without any action of the caller.
-fn is_transient(error: &Error) -> bool {
-    matches!(
-        error,
+fn is_transient(error: &Error, failure_count: u32) -> bool {
+    match error {
         Error::NotLeader { .. }
-            | Error::OutcomeUnknown(_)
-            | Error::Unavailable(_)
-            | Error::Overloaded(_)
-    )
+        | Error::OutcomeUnknown(_)
+        | Error::Unavailable(_)
+        | Error::Overloaded(_) => true,
+        // A node learns a new token shortly after its creator does. Eight attempts take 0.2 s.
+        Error::Unauthenticated => failure_count < 8,
+        _ => false,
+    }
 }
 
 /// Returns the delay before the attempt that follows `failure_count` consecutive failures.

@@ -10,116 +10,26 @@
 //! - A batch keeps its session and sequence while any transmission of it may have been saved.
 //! - `NotSaved` is reported only if every transmission of the batch, or of an earlier batch of the
 //!   session, was refused. The session is then abandoned, so the gap is never filled.
-//! - An append whose [`FailureFlag`] is set is not sent.
+//! - An append whose `failure_flag` is set is not sent.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::collections::VecDeque;
 
 use tailfold_protocol::{
     Error, GroupId, MonotonicTime, ProducerId, RequestId,
     limits::{MAX_APPEND_BATCH_BYTES, MAX_UNACKNOWLEDGED_BATCHES},
-    message::{Message, Request, Response},
-    records::AppendBatch,
-    shard::{Append, AppendResult, ShardRequest, ShardResponse},
+    message::{Request, Response},
+    shard::{ShardRequest, ShardResponse},
 };
 
 use super::{
+    batch::{AppendQueue, Batch, ShardAppend},
     cadence::Cadence,
-    compute_backoff, is_transient,
-    router::{ATTEMPT_TIMEOUT, Context, Destination, Owner, ROUTE_RETRY_INTERVAL, build_request},
+    compute_backoff,
+    context::{Context, Owner, build_request},
+    is_transient,
+    router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
 };
 use crate::{AppendError, error::describe_wrong_response};
-
-/// Appends are merged into one batch up to this size.
-const TARGET_BATCH_BYTES: usize = 256 << 10;
-
-pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Send>;
-
-/// Shared by appends that must not overtake each other. The first failure sets it.
-#[derive(Clone, Debug, Default)]
-pub struct FailureFlag(Arc<AtomicBool>);
-
-impl FailureFlag {
-    pub fn is_set(&self) -> bool {
-        self.0.load(Ordering::Acquire)
-    }
-
-    pub(crate) fn set_flag(&self) {
-        self.0.store(true, Ordering::Release);
-    }
-}
-
-/// Records of one shard that are saved together.
-pub struct ShardAppend {
-    pub records: AppendBatch,
-    /// The number of records in `records`.
-    pub record_count: usize,
-    /// `None` if later appends do not depend on this one.
-    pub failure_flag: Option<FailureFlag>,
-    pub callback: AppendCallback,
-}
-
-impl ShardAppend {
-    fn fail_append(self, error: AppendError) {
-        self.failure_flag.iter().for_each(FailureFlag::set_flag);
-        (self.callback)(Err(error));
-    }
-}
-
-/// One or more appends under one sequence.
-struct Batch {
-    message: Message,
-    /// Their records have moved to `message`.
-    appends: Vec<ShardAppend>,
-    deadline: MonotonicTime,
-    sent_at: MonotonicTime,
-    /// The latest transmission, until it is answered.
-    request_id: Option<RequestId>,
-    /// The answer to the latest transmission, until all earlier batches are answered.
-    response: Option<Result<AppendResult, Error>>,
-    /// An earlier transmission was not refused.
-    may_be_saved: bool,
-}
-
-impl Batch {
-    fn is_outcome_unknown(&self) -> bool {
-        self.may_be_saved || self.request_id.is_some()
-    }
-
-    fn get_append(&mut self) -> &mut Append {
-        match &mut self.message {
-            Message::Request { request: Request::Shard(ShardRequest::Append(append)), .. } => {
-                append
-            }
-            _ => unreachable!("form_batch builds an append request"),
-        }
-    }
-
-    fn check_response(&self, response: Response) -> Result<AppendResult, Error> {
-        let record_count: usize = self.appends.iter().map(|append| append.record_count).sum();
-        match response {
-            Response::Shard(ShardResponse::Appended(result))
-                if result.outcomes.len() == record_count =>
-            {
-                Ok(result)
-            }
-            _ => Err(Error::OutcomeUnknown(format!("expected {record_count} append outcomes"))),
-        }
-    }
-
-    fn complete_appends(self, result: AppendResult) {
-        let mut outcomes = result.outcomes.into_iter();
-        for append in self.appends {
-            let outcomes = outcomes.by_ref().take(append.record_count).collect();
-            (append.callback)(Ok(AppendResult { timestamp: result.timestamp, outcomes }));
-        }
-    }
-}
 
 #[derive(Clone, Copy)]
 enum Session {
@@ -135,8 +45,7 @@ enum Session {
 pub(super) struct ShardProducer {
     shard: GroupId,
     session: Session,
-    /// Appends that are in no batch yet, with their deadlines.
-    queue: VecDeque<(ShardAppend, MonotonicTime)>,
+    queue: AppendQueue,
     batches: VecDeque<Batch>,
     /// The first `sent_count` batches were sent to `destination`.
     sent_count: usize,
@@ -238,11 +147,10 @@ impl ShardProducer {
         match error {
             Error::ProducerExpired if !is_unknown => self.close_session(),
             Error::Overloaded(_) => self.window = 1,
-            // The shard installs a deployment shortly after the map shows it.
-            Error::UnknownApplication(_) | Error::SequenceGap { .. } => {}
+            Error::SequenceGap { .. } => {}
             // Only an accepted retry reveals whether an earlier transmission was saved.
             Error::DiskFull { .. } if is_unknown => {}
-            _ if is_transient(&error) => {}
+            _ if is_transient(&error, self.failure_count) => {}
             _ if matches!(self.session, Session::Open { .. }) => return self.fail_batches(error),
             _ => {
                 self.fail_batches(error.clone());
@@ -335,7 +243,7 @@ impl ShardProducer {
                     next_poll = next_poll.min(flush_time);
                     break;
                 }
-                let Some(batch) = self.form_batch() else { break };
+                let Some(batch) = Batch::from_queue(self.shard, &mut self.queue) else { break };
                 self.batches.push_back(batch);
                 cadence.record_flush(now);
             }
@@ -378,44 +286,5 @@ impl ShardProducer {
         if let Session::Opening(_) = self.session {
             self.session = Session::Closed;
         }
-    }
-
-    fn form_batch(&mut self) -> Option<Batch> {
-        let mut records = AppendBatch::default();
-        let mut appends = Vec::new();
-        let mut batch_deadline = None;
-        while let Some((mut append, deadline)) = self.queue.pop_front_if(|(append, _)| {
-            appends.is_empty()
-                || records.get_size_bytes() + append.records.get_size_bytes() <= TARGET_BATCH_BYTES
-        }) {
-            if append.failure_flag.as_ref().is_some_and(FailureFlag::is_set) {
-                let cause = "an earlier append of the same producer failed".into();
-                append.fail_append(AppendError::NotSaved(Error::Unavailable(cause)));
-                continue;
-            }
-            let bytes = std::mem::take(&mut append.records.0);
-            if appends.is_empty() {
-                records.0 = bytes;
-            } else {
-                records.0.extend_from_slice(&bytes);
-            }
-            appends.push(append);
-            batch_deadline.get_or_insert(deadline);
-        }
-        let append = Append {
-            producer: ProducerId(0),
-            sequence: 0,
-            first_unacknowledged_sequence: 0,
-            records,
-        };
-        Some(Batch {
-            deadline: batch_deadline?,
-            message: build_request(self.shard, Request::Shard(ShardRequest::Append(append))),
-            appends,
-            sent_at: MonotonicTime(0),
-            request_id: None,
-            response: None,
-            may_be_saved: false,
-        })
     }
 }

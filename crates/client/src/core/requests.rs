@@ -11,8 +11,10 @@ use tailfold_protocol::{
 };
 
 use super::{
-    compute_backoff, is_transient,
-    router::{ATTEMPT_TIMEOUT, Context, Destination, Owner, ROUTE_RETRY_INTERVAL, build_request},
+    compute_backoff,
+    context::{Context, Owner, build_request},
+    is_transient,
+    router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
 };
 
 const MAX_PENDING_REQUESTS: usize = 1 << 16;
@@ -137,7 +139,8 @@ impl Requests {
         let Some(mut request) = self.sent.remove(&id) else { return };
         match result {
             Err(error)
-                if matches!(request.recipient, Recipient::Leader(_)) && is_transient(&error) =>
+                if matches!(request.recipient, Recipient::Leader(_))
+                    && is_transient(&error, request.failure_count) =>
             {
                 request.report_failure(context, Some(&error));
                 request.may_have_taken_effect |= matches!(error, Error::OutcomeUnknown(_));

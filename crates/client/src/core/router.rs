@@ -10,11 +10,11 @@ use std::{
 };
 
 use tailfold_protocol::{
-    ConnectionId, Error, GroupId, LaneId, MonotonicTime, NodeId, RequestId, Role, Term,
+    ConnectionId, Error, GroupId, LaneId, MonotonicTime, NodeId, Role, Term,
     access::Token,
     cluster::ClusterMap,
     machine::{Event, Network, Target},
-    message::{Message, Request},
+    message::Message,
     time::select_earliest,
 };
 
@@ -24,33 +24,6 @@ pub(super) const ROUTE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
-const OWNER_BITS: u32 = 20;
-
-/// The component that sent a request. It is encoded in the low bits of the request id.
-#[derive(Clone, Copy)]
-pub(super) enum Owner {
-    Request,
-    Subscription(GroupId),
-    Producer(GroupId),
-}
-
-impl Owner {
-    pub(super) fn from_request_id(id: RequestId) -> Self {
-        match id.0 % (1 << OWNER_BITS) {
-            0 => Self::Request,
-            code if code % 2 == 1 => Self::Subscription(GroupId(code as u32 / 2)),
-            code => Self::Producer(GroupId(code as u32 / 2 - 1)),
-        }
-    }
-
-    fn get_code(self) -> u64 {
-        match self {
-            Self::Request => 0,
-            Self::Subscription(shard) => 2 * u64::from(shard.0) + 1,
-            Self::Producer(shard) => 2 * u64::from(shard.0) + 2,
-        }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Destination {
@@ -63,36 +36,6 @@ impl Destination {
     pub(super) fn get_term(self) -> Term {
         self.term
     }
-}
-
-pub(super) struct Context<'a> {
-    pub(super) now: MonotonicTime,
-    pub(super) network: &'a mut dyn Network,
-    pub(super) router: &'a mut Router,
-}
-
-impl Context<'_> {
-    /// Sends a [`Message::Request`] under a new id, so that each response belongs to one
-    /// transmission.
-    pub(super) fn send_request(
-        &mut self,
-        destination: Destination,
-        owner: Owner,
-        message: &mut Message,
-    ) -> RequestId {
-        self.router.request_count += 1;
-        let new_id = RequestId(self.router.request_count << OWNER_BITS | owner.get_code());
-        if let Message::Request { id, .. } = message {
-            *id = new_id;
-        }
-        self.network.send(destination.connection, message);
-        new_id
-    }
-}
-
-/// Returns a message for [`Context::send_request`].
-pub(super) fn build_request(group: GroupId, request: Request) -> Message {
-    Message::Request { id: RequestId(0), group, request }
 }
 
 struct Link {
@@ -127,7 +70,6 @@ pub(super) struct Router {
     has_route_changed: bool,
     /// When `links` must next be compared with the map and reconnected.
     next_link_check: Option<MonotonicTime>,
-    request_count: u64,
 }
 
 impl Router {
@@ -142,7 +84,6 @@ impl Router {
             routes: BTreeMap::new(),
             has_route_changed: false,
             next_link_check: Some(MonotonicTime(0)),
-            request_count: 0,
         }
     }
 

@@ -16,8 +16,10 @@ use tailfold_protocol::{
 };
 
 use super::{
-    compute_backoff, is_transient,
-    router::{ATTEMPT_TIMEOUT, Context, Destination, Owner, ROUTE_RETRY_INTERVAL, build_request},
+    compute_backoff,
+    context::{Context, Owner, build_request},
+    is_transient,
+    router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
 };
 use crate::error::describe_wrong_response;
 
@@ -172,7 +174,7 @@ impl Subscriptions {
         if let Some((destination, _)) = stream.request.take() {
             context.router.report_failure(shard, destination, Some(&error));
         }
-        if is_transient(&error) || matches!(error, Error::UnknownApplication(_)) {
+        if is_transient(&error, stream.failure_count) {
             stream.retry_time = context.now + compute_backoff(stream.failure_count);
             stream.failure_count += 1;
             stream.last_error = Some(error);

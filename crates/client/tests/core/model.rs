@@ -97,6 +97,7 @@ impl Model {
             nodes: replicas.iter().map(|node| (*node, info.clone())).collect(),
             shards: vec![GroupPlacement { replicas: replicas.clone() }],
             metadata_group: GroupPlacement { replicas: replicas.clone() },
+            removed_nodes: Default::default(),
             applications: Vec::new(),
             tokens: BTreeMap::new(),
         };

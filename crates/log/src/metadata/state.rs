@@ -104,6 +104,7 @@ fn register_node(map: &mut ClusterMap, node: NodeId, info: &NodeInfo) -> Result<
     Error::check_size("the address", info.address.len(), MAX_ADDRESS_BYTES)?;
     Error::check_size("the zone", info.zone.len(), MAX_NAME_BYTES)?;
     let is_draining = map.nodes.get(&node).unwrap_or(info).is_draining;
+    map.removed_nodes.remove(&node);
     map.nodes.insert(node, NodeInfo { is_draining, ..info.clone() });
     Ok(format!("registered {node} at {:?} in zone {:?}", info.address, info.zone))
 }
@@ -117,6 +118,7 @@ fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<String, Error> {
         )));
     }
     map.nodes.remove(&node).ok_or_else(|| build_not_found_error(node))?;
+    map.removed_nodes.insert(node);
     Ok(format!("removed {node}"))
 }
 

@@ -1,0 +1,148 @@
+//! Submitted appends, and the batches into which a producer merges them.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use tailfold_protocol::{
+    Error, GroupId, MonotonicTime, ProducerId, RequestId,
+    message::{Message, Request, Response},
+    records::AppendBatch,
+    shard::{Append, AppendResult, ShardRequest, ShardResponse},
+};
+
+use super::context::build_request;
+use crate::AppendError;
+
+/// Appends are merged into one batch up to this size.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Send>;
+
+/// Shared by appends that must not overtake each other. The first failure sets it.
+#[derive(Clone, Debug, Default)]
+pub struct FailureFlag(Arc<AtomicBool>);
+
+impl FailureFlag {
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+
+    fn set_flag(&self) {
+        self.0.store(true, Ordering::Release);
+    }
+}
+
+/// Records of one shard that are saved together.
+pub struct ShardAppend {
+    pub records: AppendBatch,
+    /// The number of records in `records`.
+    pub record_count: usize,
+    /// `None` if later appends do not depend on this one.
+    pub failure_flag: Option<FailureFlag>,
+    pub callback: AppendCallback,
+}
+
+impl ShardAppend {
+    pub(super) fn fail_append(self, error: AppendError) {
+        self.failure_flag.iter().for_each(FailureFlag::set_flag);
+        (self.callback)(Err(error));
+    }
+}
+
+/// Appends that are in no batch yet, with their deadlines.
+pub(super) type AppendQueue = VecDeque<(ShardAppend, MonotonicTime)>;
+
+/// One or more appends under one sequence.
+pub(super) struct Batch {
+    pub(super) message: Message,
+    /// Their records have moved to `message`.
+    pub(super) appends: Vec<ShardAppend>,
+    pub(super) deadline: MonotonicTime,
+    pub(super) sent_at: MonotonicTime,
+    /// The latest transmission, until it is answered.
+    pub(super) request_id: Option<RequestId>,
+    /// The answer to the latest transmission, until all earlier batches are answered.
+    pub(super) response: Option<Result<AppendResult, Error>>,
+    /// An earlier transmission was not refused.
+    pub(super) may_be_saved: bool,
+}
+
+impl Batch {
+    /// Merges the first appends of `queue`. Returns `None` if none is left to send.
+    pub(super) fn from_queue(shard: GroupId, queue: &mut AppendQueue) -> Option<Self> {
+        let mut records = AppendBatch::default();
+        let mut appends = Vec::new();
+        let mut batch_deadline = None;
+        while let Some((mut append, deadline)) = queue.pop_front_if(|(append, _)| {
+            appends.is_empty()
+                || records.get_size_bytes() + append.records.get_size_bytes() <= TARGET_BATCH_BYTES
+        }) {
+            if append.failure_flag.as_ref().is_some_and(FailureFlag::is_set) {
+                let cause = "an earlier append of the same producer failed".into();
+                append.fail_append(AppendError::NotSaved(Error::Unavailable(cause)));
+                continue;
+            }
+            let bytes = std::mem::take(&mut append.records.0);
+            if appends.is_empty() {
+                records.0 = bytes;
+            } else {
+                records.0.extend_from_slice(&bytes);
+            }
+            appends.push(append);
+            batch_deadline.get_or_insert(deadline);
+        }
+        let append = Append {
+            producer: ProducerId(0),
+            sequence: 0,
+            first_unacknowledged_sequence: 0,
+            records,
+        };
+        Some(Self {
+            deadline: batch_deadline?,
+            message: build_request(shard, Request::Shard(ShardRequest::Append(append))),
+            appends,
+            sent_at: MonotonicTime(0),
+            request_id: None,
+            response: None,
+            may_be_saved: false,
+        })
+    }
+
+    pub(super) fn is_outcome_unknown(&self) -> bool {
+        self.may_be_saved || self.request_id.is_some()
+    }
+
+    pub(super) fn get_append(&mut self) -> &mut Append {
+        match &mut self.message {
+            Message::Request { request: Request::Shard(ShardRequest::Append(append)), .. } => {
+                append
+            }
+            _ => unreachable!("from_queue builds an append request"),
+        }
+    }
+
+    pub(super) fn check_response(&self, response: Response) -> Result<AppendResult, Error> {
+        let record_count: usize = self.appends.iter().map(|append| append.record_count).sum();
+        match response {
+            Response::Shard(ShardResponse::Appended(result))
+                if result.outcomes.len() == record_count =>
+            {
+                Ok(result)
+            }
+            _ => Err(Error::OutcomeUnknown(format!("expected {record_count} append outcomes"))),
+        }
+    }
+
+    pub(super) fn complete_appends(self, result: AppendResult) {
+        let mut outcomes = result.outcomes.into_iter();
+        for append in self.appends {
+            let outcomes = outcomes.by_ref().take(append.record_count).collect();
+            (append.callback)(Ok(AppendResult { timestamp: result.timestamp, outcomes }));
+        }
+    }
+}
