@@ -22,7 +22,8 @@ pub struct StoreConfig {
     /// The number of segments of one level that are merged into one.
     #[serde(deserialize_with = "deserialize_fan_in")]
     pub merge_fan_in: usize,
-    /// The uncompressed size from which a segment is not merged again.
+    /// The uncompressed size from which a segment is not merged again. It grows up to eightfold
+    /// once the history exceeds 1,024 times this size.
     pub final_segment_size_bytes: u64,
     /// Thinning creates no gap between snapshots that is longer than this number of inputs.
     pub max_thinned_gap_inputs: u64,

@@ -54,6 +54,7 @@ mod tests {
         buffers.into_iter().for_each(|buffer| pool.return_buffer(buffer));
         assert_eq!(pool.idle.lock().1, 32);
         assert_eq!(pool.take_buffer(17).capacity(), 32);
-        assert_eq!(pool.take_buffer(16).as_ptr(), address);
+        let reused = pool.take_buffer(16);
+        assert_eq!(reused.as_ptr(), address);
     }
 }

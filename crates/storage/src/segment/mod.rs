@@ -51,6 +51,8 @@ pub(crate) struct Extent {
     pub sequence_end: u64,
     /// The shard time at `last_index`.
     pub sealed_at: Timestamp,
+    /// The size of all memtables with records up to `last_index`, including trimmed ones.
+    pub history_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,14 +31,26 @@ pub(super) struct FlushedFiles {
 }
 
 impl SealedMemtable {
-    pub fn write_files(&self, directory: &Arc<Directory>) -> Result<FlushedFiles, StorageError> {
+    /// `previous_history_bytes` is that of the last segment.
+    pub fn write_files(
+        &self,
+        directory: &Arc<Directory>,
+        previous_history_bytes: u64,
+    ) -> Result<FlushedFiles, StorageError> {
         let (memtable, first_index, last_index) =
             (&self.memtable, self.first_index, self.checkpoint.index);
         let write_segment = || {
             let (outputs, sealed_at) = (memtable.get_output_range(), self.times.shard_time);
             let (first_sequence, sequence_end) = (outputs.start, outputs.end);
-            let extent =
-                Extent { first_index, last_index, first_sequence, sequence_end, sealed_at };
+            let history_bytes = previous_history_bytes + memtable.get_size_bytes() as u64;
+            let extent = Extent {
+                first_index,
+                last_index,
+                first_sequence,
+                sequence_end,
+                sealed_at,
+                history_bytes,
+            };
             let window_end = compute_window_end(&directory.storage, &self.times);
             let stage = Stage::Mergeable { level: 0, window_end };
             SegmentWriter::write_segment(directory, extent, stage, &self.tails, |writer| {

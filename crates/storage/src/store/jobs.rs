@@ -16,19 +16,11 @@ use tailfold_protocol::{
     time::select_earliest,
 };
 
-use super::{GroupStore, policy};
-use crate::{
-    StorageError,
-    archive::{archive_segment, delete_objects},
-    file::{Directory, StoredFile},
-    keys::KeyRun,
-    manifest::{ExpiredObject, Manifest},
-    segment::{Segment, Stage, merge_segments, trim_segments},
-};
+use super::GroupStore;
+use crate::StorageError;
 
 /// The retry delay doubles with each consecutive failure, up to this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
-const MAX_DELETED_OBJECT_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Task {
@@ -60,7 +52,7 @@ pub(super) struct Scheduler {
     executor: Arc<dyn Executor>,
     pub random: SmallRng,
     /// In `0..1`. Differs between shards and between replicas.
-    merge_delay_fraction: f64,
+    pub merge_delay_fraction: f64,
     sender: mpsc::Sender<JobResult>,
     receiver: mpsc::Receiver<JobResult>,
     tasks: [TaskState; TASK_COUNT],
@@ -189,8 +181,10 @@ impl GroupStore {
 
     fn start_flush(&mut self) -> Option<()> {
         let (sealed, directory) = (self.sealed.front()?.clone(), self.directory.clone());
+        let history_bytes =
+            self.manifest.segments.last().map_or(0, |last| last.extent.history_bytes);
         self.scheduler.spawn_job(Task::Flush, JobClass::Background, move || {
-            let files = sealed.write_files(&directory)?;
+            let files = sealed.write_files(&directory, history_bytes)?;
             Ok(Box::new(move |store| {
                 if store.sealed.pop_front_if(|front| Arc::ptr_eq(front, &sealed)).is_some() {
                     store.edit_manifest(|manifest| sealed.extend_manifest(manifest, files));
@@ -228,176 +222,4 @@ impl GroupStore {
         });
         Some(())
     }
-
-    fn start_segment_merge(&mut self) -> Option<()> {
-        let flushed_time = self.sealed.front().map_or(self.times, |sealed| sealed.times).shard_time;
-        let config = &self.directory.storage.config;
-        let (range, stage) = policy::select_merge(&self.manifest.segments, config, flushed_time)?;
-        let merge_time = policy::compute_merge_time(
-            &self.manifest.segments[range.clone()],
-            self.scheduler.merge_delay_fraction,
-        );
-        (merge_time <= self.times.shard_time).then_some(())?;
-        let previous = self.manifest.segments[..range.start].last().cloned();
-        let (inputs, directory) = (self.manifest.segments[range].to_vec(), self.directory.clone());
-        self.scheduler.spawn_job(Task::MergeSegments, JobClass::Maintenance, move || {
-            check_free_space(&directory, inputs.iter().map(|segment| &segment.file))?;
-            let merged = merge_segments(previous.as_ref(), &inputs, stage)?;
-            Ok(Box::new(move |store| store.replace_segments(&inputs, merged, |_| ())))
-        });
-        Some(())
-    }
-
-    fn start_key_maintenance(&mut self) -> Option<()> {
-        let unloaded: Vec<_> =
-            self.manifest.key_runs.iter().filter(|run| !run.is_loaded()).cloned().collect();
-        if !unloaded.is_empty() {
-            self.scheduler.spawn_job(Task::MaintainKeys, JobClass::Maintenance, move || {
-                unloaded.iter().try_for_each(KeyRun::load_filters)?;
-                Ok(Box::new(|_| ()))
-            });
-            return Some(());
-        }
-        let inputs = policy::select_key_merge(&self.manifest.key_runs, &self.times)?.to_vec();
-        let directory = self.directory.clone();
-        self.scheduler.spawn_job(Task::MaintainKeys, JobClass::Maintenance, move || {
-            check_free_space(&directory, inputs.iter().map(|run| &run.file))?;
-            let merged = KeyRun::merge_runs(&inputs)?;
-            Ok(Box::new(move |store| {
-                if let Some(range) =
-                    find_files(&store.manifest.key_runs, &inputs, |run| run.file.id)
-                {
-                    store.edit_manifest(|manifest| drop(manifest.key_runs.splice(range, [merged])));
-                }
-            }))
-        });
-        Some(())
-    }
-
-    fn start_trim(&mut self) -> Option<()> {
-        let inputs = policy::select_trim(&self.manifest.segments, &self.times)?.to_vec();
-        let storage = &self.directory.storage;
-        let delete_at = self.times.shard_time.saturating_add(storage.config.archive_deletion_delay);
-        // Another replica can have archived a segment that this one holds locally.
-        let expired_objects: Vec<_> = (inputs.iter())
-            .filter(|segment| storage.archive.is_some() && segment.stage != Stage::Base)
-            .map(|segment| ExpiredObject { name: segment.get_object_name(), delete_at })
-            .collect();
-        let is_remote = inputs.iter().any(Segment::is_archived);
-        let job = move || -> Result<Completion, StorageError> {
-            let base = trim_segments(&inputs)?;
-            Ok(Box::new(move |store| {
-                store.replace_segments(&inputs, base, |manifest| {
-                    manifest.expired_objects.extend(expired_objects)
-                });
-            }))
-        };
-        if is_remote {
-            return self.spawn_archive_job(Task::Trim, job);
-        }
-        self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, job);
-        Some(())
-    }
-
-    fn start_archival(&mut self) -> Option<()> {
-        let archive = self.directory.storage.archive.clone()?;
-        let index = policy::select_archival(
-            &self.manifest.segments,
-            &self.directory.storage.config,
-            &self.times,
-        )?;
-        let manifest = self.manifest.clone();
-        self.spawn_archive_job(Task::Archive, move || {
-            let archived = archive_segment(&*archive, &manifest, index)?;
-            Ok(Box::new(move |store| {
-                // A stub holds the latest snapshots as of `manifest`, so it fits no earlier one.
-                if store.manifest.get_index() >= manifest.get_index() {
-                    store.replace_segments(&manifest.segments[index..=index], archived, |_| ());
-                }
-            }))
-        })
-    }
-
-    fn start_object_deletion(&mut self) -> Option<()> {
-        let archive = self.directory.storage.archive.clone()?;
-        // The durable manifest must not reference an object when it is deleted.
-        Arc::ptr_eq(&self.manifest, &self.durable_manifest).then_some(())?;
-        let objects = self
-            .manifest
-            .expired_objects
-            .iter()
-            .filter(|object| object.delete_at <= self.times.shard_time);
-        let names: Vec<_> =
-            objects.take(MAX_DELETED_OBJECT_COUNT).map(|object| object.name.clone()).collect();
-        names.first()?;
-        self.spawn_archive_job(Task::DeleteObjects, move || {
-            delete_objects(&*archive, &names)?;
-            Ok(Box::new(move |store| {
-                store.edit_manifest(|manifest| {
-                    manifest.expired_objects.retain(|object| !names.contains(&object.name))
-                });
-            }))
-        })
-    }
-
-    /// Delays `task` instead if the node runs too many jobs that use the archive.
-    fn spawn_archive_job(
-        &mut self,
-        task: Task,
-        job: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
-    ) -> Option<()> {
-        let storage = &self.directory.storage;
-        let Some(permit) = storage.archive_job_quota.try_acquire(1) else {
-            self.scheduler.delay_task(task, storage.config.retry_delay / 4);
-            return None;
-        };
-        self.scheduler.spawn_job(task, JobClass::Archive, move || {
-            let _permit = permit;
-            job()
-        });
-        Some(())
-    }
-
-    /// Does nothing if another job or a transfer has replaced one of `inputs`.
-    fn replace_segments(
-        &mut self,
-        inputs: &[Segment],
-        output: Segment,
-        edit: impl FnOnce(&mut Manifest),
-    ) {
-        if let Some(range) = find_files(&self.manifest.segments, inputs, |segment| segment.file.id)
-        {
-            self.edit_manifest(|manifest| {
-                manifest.segments.splice(range, [output]);
-                edit(manifest);
-            });
-        }
-    }
-}
-
-/// Returns the range of `items` that has the file ids of `expected`.
-fn find_files<T>(
-    items: &[T],
-    expected: &[T],
-    get_id: fn(&T) -> u64,
-) -> Option<std::ops::Range<usize>> {
-    let is_expected = |window: &[T]| window.iter().map(get_id).eq(expected.iter().map(get_id));
-    items.windows(expected.len()).position(is_expected).map(|start| start..start + expected.len())
-}
-
-/// Keeps a merge, which can wait, from taking the last space from the WAL and from flushes.
-fn check_free_space<'a>(
-    directory: &Directory,
-    inputs: impl Iterator<Item = &'a Arc<StoredFile>>,
-) -> Result<(), StorageError> {
-    const SPACE_FACTOR: u64 = 4;
-    let required_bytes = SPACE_FACTOR * inputs.map(|file| file.size_bytes).sum::<u64>();
-    let result = match directory.storage.file_system.get_available_bytes(&directory.path) {
-        Ok(available_bytes) if available_bytes < required_bytes => Err(io::Error::new(
-            io::ErrorKind::StorageFull,
-            format!("available_bytes={available_bytes}, required_bytes={required_bytes}"),
-        )),
-        result => result.map(drop),
-    };
-    result.map_err(StorageError::wrap_io("merge files in", &directory.path))
 }

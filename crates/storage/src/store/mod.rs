@@ -15,6 +15,7 @@
 
 mod flush;
 mod jobs;
+mod maintenance;
 mod open;
 mod plan;
 mod policy;

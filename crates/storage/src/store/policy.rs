@@ -19,6 +19,8 @@ use crate::{
 const WINDOWS_PER_RETENTION_PERIOD: i64 = 8;
 const MIN_WINDOW_MICROS: i64 = 1 << 20;
 const MAX_MERGE_DELAY_MICROS: i64 = 120_000_000;
+const FINAL_SIZE_DIVISOR: u64 = 1024;
+const MAX_FINAL_SIZE_FACTOR: u64 = 8;
 const KEY_MERGE_FAN_IN: usize = 4;
 const MAX_TRIMMED_SEGMENT_COUNT: usize = 32;
 
@@ -38,6 +40,14 @@ pub(super) fn compute_window_end(storage: &Storage, times: &Times) -> Timestamp 
     Timestamp((times.shard_time.0 | mask).saturating_add(1))
 }
 
+/// Returns the size from which a merge that starts with `segment` is final. It grows with the
+/// history, so that a long history has fewer entries in the manifest.
+fn compute_final_size(segment: &Segment, config: &StoreConfig) -> u64 {
+    let min_bytes = config.final_segment_size_bytes;
+    (segment.extent.history_bytes / FINAL_SIZE_DIVISOR)
+        .clamp(min_bytes, min_bytes.saturating_mul(MAX_FINAL_SIZE_FACTOR))
+}
+
 /// Returns the oldest group of segments to merge, and the stage of the result. No segment that is
 /// flushed later is sealed before `flushed_time`.
 pub(super) fn select_merge(
@@ -55,7 +65,8 @@ pub(super) fn select_merge(
         let (start, mut size_bytes) = (range.start, 0);
         let last = range.into_iter().find(|&index| {
             size_bytes += segments[index].raw_bytes;
-            index + 1 - start == max_count || size_bytes >= 2 * config.final_segment_size_bytes
+            index + 1 - start == max_count
+                || size_bytes >= 2 * compute_final_size(&segments[start], config)
         })?;
         Some((start..last + 1, size_bytes))
     };
@@ -65,7 +76,7 @@ pub(super) fn select_merge(
             if let Some((group, size_bytes)) = find_full_prefix(run.clone(), config.merge_fan_in) {
                 return Some(match segments[run.start].stage {
                     Stage::Mergeable { level, .. }
-                        if size_bytes < config.final_segment_size_bytes =>
+                        if size_bytes < compute_final_size(&segments[run.start], config) =>
                     {
                         (group, Stage::Mergeable { level: level + 1, window_end })
                     }
@@ -104,9 +115,10 @@ fn split_runs<K: PartialEq>(
 
 /// Returns the segments to replace with a new base segment.
 pub(super) fn select_trim<'a>(segments: &'a [Segment], times: &Times) -> Option<&'a [Segment]> {
-    let is_expired = |segment: &&Segment| {
-        segment.extent.sealed_at < times.horizon_start
-            && !matches!(segment.stage, Stage::Mergeable { .. })
+    // A trim does not wait for merges, which a full disk postpones.
+    let is_expired = |segment: &&Segment| match segment.stage {
+        Stage::Mergeable { window_end, .. } => window_end <= times.horizon_start,
+        _ => segment.extent.sealed_at < times.horizon_start,
     };
     let prefix =
         &segments[..segments.iter().take(MAX_TRIMMED_SEGMENT_COUNT).take_while(is_expired).count()];

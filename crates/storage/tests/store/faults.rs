@@ -8,7 +8,7 @@ use tailfold_storage::{StorageError, fs::FileSystem};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    LONG_HORIZON,
+    LONG_HORIZON, SHORT_HORIZON,
     check::check_replica,
     create_history,
     replica::{DIRECTORY, Replica},
@@ -179,4 +179,14 @@ fn decodes_mutated_manifests_without_panicking() {
         let is_unsupported = matches!(result, Err(StorageError::UnsupportedVersion { .. }));
         prop_assert_eq!(is_unsupported, (8..12).contains(&index));
     });
+}
+
+#[test]
+fn trims_unmerged_segments_on_a_nearly_full_disk() {
+    let (mut model, mut replica) = create_history(SHORT_HORIZON, 300, Replica::new(None));
+    replica.disk.set_capacity_bytes(Some(replica.disk.get_used_bytes() + (24 << 10)));
+    model.append_seal(10 * SHORT_HORIZON);
+    replica.follow_log(&model);
+    assert_eq!(replica.list_files("segment").len(), 1);
+    check_replica(&replica, &model).unwrap();
 }

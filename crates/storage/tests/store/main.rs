@@ -10,12 +10,12 @@ use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tailfold_protocol::{InputOffset, Timestamp, WorkloadIndex, records::InputRecord};
-use tailfold_storage::{Query, ReadResult, StorageError};
+use tailfold_storage::{Query, ReadResult, Storage, StorageError, StoreConfig};
 
 use crate::{
     check::{check_replica, check_takeover, count_snapshots},
     model::{KEY_LIFETIME, Model, create_checkpoint},
-    replica::{MemoryArchive, Replica},
+    replica::{MemoryArchive, Replica, create_config},
 };
 
 const LONG_HORIZON: Duration = Duration::from_secs(400 * 24 * 60 * 60);
@@ -204,4 +204,26 @@ fn transfers_only_the_files_that_the_receiver_lacks() {
     follower.run_until_idle();
     follower.reopen().unwrap();
     check_replica(&follower, &model).unwrap();
+}
+
+#[test]
+fn grows_final_segments_with_the_history() {
+    let config =
+        StoreConfig { seal_size_bytes: 1024, final_segment_size_bytes: 256, ..create_config() };
+    let mut replica = Replica::with_storage(move |disk| Storage::new(config.clone(), disk));
+    let (mut offsets, mut segment_counts) = (0.., vec![0]);
+    for _ in 0..8 {
+        for offset in offsets.by_ref().take(200) {
+            let record = InputRecord {
+                offset: InputOffset(offset),
+                timestamp: Timestamp(1),
+                data: &[7; 1000],
+            };
+            replica.store.append_input(WorkloadIndex(0), &record);
+            replica.store.seal(create_checkpoint(offset + 1));
+        }
+        replica.run_until_idle();
+        segment_counts.push(replica.list_files("segment").len());
+    }
+    assert!(2 * (segment_counts[8] - segment_counts[7]) < segment_counts[1], "{segment_counts:?}");
 }
