@@ -60,6 +60,12 @@ define_fault_kinds! {
     MembershipChange,
 }
 
+impl FaultKind {
+    fn can_destroy_data(self) -> bool {
+        matches!(self, Self::OldImage | Self::EmptiedDisk | Self::BitFlip)
+    }
+}
+
 enum Repair {
     Start(NodeId),
     Resume(NodeId),
@@ -149,6 +155,12 @@ impl Simulation {
             self.faults.next_fault_at = Some(now + gap);
             self.faults.armed_at = scheduler.random.random_bool(0.5).then_some(now + gap * 3 / 4);
             let kind = scheduler.draw_item(&self.profile.fault_kinds);
+            // A replica that is rejoining has no vote, so it counts toward the failed minority.
+            let is_reliable = |node| !self.faults.unreliable_nodes.contains(&node);
+            if kind.can_destroy_data() && self.world.monitor.list_rejoining_nodes().any(is_reliable)
+            {
+                return Ok(());
+            }
             for node in &self.faults.unreliable_nodes {
                 if self.profile.fault_kinds.contains(&FaultKind::OldImage)
                     && self.world.scheduler.random.random()

@@ -1,6 +1,7 @@
 //! Runs a range of simulation seeds in parallel.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     num::NonZeroUsize,
     panic,
@@ -42,7 +43,21 @@ struct Totals {
     counts: BTreeMap<String, u64>,
 }
 
+thread_local! {
+    static RUNNING_SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// A release build aborts after a panic, so the panic message itself must name the seed.
+fn install_panic_hook() {
+    let default_hook = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        eprintln!("seed {} panicked", RUNNING_SEED.get());
+        default_hook(info);
+    }));
+}
+
 fn run_catching_panics(seed: u64) -> Result<RunSummary, Violation> {
+    RUNNING_SEED.set(seed);
     panic::catch_unwind(|| run_seed(seed)).unwrap_or_else(|payload| {
         let message = payload
             .downcast_ref::<String>()
@@ -57,6 +72,7 @@ fn run_catching_panics(seed: u64) -> Result<RunSummary, Violation> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    install_panic_hook();
     if let Some(level) = arguments.log {
         let subscriber =
             tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr);

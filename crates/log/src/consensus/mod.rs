@@ -176,16 +176,24 @@ impl RaftNode {
         self.get_log().count_bytes_after(self.get_applied_index())
     }
 
+    /// Reports uncommitted entries only if a commit can have counted on them. A learner's could
+    /// set a floor that no voter reaches.
     pub fn build_summary(&self) -> ReplicaSummary {
+        let last_position = self.get_log().get_last_position();
+        let mut may_have_counted = self.is_voter();
         let mut voters = self.list_voter_nodes();
         let unapplied = self.get_log().list_entries_after(self.get_applied_index());
         for entry in unapplied.filter(|entry| entry.kind == EntryKind::Membership) {
             let membership = decode_value::<Membership>(&entry.data).unwrap_or_default();
             voters.extend(membership.voters.iter().map(|voter| voter.get_node()));
+            may_have_counted |= membership.voters.contains(&self.get_replica_id())
+                && membership.version.index < last_position.index;
         }
+        let index = self.get_commit_index();
+        let committed = self.get_log().get_term(index).map(|term| LogPosition { term, index });
         ReplicaSummary {
             term: self.get_term(),
-            last_position: self.get_log().get_last_position(),
+            last_position: committed.filter(|_| !may_have_counted).unwrap_or(last_position),
             version: self.membership.version,
             voters,
         }

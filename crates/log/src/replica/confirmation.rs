@@ -64,6 +64,10 @@ pub struct Comparison {
 impl Comparison {
     fn merge_summary(&mut self, node: NodeId, summary: ReplicaSummary) {
         self.replied.insert(node);
+        // If every peer has its data and none has the marked entry, that entry was never committed.
+        if summary == ReplicaSummary::default() {
+            self.floor = self.floor.max(self.marked_position);
+        }
         self.highest_term = self.highest_term.max(summary.term);
         self.floor = self.floor.max(summary.last_position);
         if summary.version > self.version {
@@ -100,6 +104,14 @@ impl Replica {
         matches!(self.confirmation, Confirmation::Comparing(_))
     }
 
+    /// Includes a proposed generation, which some peers may have recorded already.
+    pub(super) fn get_highest_generation(&self) -> u64 {
+        match &self.confirmation {
+            Confirmation::Comparing(comparison) => comparison.generation,
+            _ => self.generation,
+        }
+    }
+
     /// Returns the mark that must be stored before this replica's next acknowledgement or vote.
     pub fn get_mark(&self) -> Option<Mark> {
         self.durable_mark.filter(|_| self.is_confirmed())
@@ -125,12 +137,17 @@ impl Replica {
             // Without a membership there is nobody to compare with, and no data to keep.
             self.rejoin_as(generate_replica_id(lane));
         } else {
-            let floor = mark.map(|mark| mark.last_position).unwrap_or_default();
-            self.start_comparison(lane, self.generation + 1, floor);
+            let marked_position = mark.map(|mark| mark.last_position).unwrap_or_default();
+            self.start_comparison(lane, self.generation + 1, marked_position);
         }
     }
 
-    fn start_comparison(&mut self, lane: &mut LaneState, generation: u64, floor: LogPosition) {
+    fn start_comparison(
+        &mut self,
+        lane: &mut LaneState,
+        generation: u64,
+        marked_position: LogPosition,
+    ) {
         self.raft.step_down();
         let mut comparison = Box::new(Comparison {
             nonce: lane.random.random(),
@@ -139,8 +156,8 @@ impl Replica {
             required: BTreeSet::new(),
             replied: BTreeSet::new(),
             highest_term: Term(0),
-            marked_position: floor,
-            floor,
+            marked_position,
+            floor: LogPosition::default(),
             start_tick: self.tick_count,
             rejoin_id: generate_replica_id(lane),
         });
@@ -159,7 +176,7 @@ impl Replica {
             Confirmation::CatchingUp { comparison, .. } if is_due => {
                 if comparison.list_missing_nodes().next().is_none() {
                     comparison.replied.clear();
-                    comparison.floor = comparison.marked_position;
+                    comparison.floor = LogPosition::default();
                     comparison.merge_summary(lane.get_node_id(), self.raft.build_summary());
                 }
                 comparison
@@ -231,7 +248,7 @@ impl Replica {
         replica: ReplicaId,
         generation: u64,
     ) {
-        let (is_superseded, floor) = match &self.confirmation {
+        let (is_superseded, marked_position) = match &self.confirmation {
             Confirmation::Comparing(it) => (generation >= it.generation, it.marked_position),
             Confirmation::CatchingUp { comparison, .. } => {
                 (generation > self.generation, comparison.marked_position)
@@ -240,7 +257,7 @@ impl Replica {
         };
         if is_superseded && replica == self.raft.get_replica_id() {
             tracing::info!(group = %self.group, generation, "a peer knows a later generation");
-            self.start_comparison(lane, generation + 1, floor);
+            self.start_comparison(lane, generation + 1, marked_position);
         }
     }
 

@@ -46,7 +46,13 @@ impl Replica {
             // The peers must know this before the transfer, or they would reverse it.
             lane.cut_off_until = lane.now.monotonic + CUT_OFF_DURATION;
         }
-        if !self.raft.can_propose() {
+        if !self.checkpoints.can_apply()
+            && !self.raft.is_transferring_leadership()
+            && let Some(successor) = self.list_successors(lane).first()
+        {
+            tracing::info!(group = %self.group, %successor, "transferring leadership from a damaged replica");
+            self.raft.transfer_leadership(*successor);
+        } else if !self.raft.can_propose() {
             self.leadership.slow_disk_ticks = 0;
         } else if let Some((successor, reason)) = self.select_successor(lane) {
             tracing::info!(group = %self.group, %successor, reason, "transferring leadership");

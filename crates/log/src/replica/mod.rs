@@ -38,7 +38,7 @@ pub use self::{
 };
 use crate::{
     consensus::{Candidacy, OutgoingMessage, RaftNode, VotingState},
-    lane::{DurableWrite, LaneState, Mark},
+    lane::{DurableWrite, LaneState, Mark, TICKS_PER_SECOND},
     service::Service,
 };
 
@@ -160,6 +160,14 @@ impl Replica {
         self.is_confirmed() && self.checkpoints.can_apply() && !lane.is_stopping()
     }
 
+    /// A replica that cannot apply entries can still hold the only log that wins an election. After
+    /// a long time without a leader it campaigns, replicates that log and hands over.
+    fn must_share_log(&self, lane: &LaneState) -> bool {
+        let leaderless_ticks =
+            self.raft.get_leaderless_ticks().map_or(self.tick_count, |it| it as u64);
+        self.is_confirmed() && !lane.is_stopping() && leaderless_ticks >= 2 * TICKS_PER_SECOND
+    }
+
     pub fn tick(&mut self, lane: &mut LaneState) {
         self.tick_count += 1;
         if self.is_backlogged(lane) {
@@ -171,6 +179,7 @@ impl Replica {
         self.tick_checkpoints(lane);
         let preferred_leader = lane.get_placement(self.group).first();
         let candidacy = match self.can_campaign(lane) {
+            false if self.must_share_log(lane) => Candidacy::Normal,
             false => Candidacy::Barred,
             true if preferred_leader == Some(&lane.get_node_id()) => Candidacy::Preferred,
             true => Candidacy::Normal,
@@ -237,7 +246,7 @@ impl Replica {
             voting,
             commit_index: self.raft.get_commit_index(),
             last_index: mark.last_position.index,
-            generation: self.generation,
+            generation: self.get_highest_generation(),
             write_sequence: mark.write_sequence,
             is_comparing: self.is_comparing(),
             peer_generations: self.peer_generations.clone(),

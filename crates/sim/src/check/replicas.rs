@@ -3,11 +3,13 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use tailfold_protocol::{
-    GroupId, LogIndex, Term,
+    GroupId, LogIndex, NodeId, Term,
     agent::{AgentMessage, FeedItem},
+    codec::decode_value,
     message::Message,
     replication::{
-        GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
+        EntryKind, GroupMessage, LogPosition, Membership, RaftBody, RaftMessage, ReplicaId,
+        ReplicationMessage,
     },
 };
 use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
@@ -20,6 +22,8 @@ use crate::world::DATA_DIRECTORY;
 pub struct ReplicaMonitor {
     /// The commits and refusals of steps that agents have been told of.
     pub step_verdict_count: u64,
+    /// Nodes that are exchanging their replica id, and the entry that ends the exchange.
+    rejoins: BTreeMap<(GroupId, NodeId), LogIndex>,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
     entry_hashes: BTreeMap<(GroupId, LogPosition), u64>,
     committed_terms: BTreeMap<(GroupId, LogIndex), Term>,
@@ -33,6 +37,27 @@ impl ReplicaMonitor {
             .range((group, Term(0))..=(group, Term(u64::MAX)))
             .next_back()
             .map(|(_, leader)| *leader)
+    }
+
+    /// Returns the nodes that have given up a vote and do not have their new one yet.
+    pub fn list_rejoining_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.rejoins.keys().map(|(_, node)| *node)
+    }
+
+    fn observe_membership(&mut self, group: GroupId, membership: &Membership) {
+        let is_voting =
+            |node: NodeId| membership.voters.iter().any(|voter| voter.get_node() == node);
+        let is_learning =
+            |node: NodeId| membership.learners.iter().any(|learner| learner.get_node() == node);
+        for node in
+            membership.list_members().map(ReplicaId::get_node).filter(|node| is_voting(*node))
+        {
+            if is_learning(node) {
+                self.rejoins.insert((group, node), LogIndex(u64::MAX));
+            } else if let Some(end_index) = self.rejoins.get_mut(&(group, node)) {
+                *end_index = membership.version.index;
+            }
+        }
     }
 
     pub fn count_elections(&self) -> usize {
@@ -86,7 +111,14 @@ impl ReplicaMonitor {
             let is_same = *self.entry_hashes.entry((group, position)).or_insert(hash) == hash;
             ensure!(is_same, ReplicaAgreement, "group {group} has two entries at {position:?}");
             positions.push(position);
+            if entry.kind == EntryKind::Membership {
+                self.observe_membership(
+                    group,
+                    &decode_value(&entry.data).expect("a membership decodes"),
+                );
+            }
         }
+        self.rejoins.retain(|(other, _), end_index| *other != group || *end_index > *commit_index);
         for LogPosition { term, index } in
             positions.into_iter().filter(|position| position.index <= *commit_index)
         {

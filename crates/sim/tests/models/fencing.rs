@@ -215,7 +215,7 @@ impl Model for FencingModel {
                 state.messages.insert(Message::Step { expected, next: *position, outputs });
             }
             Action::SendSnapshot(agent) => {
-                drop(state.messages.insert(Message::Snapshot(state.agents[agent].position)))
+                state.messages.insert(Message::Snapshot(state.agents[agent].position));
             }
             Action::Restore(agent) => {
                 state.agents[agent] = Agent { position: state.snapshot, boundary: state.boundary }
@@ -226,7 +226,7 @@ impl Model for FencingModel {
                     (8 * position.chain + CORRUPTION_SYMBOL, true);
             }
             Action::Deliver(message) => self.deliver_message(&mut state, message),
-            Action::Lose(message) => drop(state.messages.remove(&message)),
+            Action::Lose(message) => state.messages.retain(|pending| *pending != message),
         }
         // The agents are interchangeable.
         state.agents.sort();

@@ -2,7 +2,6 @@
 
 mod fencing;
 mod restart;
-mod restart_checks;
 
 use std::{fmt::Debug, hash::Hash};
 

@@ -49,4 +49,10 @@ pub trait File: Send + Sync {
     /// After a failure the file's durable content is undefined, and a retry proves nothing.
     fn sync(&self) -> io::Result<()>;
     fn get_size_bytes(&self) -> io::Result<u64>;
+
+    /// Reserves the space of a new file without writing it. It reads as zeros. Fails with
+    /// `Unsupported` where the file system cannot do so.
+    fn allocate_space(&self, _size_bytes: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }

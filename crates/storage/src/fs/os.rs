@@ -102,6 +102,10 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    fn allocate_space(&self, size_bytes: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), 0, size_bytes)?)
+    }
+
     fn get_size_bytes(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

@@ -161,6 +161,13 @@ impl Index {
         self.files.values().map(|retained| retained.file.size_bytes).sum()
     }
 
+    /// Returns the mean frame size in the last full file, or 0 if none is retained.
+    pub fn get_mean_frame_bytes(&self) -> u64 {
+        let mut files = self.files.iter().rev();
+        let pair = files.next().zip(files.next());
+        pair.map_or(0, |((end, _), (start, file))| file.written_bytes / (end - start))
+    }
+
     pub fn get_spare_bytes(&self) -> u64 {
         self.spares.iter().map(|spare| spare.size_bytes).sum()
     }

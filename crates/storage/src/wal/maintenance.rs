@@ -22,6 +22,10 @@ use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
 /// Small enough that a commit never queues behind much of it in the device.
 const PREWRITE_CHUNK_BYTES: u64 = 256 << 10;
 
+/// From this mean frame size a new file is allocated and not zeroed. Zeros would double the write
+/// volume just when the disk is busiest, and save little on such frames; see `journal/wal.md`.
+const MIN_FRAME_BYTES_WITHOUT_ZEROS: u64 = 128 << 10;
+
 /// The number of spare files that make up the reserve.
 const RESERVE_FILE_COUNT: usize = 2;
 
@@ -112,7 +116,10 @@ fn apply_pool_change(
     let size_bytes = [size_bytes, config.min_file_size_bytes]
         .into_iter()
         .find(|size| 2 * size <= available_bytes);
-    let file = match size_bytes.map(|size_bytes| prewrite_file(file_system, &path, size_bytes)) {
+    let needs_zeros = shared.index.lock().get_mean_frame_bytes() < MIN_FRAME_BYTES_WITHOUT_ZEROS;
+    let file = match size_bytes
+        .map(|size_bytes| create_spare_file(file_system, &path, size_bytes, needs_zeros))
+    {
         Some(Err(error))
             if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
         {
@@ -131,20 +138,24 @@ fn apply_pool_change(
     Ok(())
 }
 
-/// Creates a durable file of zeros. A later write into it changes no file system metadata.
-pub(super) fn prewrite_file(
+/// Creates a durable file. A write over written zeros changes no file system metadata, so it is
+/// faster than the first write into allocated space.
+pub(super) fn create_spare_file(
     file_system: &dyn FileSystem,
     path: &Path,
     size_bytes: u64,
+    needs_zeros: bool,
 ) -> io::Result<WalFile> {
     let size_bytes = size_bytes.next_multiple_of(BLOCK_SIZE_BYTES as u64);
     let file = file_system.create_file(path, WriteMode::Direct)?;
-    let zeros = AlignedBuffer::new_zeroed(size_bytes.min(PREWRITE_CHUNK_BYTES) as usize);
-    for offset in (0..size_bytes).step_by(PREWRITE_CHUNK_BYTES as usize) {
-        file.write_all_at(
-            &zeros[..(size_bytes - offset).min(PREWRITE_CHUNK_BYTES) as usize],
-            offset,
-        )?;
+    if needs_zeros || file.allocate_space(size_bytes).is_err() {
+        let zeros = AlignedBuffer::new_zeroed(size_bytes.min(PREWRITE_CHUNK_BYTES) as usize);
+        for offset in (0..size_bytes).step_by(PREWRITE_CHUNK_BYTES as usize) {
+            file.write_all_at(
+                &zeros[..(size_bytes - offset).min(PREWRITE_CHUNK_BYTES) as usize],
+                offset,
+            )?;
+        }
     }
     file.sync()?;
     file_system.sync_directory(path.parent().expect("a WAL file lies in the WAL directory"))?;

@@ -15,7 +15,7 @@ use super::{
     commit::Committer,
     frame::{Frame, Header, decode_frames},
     index::{Index, RetainedFile, WalFile},
-    maintenance::{Schedule, prewrite_file},
+    maintenance::{Schedule, create_spare_file},
 };
 use crate::fs::{BLOCK_SIZE_BYTES, FileSystem, WriteMode};
 
@@ -186,7 +186,7 @@ pub(super) fn recover_wal(
     let mut next_file_number = file_numbers.map(|(number, _)| number + 1).max().unwrap_or(0);
     if next_file_number == 0 {
         let path = get_file_path(directory, 0);
-        let file = prewrite_file(&*file_system, &path, config.min_file_size_bytes);
+        let file = create_spare_file(&*file_system, &path, config.min_file_size_bytes, true);
         index.add_spare(file.map_err(attach_path(&path))?);
         next_file_number = 1;
     }
