@@ -28,9 +28,11 @@ fn measure_cpu<T>(operation: impl FnOnce() -> T) -> (T, Duration) {
     (operation(), read_clock() - start)
 }
 
+/// Counts a shared page once.
 fn read_resident_bytes() -> usize {
-    let statistics = std::fs::read_to_string("/proc/self/statm").unwrap();
-    statistics.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
+    let statistics = std::fs::read_to_string("/proc/self/smaps_rollup").unwrap();
+    let mut words = statistics.split_whitespace().skip_while(|word| *word != "Pss:");
+    words.nth(1).unwrap().parse::<usize>().unwrap() << 10
 }
 
 fn apply_data(workload: &mut Workload, data: &[u8], outputs: &mut Vec<u8>) -> InputOutcome {

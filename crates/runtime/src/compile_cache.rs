@@ -45,12 +45,7 @@ impl CompileCache {
         Self { directory }
     }
 
-    pub fn load_or_compile(
-        &self,
-        engine: &Engine,
-        hash: Digest,
-        bytes: &[u8],
-    ) -> wasmtime::Result<Module> {
+    pub fn load_or_compile(&self, engine: &Engine, bytes: &[u8]) -> wasmtime::Result<Module> {
         let log_failure = |error: io::Error| {
             tracing::warn!(%error, directory = ?self.directory, "cannot use the compile cache");
         };
@@ -58,6 +53,8 @@ impl CompileCache {
             log_failure(error);
             return Module::from_binary(engine, bytes);
         }
+        // The key covers the compiled bytes, which are not those of the stored module.
+        let hash = Digest::from_content(bytes);
         let mut engine_hasher = DefaultHasher::new();
         engine.precompile_compatibility_hash().hash(&mut engine_hasher);
         let path = self.directory.join(format!("{hash}-{:016x}.cwasm", engine_hasher.finish()));

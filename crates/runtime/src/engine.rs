@@ -18,6 +18,7 @@ use crate::{
     ModuleError, Program, RuntimeError,
     call::{HostState, create_linker},
     compile_cache::{self, CompileCache},
+    data_image::DataImage,
     instance::{CompiledModule, Instance},
     instrument::instrument_module,
     memory::SlabCreator,
@@ -177,11 +178,12 @@ impl Runtime {
             return Ok(module.clone());
         }
         let engine = self.0.linker.engine();
+        let (code, data_image) = DataImage::extract_from(bytes);
         let module = match &self.0.disk_cache {
-            Some(cache) => cache.load_or_compile(engine, hash, bytes)?,
-            None => Module::from_binary(engine, bytes)?,
+            Some(cache) => cache.load_or_compile(engine, &code)?,
+            None => Module::from_binary(engine, &code)?,
         };
-        let module = CompiledModule::new(self.0.linker.instantiate_pre(&module)?);
+        let module = CompiledModule::new(self.0.linker.instantiate_pre(&module)?, data_image);
         Ok(cell.insert(Arc::new(module)).clone())
     }
 

@@ -1,16 +1,18 @@
 //! One Wasmtime instance of an instrumented module: calls, rollback and access to its state.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc, Val};
 
 use crate::{
     PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
     call::{Budget, Call, Fault, HostState},
+    data_image::DataImage,
     instrument::{Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, MEMORY_EXPORT},
     memory::{self, SharedSize},
     native_stack::run_on_guest_stack,
     prefetch::WorkingSet,
+    region::discard_pages,
 };
 
 type Dispatcher = TypedFunc<(u32, u32, u64, i64, i64, u32, u32), (i64, u32)>;
@@ -19,13 +21,18 @@ type Dispatcher = TypedFunc<(u32, u32, u64, i64, i64, u32, u32), (i64, u32)>;
 pub struct CompiledModule {
     template: InstancePre<HostState>,
     global_names: Vec<String>,
+    data_image: Arc<DataImage>,
 }
 
 impl CompiledModule {
-    pub fn new(template: InstancePre<HostState>) -> Self {
+    pub fn new(template: InstancePre<HostState>, data_image: DataImage) -> Self {
         let names = template.module().exports().map(|export| export.name());
         let global_names = names.filter(|name| name.starts_with(GLOBAL_EXPORT_PREFIX));
-        Self { global_names: global_names.map(String::from).collect(), template }
+        Self {
+            global_names: global_names.map(String::from).collect(),
+            template,
+            data_image: data_image.into(),
+        }
     }
 
     pub fn has_entry(&self, entry: Entry) -> bool {
@@ -58,7 +65,10 @@ impl Instance {
     pub fn new(module: &CompiledModule, budget: Budget) -> Result<Self, RuntimeError> {
         let mut store = Store::new(module.template.module().engine(), HostState::default());
         store.limiter(|state| state);
-        let instance = module.template.instantiate(&mut store).map_err(|error| {
+        let (instance, shared_size) = memory::create_with_image(&module.data_image, || {
+            module.template.instantiate(&mut store)
+        });
+        let instance = instance.map_err(|error| {
             match error.downcast_ref().copied().and_then(Fault::from_trap) {
                 Some(fault) => RuntimeError::StartFailed(fault.to_string()),
                 None => error.into(),
@@ -66,7 +76,7 @@ impl Instance {
         })?;
         let (memory, shared_size) = instance
             .get_memory(&mut store, MEMORY_EXPORT)
-            .zip(memory::take_created_size())
+            .zip(shared_size)
             .ok_or_else(|| create_export_error(MEMORY_EXPORT))?;
         store.data_mut().memory = Some(memory);
         let memory_bytes = memory.data_size(&store);
@@ -173,7 +183,7 @@ impl Instance {
         }
         let original_bytes = call.undo_log.get_original_memory_bytes();
         if memory.len() > original_bytes {
-            memory::discard_pages(&mut memory[original_bytes..]);
+            discard_pages(&mut memory[original_bytes..]);
             // Growth by zero pages makes Wasmtime publish the lowered size to compiled code.
             self.shared_size.store(original_bytes, Relaxed);
             self.grow_memory(0)?;

@@ -13,6 +13,7 @@
 mod call;
 mod chain;
 mod compile_cache;
+mod data_image;
 mod engine;
 mod error;
 mod instance;
@@ -21,6 +22,7 @@ mod memory;
 mod native_stack;
 mod prefetch;
 mod program;
+mod region;
 mod snapshot;
 mod undo;
 mod workload;

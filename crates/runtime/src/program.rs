@@ -11,7 +11,7 @@ use crate::{
     ModuleError, PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
     call::Budget,
     instance::{CompiledModule, Instance},
-    memory::is_zero_page,
+    region::is_zero_page,
 };
 
 /// A query or a migration may read the whole state, so it gets this much gas for each byte of

@@ -18,7 +18,7 @@ use std::{
     sync::{Mutex, OnceLock},
 };
 
-use crate::{PAGE_BYTES, RuntimeError, memory::Region};
+use crate::{PAGE_BYTES, RuntimeError, region::Region};
 
 pub const SLOT_BYTES: usize = 64 << 10;
 /// A power of two, so that instrumented code tests one bit of the cursor.

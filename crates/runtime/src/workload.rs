@@ -45,12 +45,12 @@ pub struct ReplayCost {
 impl ReplayCost {
     /// Estimates the CPU time of a replay, with coefficients from `benches/fold.rs`.
     pub fn estimate_duration(&self) -> Duration {
-        Duration::from_nanos(self.input_count * 120 + self.input_bytes * 2 / 3 + self.gas / 8)
+        Duration::from_nanos(self.input_count * 150 + self.input_bytes * 2 / 3 + self.gas / 5)
     }
 }
 
 /// A rejection unwinds the guest and copies pages, which takes as long as this much gas.
-const ROLLBACK_GAS: u64 = 16_000;
+const ROLLBACK_GAS: u64 = 10_000;
 
 /// One workload's instance and position.
 pub struct Workload {

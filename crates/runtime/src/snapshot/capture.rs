@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use tailfold_protocol::step::Position;
 
 use super::format::{CapturedSnapshot, Header, PAGES_PER_CHUNK, PageGroup};
-use crate::{PAGE_BYTES, Program, instance::Instance, memory::is_zero_page, undo::UndoLog};
+use crate::{PAGE_BYTES, Program, instance::Instance, region::is_zero_page, undo::UndoLog};
 
 pub struct Capture {
     snapshot: CapturedSnapshot,

@@ -1,0 +1,225 @@
+//! Address ranges for linear memories, without guard pages.
+//!
+//! Linux limits a process to about 65,000 mappings. Small memories therefore share slabs, and only
+//! a memory above the largest slot size has a mapping of its own. Compiled code checks bounds
+//! explicitly.
+//!
+//! # Invariants
+//!
+//! - Data images use at most the mappings that `vm.max_map_count` leaves above a reserve.
+//! - A new region is zero, and so is every byte of a memory's region past its current size.
+
+use std::{
+    ffi::c_void,
+    fs::{self, File},
+    ops::Range,
+    ptr::null_mut,
+    sync::{
+        LazyLock, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use rustix::mm::{self, Advice, MapFlags, MremapFlags, ProtFlags};
+
+use crate::{PAGE_BYTES, RuntimeError, data_image::DataImage};
+
+const SLOT_SIZES_BYTES: [usize; 2] = [256 << 10, 2 << 20];
+const SLAB_BYTES: usize = 64 << 20;
+const PROTECTION: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
+const MAP_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
+
+/// The addresses of the free slots of each size. Slabs are never unmapped.
+static FREE_SLOTS: [Mutex<Vec<usize>>; SLOT_SIZES_BYTES.len()] =
+    [const { Mutex::new(Vec::new()) }; _];
+
+const RESERVED_MAPPING_COUNT: usize = 25_000;
+
+/// The number of further regions that may map a data image. Each adds two mappings.
+static IMAGE_PERMITS: LazyLock<AtomicUsize> = LazyLock::new(|| {
+    let limit = fs::read_to_string("/proc/sys/vm/max_map_count").unwrap_or_default();
+    (limit.trim().parse().unwrap_or(0usize).saturating_sub(RESERVED_MAPPING_COUNT) / 2).into()
+});
+
+fn create_allocation_error(size_bytes: usize, error: rustix::io::Errno) -> RuntimeError {
+    RuntimeError::Host(format!("cannot allocate guest memory: size_bytes={size_bytes}: {error}"))
+}
+
+/// # Safety
+///
+/// With `MapFlags::FIXED`, the caller must own the range at `pointer`, and nothing may borrow it.
+unsafe fn map_zero_pages(
+    pointer: *mut c_void,
+    size_bytes: usize,
+    flags: MapFlags,
+) -> rustix::io::Result<usize> {
+    // SAFETY: by the caller's guarantee the mapping aliases nothing. The advice changes no content.
+    unsafe {
+        let pointer = mm::mmap_anonymous(pointer, size_bytes, PROTECTION, flags)?;
+        // Guests touch few pages, which huge pages would inflate. A kernel without them fails this.
+        let _ = mm::madvise(pointer, size_bytes, Advice::LinuxNoHugepage);
+        Ok(pointer as usize)
+    }
+}
+
+fn map_anonymous(size_bytes: usize) -> Result<usize, RuntimeError> {
+    // SAFETY: the kernel chooses the address.
+    unsafe { map_zero_pages(null_mut(), size_bytes, MAP_FLAGS) }
+        .map_err(|error| create_allocation_error(size_bytes, error))
+}
+
+/// Zeroes `bytes`, which is a whole number of WebAssembly pages of a region, and frees its RAM.
+pub fn discard_pages(bytes: &mut [u8]) {
+    // SAFETY: the range is exclusively borrowed, private and anonymous, so it reads as zero after.
+    let result =
+        unsafe { mm::madvise(bytes.as_mut_ptr().cast(), bytes.len(), Advice::LinuxDontNeed) };
+    if result.is_err() {
+        bytes.fill(0);
+    }
+}
+
+pub fn is_zero_page(page: &[u8]) -> bool {
+    static ZERO_PAGE: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+    page == ZERO_PAGE
+}
+
+/// A slab slot or a dedicated mapping.
+pub struct Region {
+    address: usize,
+    capacity_bytes: usize,
+    /// The part of a slot that maps a data image.
+    image_range: Option<Range<usize>>,
+}
+
+impl Region {
+    pub fn allocate(size_bytes: usize) -> Result<Self, RuntimeError> {
+        let Some(class) = Self::find_slot_class(size_bytes) else {
+            let capacity_bytes = size_bytes.next_power_of_two();
+            return Ok(Self {
+                address: map_anonymous(capacity_bytes)?,
+                capacity_bytes,
+                image_range: None,
+            });
+        };
+        let capacity_bytes = SLOT_SIZES_BYTES[class];
+        let mut free_slots = FREE_SLOTS[class].lock().expect("no panic holds the lock");
+        if free_slots.is_empty() {
+            let slab = map_anonymous(SLAB_BYTES)?;
+            // The kernel rejoins the parts of a mapping only if it was written before an image split it.
+            // SAFETY: the slab is new and writable.
+            unsafe { (slab as *mut u8).write_volatile(0) };
+            free_slots.extend((slab..slab + SLAB_BYTES).step_by(capacity_bytes).rev());
+        }
+        Ok(Self {
+            address: free_slots.pop().expect("a slab has slots"),
+            capacity_bytes,
+            image_range: None,
+        })
+    }
+
+    /// Writes `image` to a new region, by mapping it if the region is a slot and a permit remains.
+    pub fn load_image(&mut self, image: &DataImage) -> Result<(), RuntimeError> {
+        let acquire_permit =
+            || IMAGE_PERMITS.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok();
+        match image.get_file() {
+            Some((file, range))
+                if Self::find_slot_class(self.capacity_bytes).is_some() && acquire_permit() =>
+            {
+                self.image_range = Some(range.clone());
+                self.replace_mapping(range, Some(file))
+                    .map_err(|error| create_allocation_error(range.len(), error))
+            }
+            _ => {
+                image.copy_to(self.as_mut_slice());
+                Ok(())
+            }
+        }
+    }
+
+    /// Maps `file`, or else zero pages, over `range` of the region.
+    fn replace_mapping(
+        &mut self,
+        range: &Range<usize>,
+        file: Option<&File>,
+    ) -> rustix::io::Result<()> {
+        let pointer = self.as_mut_slice()[range.clone()].as_mut_ptr().cast();
+        let flags = MAP_FLAGS | MapFlags::FIXED;
+        // SAFETY: the region owns the range and nothing borrows it. The file never changes.
+        unsafe {
+            match file {
+                Some(file) => mm::mmap(pointer, range.len(), PROTECTION, flags, file, 0).map(drop),
+                None => map_zero_pages(pointer, range.len(), flags).map(drop),
+            }
+        }
+    }
+
+    fn find_slot_class(size_bytes: usize) -> Option<usize> {
+        SLOT_SIZES_BYTES.iter().position(|&slot_bytes| size_bytes <= slot_bytes)
+    }
+
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.capacity_bytes
+    }
+
+    pub fn as_ptr(&self) -> *mut u8 {
+        self.address as *mut u8
+    }
+
+    fn as_mut_slice(&mut self) -> &mut [u8] {
+        // SAFETY: the region owns this mapped range.
+        unsafe { std::slice::from_raw_parts_mut(self.as_ptr(), self.capacity_bytes) }
+    }
+
+    /// Raises the capacity to at least `size_bytes`, preserving the first `used_bytes`.
+    pub fn reserve(&mut self, size_bytes: usize, used_bytes: usize) -> Result<(), RuntimeError> {
+        if size_bytes <= self.capacity_bytes {
+            return Ok(());
+        }
+        if Self::find_slot_class(self.capacity_bytes).is_none() {
+            let capacity_bytes = size_bytes.next_power_of_two();
+            // SAFETY: the region owns the whole mapping, and Wasmtime reloads its address.
+            let pointer = unsafe {
+                mm::mremap(
+                    self.as_ptr().cast(),
+                    self.capacity_bytes,
+                    capacity_bytes,
+                    MremapFlags::MAYMOVE,
+                )
+            };
+            self.address =
+                pointer.map_err(|error| create_allocation_error(size_bytes, error))? as usize;
+            self.capacity_bytes = capacity_bytes;
+            return Ok(());
+        }
+        let mut larger = Self::allocate(size_bytes)?;
+        let source_pages = self.as_mut_slice()[..used_bytes].chunks_exact(PAGE_BYTES);
+        for (source, target) in source_pages.zip(larger.as_mut_slice().chunks_exact_mut(PAGE_BYTES))
+        {
+            if !is_zero_page(source) {
+                target.copy_from_slice(source);
+            }
+        }
+        *self = larger;
+        Ok(())
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        if let Some(class) = Self::find_slot_class(self.capacity_bytes) {
+            if let Some(range) = self.image_range.take() {
+                if let Err(error) = self.replace_mapping(&range, None) {
+                    return tracing::warn!(%error, "cannot unmap a data image; its slot is not reused");
+                }
+                IMAGE_PERMITS.fetch_add(1, Relaxed);
+            }
+            discard_pages(self.as_mut_slice());
+            FREE_SLOTS[class].lock().expect("no panic holds the lock").push(self.address);
+            return;
+        }
+        // SAFETY: the region owns the whole mapping, and nothing borrows it.
+        if let Err(error) = unsafe { mm::munmap(self.as_ptr().cast(), self.capacity_bytes) } {
+            tracing::warn!(%error, size_bytes = self.capacity_bytes, "cannot unmap guest memory");
+        }
+    }
+}
