@@ -4,6 +4,7 @@ mod config;
 mod data_directory;
 mod encoding;
 mod error;
+mod host;
 mod node_state;
 mod open;
 mod run;

@@ -1,11 +1,6 @@
 //! Runs a log node on real disks and sockets, with one thread per lane.
 
-use std::{
-    fs::{DirBuilder, File, TryLockError},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use tailfold_protocol::Role;
 use tailfold_storage::{
@@ -18,50 +13,17 @@ use tailfold_transport::{
 };
 
 use super::{
-    LogConfig, NodeError, Resources, data_directory::WAL_DIRECTORY, open_lanes,
-    write_bootstrap_marker,
+    LogConfig, NodeError, Resources,
+    data_directory::WAL_DIRECTORY,
+    host::{create_private_directory, lock_directory, prepare_mark_directory},
+    open_lanes, write_bootstrap_marker,
 };
 use crate::lane::Lane;
-
-const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Prepares the data directory of one of a new cluster's initial log nodes.
 pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
     create_private_directory(&config.data_dir)?;
     write_bootstrap_marker(&OsFileSystem, &config.data_dir)
-}
-
-fn create_private_directory(path: &Path) -> Result<(), NodeError> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    result.map_err(NodeError::map_io("create", path))
-}
-
-/// Locks the directory until the process exits, because jobs can outlive the lanes.
-fn lock_data_directory(path: &Path) -> Result<(), NodeError> {
-    create_private_directory(path)?;
-    let directory = File::open(path).map_err(NodeError::map_io("open", path))?;
-    directory.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => NodeError::DirectoryLocked { path: path.into() },
-        TryLockError::Error(cause) => NodeError::map_io("lock", path)(cause),
-    })?;
-    std::mem::forget(directory);
-    Ok(())
-}
-
-/// Returns the directory of the node's marks. Its name includes the boot id, so that marks do not
-/// outlive a reboot even if the file system does.
-fn prepare_mark_directory(config: &NodeConfig) -> Result<PathBuf, NodeError> {
-    let user_id = rustix::process::geteuid().as_raw();
-    let root = Path::new(SHARED_MEMORY_DIRECTORY).join(format!("tailfold-{user_id}"));
-    create_private_directory(&root)?;
-    let metadata = root.symlink_metadata().map_err(NodeError::map_io("read", &root))?;
-    if !metadata.is_dir() || metadata.uid() != user_id {
-        return Err(NodeError::ForeignMarkDirectory { path: root, user_id });
-    }
-    let boot_id = std::fs::read_to_string(BOOT_ID_PATH)
-        .map_err(NodeError::map_io("read", Path::new(BOOT_ID_PATH)))?;
-    Ok(root.join(format!("{}-{}-{}", config.cluster_id, config.id, boot_id.trim())))
 }
 
 fn create_storage(config: &NodeConfig) -> Result<Storage, NodeError> {
@@ -79,7 +41,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     if config.id.role != Role::Log {
         return Err(NodeError::WrongRole(config.id));
     }
-    lock_data_directory(&config.data_dir)?;
+    lock_directory(&config.data_dir)?;
     let log_config = LogConfig {
         node: config.id,
         cluster_id: config.cluster_id.clone(),

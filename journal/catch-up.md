@@ -1,0 +1,53 @@
+# Catch-up, and what a log node keeps in memory
+
+## Problem
+
+A follower that freezes for 20 s at 250,000 inputs/s misses about five million inputs and their steps.
+The leader must not stall or grow without bound meanwhile, and the follower must catch up without
+delaying heartbeats.
+
+## Options
+
+1. **Read old entries back from the WAL.** The follower applies every entry, the WAL must be kept for
+   the slowest follower, and a read error on the leader becomes a replication problem. It was written
+   in the WAL and removed before its first use.
+2. **Send a checkpoint as a Raft snapshot.** One message holds the whole state, on the connection that
+   carries heartbeats. Not built.
+3. **A bounded tail in memory, then the checkpoint's missing files.** All replicas seal at the same
+   indexes, so the follower fetches only the compressed segments that it lacks, and applies none of
+   their entries. Chosen. The same transfer repairs a damaged file.
+
+With option 3, in `tailfold bench --rate 250000 --agents 12 --fault freeze-log-leader` on a machine
+that was also running other builds, the resumed node installed 11 checkpoints in the 1.9 s between
+its resumption and the end of the run. The longest stall of the run, 511 ms, was the failover.
+
+## Wrong guesses
+
+- *A replica needs only the last few megabytes of applied entries, because the leader can always seal
+  a newer checkpoint.* The simulator found the deadlock: committing the seal entry needs a majority,
+  and the majority is what is waiting for the checkpoint. Replicas now keep every entry after their
+  durable checkpoint, which costs about one seal of memory per shard.
+- *A follower may refuse appends once it holds too many unapplied bytes.* If they are uncommitted,
+  their commit can depend on the refused append. Only committed entries count now.
+- *A seal entry always releases the WAL.* A group without a majority cannot commit one, and its few
+  entries pinned the WAL that all groups share: it reached 24 MB in 60 s in a scenario that limits
+  it to 1 or 4 MiB. Such a group now rewrites its entries at the WAL's end. The first version of that
+  test passed without the fix, because its own deployment caused a seal.
+- *One transfer per lane is enough.* The copy of a whole replica would hold up every short catch-up on
+  its lane. A lane runs four, under one rate limit.
+
+## Idle cost
+
+Heartbeats of all groups share one frame per peer and lane, and a node has links only to the nodes that
+share a group with it and to the metadata replicas. With eight shards per node, 12 agents and no load
+(`tailfold bench --rate 0 --workloads 1000 --agents 12 --log-nodes N --shards 8N`; single runs on a
+busy machine):
+
+| Log nodes | Cores per log node | Private memory per log node |
+|---|---|---|
+| 3 | 0.055 | 34 MiB |
+| 9 | 0.041 | 32 MiB |
+| 24 | 0.052 | 33 MiB |
+
+The metadata replicas hear from every log node twice a second and receive one report per shard per
+second. That, and sending the whole map at each change, is what grows with the cluster.
