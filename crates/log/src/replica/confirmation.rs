@@ -248,6 +248,9 @@ impl Replica {
         replica: ReplicaId,
         generation: u64,
     ) {
+        if replica != self.raft.get_replica_id() {
+            return self.learn_peer_generation(replica, generation);
+        }
         let (is_superseded, marked_position) = match &self.confirmation {
             Confirmation::Comparing(it) => (generation >= it.generation, it.marked_position),
             Confirmation::CatchingUp { comparison, .. } => {
@@ -255,9 +258,32 @@ impl Replica {
             }
             Confirmation::Confirmed => (generation > self.generation, LogPosition::default()),
         };
-        if is_superseded && replica == self.raft.get_replica_id() {
+        if is_superseded {
             tracing::info!(group = %self.group, generation, "a peer knows a later generation");
             self.start_comparison(lane, generation + 1, marked_position);
+        }
+    }
+
+    /// A candidate that was removed from the group takes no part in a comparison, so it can hold a
+    /// vote that its voter has forgotten. Each of its majorities includes a peer that knows the
+    /// voter's new generation, and that peer reports it ahead of its own vote.
+    fn report_peer_generations(&self, lane: &mut LaneState, candidate: ReplicaId) {
+        for &(replica, generation, _) in
+            self.peer_generations.0.iter().filter(|it| it.0 != candidate)
+        {
+            let message = GroupMessage::Fenced { replica, generation };
+            lane.writes.defer_message(candidate.get_node(), self.group, message);
+        }
+    }
+
+    fn learn_peer_generation(&mut self, replica: ReplicaId, generation: u64) {
+        if generation > self.peer_generations.get_record(replica).0
+            && self.raft.get_membership().has_member(replica)
+        {
+            self.record_generation(replica, generation, None);
+            if !self.raft.is_leader() {
+                self.raft.step_down();
+            }
         }
     }
 
@@ -315,6 +341,9 @@ impl Replica {
             return false;
         } else if generation > recorded_generation {
             self.record_generation(message.from, generation, None);
+        }
+        if matches!(message.body, RaftBody::Vote { .. }) {
+            self.report_peer_generations(lane, message.from);
         }
         match (&self.confirmation, &message.body) {
             // Only a leader that has added the new id sends to it.

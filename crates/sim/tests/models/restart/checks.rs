@@ -43,7 +43,9 @@ fn holds_for_five_replicas_with_a_move_to_another_host_and_back() {
 #[test]
 #[ignore = "explores many millions of states"]
 fn holds_across_the_replacement_of_a_voter() {
-    assert_correct(RestartModel { max_membership_changes: 2, ..MEMBERSHIP_CHANGES });
+    let model = RestartModel { max_membership_changes: 2, ..MEMBERSHIP_CHANGES };
+    assert_refuted(RestartModel { defect: Some(Defect::KeepForgottenVotes), ..model });
+    assert_correct(model);
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub enum Defect {
     KeepVotes,
     VoteBelowFloor,
     IgnoreGenerations,
+    /// A voter does not tell a candidate the generations of the other voters.
+    KeepForgottenVotes,
     /// A write during a comparison makes the disk look as new as the mark.
     TrustWritesDuringComparison,
 }

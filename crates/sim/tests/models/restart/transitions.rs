@@ -60,7 +60,17 @@ impl RestartModel {
         if !self.admit_message(state, voter, candidate) {
             return;
         }
+        let reported_generations = state.nodes[voter].disk.peer_generations;
         let node = &mut state.nodes[candidate];
+        for (peer, generation) in reported_generations.into_iter().enumerate() {
+            let is_new = peer != candidate && generation > node.disk.peer_generations[peer];
+            if is_new
+                && matches!(node.role, Role::Candidate { .. })
+                && !self.has_defect(Defect::KeepForgottenVotes)
+            {
+                (node.disk.peer_generations[peer], node.role) = (generation, Role::Follower);
+            }
+        }
         let Role::Candidate { votes } = &mut node.role else { return };
         *votes |= 1 << voter;
         if is_majority(*votes, node.disk.get_voters()) {
