@@ -4,6 +4,8 @@
 //! sockets and threads, and the simulator with virtual ones. A state machine reads no clock, draws
 //! randomness only from a seed, and never depends on the iteration order of a randomly keyed map.
 
+use std::time::Duration;
+
 use crate::{ConnectionId, LaneId, MonotonicTime, NodeId, Now, message::Message};
 
 /// The destination of an outbound connection.
@@ -57,6 +59,12 @@ pub trait StateMachine {
     fn begin_shutdown(&mut self, now: Now);
 
     fn is_stopped(&self) -> bool;
+
+    /// Lets the driver read from peers other than log nodes only at multiples of this interval, so
+    /// that their messages cause no wake-ups. Zero asks for every message at once.
+    fn get_read_interval(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Selects the threads for a job, so that a long job never delays a more urgent class.

@@ -40,9 +40,9 @@ impl fmt::Display for Timestamp {
 pub struct MonotonicTime(pub u64);
 
 impl MonotonicTime {
-    /// Returns the first multiple of `interval` that is not before `self`; `self` if it is zero.
-    pub fn round_up(self, interval: Duration) -> Self {
-        Self(self.0.next_multiple_of(to_micros(interval).max(1)))
+    /// Returns the first multiple of `interval` that is after `self`.
+    pub fn get_next_multiple(self, interval: Duration) -> Self {
+        Self((self.0 + 1).next_multiple_of(to_micros(interval).max(1)))
     }
 
     /// Returns zero if `earlier` is later than `self`.

@@ -54,6 +54,8 @@ pub(crate) struct Connection {
     /// Whether epoll reports the socket when it is writable.
     pub(crate) awaits_writability: bool,
     pub(crate) is_flush_scheduled: bool,
+    /// Whether the socket is in the deferrable epoll set instead of the main one.
+    pub(crate) is_deferrable: bool,
     tls: TlsSession,
     decoder: FrameDecoder,
     /// The start of an incomplete TLS record or handshake message.
@@ -97,6 +99,7 @@ impl Connection {
             socket: None,
             awaits_writability: false,
             is_flush_scheduled: false,
+            is_deferrable: false,
             tls,
             decoder: FrameDecoder::default(),
             partial_record: Vec::new(),

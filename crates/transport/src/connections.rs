@@ -14,7 +14,7 @@ use std::{
 
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tailfold_protocol::{
-    ConnectionId, MonotonicTime,
+    ConnectionId, MonotonicTime, Role,
     machine::{Event, JobClass, Network, Target},
     message::Message,
 };
@@ -34,6 +34,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Connections {
     pub(crate) epoll: OwnedFd,
+    /// Holds the established connections to peers other than log nodes.
+    pub(crate) deferrable_epoll: OwnedFd,
     /// Events that the state machine has not received.
     pub(crate) events: VecDeque<Event>,
     endpoint: Endpoint,
@@ -47,9 +49,15 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
-    pub(crate) fn new(endpoint: Endpoint, handle: LoopHandle, epoll: OwnedFd) -> Self {
+    pub(crate) fn new(
+        endpoint: Endpoint,
+        handle: LoopHandle,
+        epoll: OwnedFd,
+        deferrable_epoll: OwnedFd,
+    ) -> Self {
         Self {
             epoll,
+            deferrable_epoll,
             events: VecDeque::new(),
             credentials: endpoint.get_credentials(),
             endpoint,
@@ -129,6 +137,14 @@ impl Connections {
                 if !was_established {
                     let is_inbound = connection.is_inbound;
                     self.events.push_back(Event::Connected { connection: id, peer, is_inbound });
+                    if peer.role != Role::Log && result.is_ok() {
+                        result = move_to_deferrable_set(
+                            &self.epoll,
+                            &self.deferrable_epoll,
+                            id,
+                            connection,
+                        );
+                    }
                 }
                 self.events.extend(messages.map(|message| Event::Message {
                     connection: id,
@@ -187,7 +203,8 @@ impl Connections {
         let _ = connection.write_queue(&mut self.scratch);
         // A child process between fork and exec shares the socket and would keep it registered.
         if let Some(socket) = &connection.socket {
-            let _ = epoll::delete(&self.epoll, socket);
+            let epoll = if connection.is_deferrable { &self.deferrable_epoll } else { &self.epoll };
+            let _ = epoll::delete(epoll, socket);
         }
         Some(connection)
     }
@@ -203,11 +220,27 @@ impl Connections {
         if std::mem::replace(&mut connection.awaits_writability, is_blocked) != is_blocked
             && let Some(socket) = &connection.socket
         {
-            let flags = if is_blocked { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
-            epoll::modify(&self.epoll, socket, EventData::new_u64(id.0), flags)?;
+            let epoll = if connection.is_deferrable { &self.deferrable_epoll } else { &self.epoll };
+            epoll::modify(epoll, socket, EventData::new_u64(id.0), select_flags(connection))?;
         }
         Ok(())
     }
+}
+
+fn select_flags(connection: &Connection) -> EventFlags {
+    if connection.awaits_writability { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN }
+}
+
+fn move_to_deferrable_set(
+    epoll: &OwnedFd,
+    deferrable_epoll: &OwnedFd,
+    id: ConnectionId,
+    connection: &mut Connection,
+) -> Result<(), ConnectionError> {
+    let socket = connection.socket.as_ref().expect("an established connection has a socket");
+    epoll::delete(epoll, socket)?;
+    connection.is_deferrable = true;
+    Ok(epoll::add(deferrable_epoll, socket, EventData::new_u64(id.0), select_flags(connection))?)
 }
 
 fn schedule_flush(flushes: &mut Vec<ConnectionId>, id: ConnectionId, connection: &mut Connection) {

@@ -3,8 +3,12 @@
 //! An iteration is one `epoll_pwait2`, one `recv` for each readable connection, one `poll` of the
 //! state machine and one `send` for each connection with queued messages. The wait has a timeout
 //! in microseconds, so no timer is armed.
+//!
+//! Connections to agents, gateways and clients are in a second epoll set. That set is a member of
+//! the main one, except while the state machine has a read interval. Then it is read at multiples
+//! of the interval, which spares each sender the wake-up of this thread.
 
-use std::{net::SocketAddr, task::Waker, time::Duration};
+use std::{net::SocketAddr, os::fd::OwnedFd, task::Waker, time::Duration};
 
 use rustix::{
     buffer::spare_capacity,
@@ -27,6 +31,9 @@ use crate::{
 
 /// Connection ids start at 1.
 const WAKER_TOKEN: u64 = 0;
+const DEFERRABLE_SET_TOKEN: u64 = LISTENER_TOKEN - 1;
+/// Bounds the reads of each deferrable connection in one read interval.
+const MAX_DEFERRED_ROUNDS: usize = 8;
 const MAX_EVENTS_PER_ITERATION: usize = 256;
 /// The period of the checks for connection timeouts and changed certificates.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +44,8 @@ pub struct EventLoop {
     connections: Connections,
     handle: LoopHandle,
     clock: Clock,
+    /// The next read of the deferrable set, unless that set wakes the loop itself.
+    next_deferred_read: Option<MonotonicTime>,
     pub(crate) listener: Option<Listener>,
 }
 
@@ -46,8 +55,21 @@ impl EventLoop {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let flags = EventFlags::IN | EventFlags::ET;
         epoll::add(&epoll, handle.get_eventfd(), EventData::new_u64(WAKER_TOKEN), flags)?;
-        let connections = Connections::new(endpoint, handle.clone(), epoll);
-        Ok(Self { connections, handle, clock: Clock::from_environment(), listener: None })
+        let deferrable_epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(
+            &epoll,
+            &deferrable_epoll,
+            EventData::new_u64(DEFERRABLE_SET_TOKEN),
+            EventFlags::IN,
+        )?;
+        let connections = Connections::new(endpoint, handle.clone(), epoll, deferrable_epoll);
+        Ok(Self {
+            connections,
+            handle,
+            clock: Clock::from_environment(),
+            listener: None,
+            next_deferred_read: None,
+        })
     }
 
     pub fn get_handle(&self) -> LoopHandle {
@@ -66,7 +88,7 @@ impl EventLoop {
 
     /// Runs `machine` on the calling thread until it is stopped, and closes its connections.
     pub fn run(mut self, machine: &mut dyn StateMachine) -> Result<(), TransportError> {
-        let mut ready_events = Vec::with_capacity(MAX_EVENTS_PER_ITERATION);
+        let mut ready_events = Vec::<epoll::Event>::with_capacity(MAX_EVENTS_PER_ITERATION);
         let mut next_check = MonotonicTime::default();
         let mut shutdown_deadline = None;
         loop {
@@ -76,11 +98,23 @@ impl EventLoop {
                 }
             }
             let mut now = self.clock.read_time();
-            if !ready_events.is_empty() {
+            let started_at = now.monotonic;
+            let is_deferred_read_due =
+                self.next_deferred_read.is_some_and(|time| started_at >= time);
+            let round_count =
+                match ready_events.iter().any(|it| it.data.u64() == DEFERRABLE_SET_TOKEN) {
+                    _ if is_deferred_read_due => MAX_DEFERRED_ROUNDS,
+                    is_ready => usize::from(is_ready),
+                };
+            if !ready_events.is_empty() || round_count > 0 {
                 for event in ready_events.drain(..) {
                     self.handle_readiness(event, now, machine);
                 }
-                now = self.clock.read_time();
+                self.read_deferrable_set(round_count, &mut ready_events, now, machine)?;
+                // `poll` must not see a new interval before the messages for it are read.
+                if is_deferred_read_due || self.next_deferred_read.is_none() {
+                    now = self.clock.read_time();
+                }
             }
             if now.monotonic >= next_check {
                 next_check = now.monotonic + CHECK_INTERVAL;
@@ -103,14 +137,16 @@ impl EventLoop {
                 tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the graceful stop timed out");
                 return Ok(());
             }
-            let deadline = deadline.map_or(next_check, |deadline| deadline.min(next_check));
+            self.schedule_deferred_read(started_at, machine.get_read_interval())?;
+            let deadlines = deadline.into_iter().chain(self.next_deferred_read);
+            let deadline = deadlines.fold(next_check, Ord::min);
             self.wait_for_readiness(deadline, &mut ready_events)?;
         }
     }
 
     fn handle_readiness(&mut self, event: epoll::Event, now: Now, machine: &mut dyn StateMachine) {
         match (event.data.u64(), &mut self.listener) {
-            (WAKER_TOKEN, _) => {}
+            (WAKER_TOKEN | DEFERRABLE_SET_TOKEN, _) => {}
             (token @ LISTENER_TOKEN.., Some(listener)) => {
                 listener.handle_readiness(&self.connections.epoll, token, now.monotonic);
             }
@@ -119,6 +155,41 @@ impl EventLoop {
                 self.deliver_events(now, machine);
             }
         }
+    }
+
+    fn read_deferrable_set(
+        &mut self,
+        max_round_count: usize,
+        ready_events: &mut Vec<epoll::Event>,
+        now: Now,
+        machine: &mut dyn StateMachine,
+    ) -> Result<(), TransportError> {
+        for _ in 0..max_round_count {
+            wait_for_events(&self.connections.deferrable_epoll, ready_events, Duration::ZERO)?;
+            if ready_events.is_empty() {
+                break;
+            }
+            for event in ready_events.drain(..) {
+                self.handle_readiness(event, now, machine);
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule_deferred_read(
+        &mut self,
+        now: MonotonicTime,
+        interval: Duration,
+    ) -> Result<(), TransportError> {
+        let next_read = (!interval.is_zero()).then(|| now.get_next_multiple(interval));
+        let previous_read = std::mem::replace(&mut self.next_deferred_read, next_read);
+        if previous_read.is_some() == next_read.is_some() {
+            return Ok(());
+        }
+        let flags = if next_read.is_some() { EventFlags::empty() } else { EventFlags::IN };
+        let Connections { epoll, deferrable_epoll, .. } = &self.connections;
+        epoll::modify(epoll, deferrable_epoll, EventData::new_u64(DEFERRABLE_SET_TOKEN), flags)
+            .map_err(TransportError::map_system("epoll_ctl"))
     }
 
     fn deliver_events(&mut self, now: Now, machine: &mut dyn StateMachine) {
@@ -139,12 +210,18 @@ impl EventLoop {
         if !timeout.is_zero() && !self.handle.begin_blocking() {
             timeout = Duration::ZERO;
         }
-        let timeout = Timespec::try_from(timeout).expect("timeout is at most CHECK_INTERVAL");
-        match epoll::wait(&self.connections.epoll, spare_capacity(ready_events), Some(&timeout)) {
-            Ok(_) | Err(Errno::INTR) => Ok(()),
-            Err(errno) => {
-                Err(TransportError::map_system("epoll_pwait2 (Linux 5.11 or later)")(errno))
-            }
-        }
+        wait_for_events(&self.connections.epoll, ready_events, timeout)
+    }
+}
+
+fn wait_for_events(
+    epoll: &OwnedFd,
+    ready_events: &mut Vec<epoll::Event>,
+    timeout: Duration,
+) -> Result<(), TransportError> {
+    let timeout = Timespec::try_from(timeout).expect("timeout is at most CHECK_INTERVAL");
+    match epoll::wait(epoll, spare_capacity(ready_events), Some(&timeout)) {
+        Ok(_) | Err(Errno::INTR) => Ok(()),
+        Err(errno) => Err(TransportError::map_system("epoll_pwait2 (Linux 5.11 or later)")(errno)),
     }
 }

@@ -45,9 +45,6 @@ pub struct DispatchConfig {
     pub lease_timeout_ms: u64,
     /// The number of agents that a shard uses when the cluster has few.
     pub min_agents_per_shard: usize,
-    /// After a flush to N agents, the next flush waits for N times this interval.
-    pub frame_interval_us: u64,
-    pub max_flush_interval_us: u64,
     /// The unacknowledged bytes per agent above which inputs are skipped.
     pub window_bytes: u64,
     /// The age at which a snapshot with later inputs is replaced regardless of replay cost. A
@@ -62,8 +59,6 @@ impl Default for DispatchConfig {
             hedge_timeout_ms: 100,
             lease_timeout_ms: 2000,
             min_agents_per_shard: 3,
-            frame_interval_us: 250,
-            max_flush_interval_us: 3000,
             window_bytes: 4 << 20,
             max_snapshot_age_ms: 60 * 60 * 1000,
         }
@@ -77,10 +72,5 @@ impl DispatchConfig {
 
     pub(super) fn get_lease_timeout(&self) -> Duration {
         Duration::from_millis(self.lease_timeout_ms)
-    }
-
-    pub(super) fn compute_flush_interval(&self, frame_count: u64) -> Duration {
-        let interval_us = self.frame_interval_us.saturating_mul(frame_count);
-        Duration::from_micros(interval_us.min(self.max_flush_interval_us))
     }
 }

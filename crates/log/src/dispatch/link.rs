@@ -145,20 +145,13 @@ impl Channel {
     }
 
     /// Returns when the outbox should be sent, given the shard's next regular flush.
-    pub fn schedule_flush(
-        &mut self,
-        now: MonotonicTime,
-        next_flush_at: MonotonicTime,
-    ) -> Option<MonotonicTime> {
+    pub fn schedule_flush(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
         if self.outbox.is_empty() {
             None
         } else if self.urgency > Urgency::Piggyback {
-            Some(next_flush_at)
+            Some(now)
         } else {
-            Some(
-                next_flush_at
-                    .max(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY)),
-            )
+            Some(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY))
         }
     }
 

@@ -92,7 +92,6 @@ pub struct Dispatcher {
     dormancy_scanner: DormancyScanner,
     history_reader: HistoryReader,
     proposed_placement: Placement,
-    next_flush_at: MonotonicTime,
     next_tick_at: MonotonicTime,
     /// No agent can need attention before this time, unless a message resets it.
     next_check_at: MonotonicTime,
@@ -122,7 +121,6 @@ impl Dispatcher {
             dormancy_scanner: DormancyScanner::default(),
             history_reader: HistoryReader::default(),
             proposed_placement: state.placement.clone(),
-            next_flush_at: now,
             next_tick_at: now,
             next_check_at: now,
             outage_since: None,
@@ -247,22 +245,19 @@ impl Dispatcher {
     }
 
     /// Sends the outboxes that are due, and returns the time of the next one.
-    ///
-    /// A frame costs far more than an input, so the interval grows with the number of frames in
-    /// a flush. At low load the interval has passed before the next input arrives.
     fn flush_links(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let roster = &mut self.router.roster;
         let (hedge_timeout, limit_bytes) =
             (roster.config.get_hedge_timeout(), roster.config.window_bytes / 2);
-        let (mut frame_count, mut deadline) = (0, None);
+        let (mut has_flushed, mut deadline) = (false, None);
         let (mut has_responsive_agent, mut has_full_window) = (false, false);
         for link in &mut roster.links {
             let channel = &mut link.channel;
-            match channel.schedule_flush(now, self.next_flush_at) {
+            match channel.schedule_flush(now) {
                 Some(flush_at) if flush_at <= now => {
                     channel.flush_outbox(context);
-                    frame_count += 1;
+                    has_flushed = true;
                 }
                 flush_at => deadline = select_earliest(deadline, flush_at),
             }
@@ -270,8 +265,7 @@ impl Dispatcher {
             has_full_window |= channel.get_unacknowledged_bytes() > limit_bytes
                 && now < link.health.renewed_at + hedge_timeout;
         }
-        if frame_count > 0 {
-            self.next_flush_at = now + roster.config.compute_flush_interval(frame_count);
+        if has_flushed {
             let first_stage = hedge_timeout - get_confirmation_delay(&roster.config);
             self.next_check_at = self.next_check_at.min(now + first_stage);
         }

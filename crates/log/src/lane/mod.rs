@@ -252,6 +252,10 @@ impl StateMachine for Lane {
         self.next_tick_at = now.monotonic;
     }
 
+    fn get_read_interval(&self) -> Duration {
+        self.state.cadence.get_interval()
+    }
+
     fn is_stopped(&self) -> bool {
         self.is_stopped
     }

@@ -85,8 +85,8 @@ pub struct Proposals {
     snapshots: CommandQueue,
     proposed_waiters: VecDeque<Waiter>,
     unapplied_entry_sizes: VecDeque<usize>,
-    /// The time at which the queued commands are proposed.
-    due_at: Option<MonotonicTime>,
+    /// The next multiple of the proposal interval.
+    due_at: MonotonicTime,
 }
 
 impl Proposals {
@@ -140,6 +140,9 @@ impl Proposals {
         admits_appends: bool,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
+        let interval = context.consensus.get_proposal_interval();
+        let is_due = interval.is_zero() || now >= self.due_at;
+        self.due_at = now.get_next_multiple(interval);
         loop {
             let append_bytes = if admits_appends { self.appends.size_bytes } else { 0 };
             let due_bytes = self.get_queued_agent_bytes() + append_bytes;
@@ -151,11 +154,8 @@ impl Proposals {
                 let is_blocked = self.get_queued_agent_bytes() + self.appends.size_bytes > 0;
                 return is_blocked.then(|| now + RETRY_INTERVAL);
             }
-            let interval = context.consensus.get_proposal_interval();
-            let due_at = *self.due_at.get_or_insert_with(|| now.round_up(interval));
-            let is_full = due_bytes >= APPEND_BUDGET_BYTES;
-            if now < due_at && !is_full {
-                return Some(due_at);
+            if !is_due && due_bytes < APPEND_BUDGET_BYTES {
+                return Some(self.due_at);
             }
             let time = context.consensus.get_majority_time(context.now);
             let Some(time) = time.filter(|_| context.consensus.can_propose()) else {
@@ -163,7 +163,6 @@ impl Proposals {
             };
             let entry = self.build_entry(time, admits_appends);
             self.unapplied_entry_sizes.push_back(entry.len());
-            self.due_at = None;
             context.consensus.propose_entry(entry.into());
         }
     }
