@@ -17,8 +17,8 @@ if [[ "$method" != cargo ]]; then
 fi
 
 if [[ "$method" != archive ]]; then
-    # The shared target directory saves compiling the dependencies again.
+    # In the checkout's target directory, cargo would reuse the working tree's build.
     cargo install --locked --git "file://$repository" --rev "$(git -C "$repository" rev-parse HEAD)" \
-        --root "$test_directory" --target-dir "${CARGO_TARGET_DIR:-$repository/target}" tailfold
+        --root "$test_directory" --target-dir "$test_directory/target" tailfold
     (cd "$test_directory" && bin/tailfold demo)
 fi
