@@ -184,9 +184,40 @@ fn decodes_mutated_manifests_without_panicking() {
 #[test]
 fn trims_unmerged_segments_on_a_nearly_full_disk() {
     let (mut model, mut replica) = create_history(SHORT_HORIZON, 300, Replica::new(None));
-    replica.disk.set_capacity_bytes(Some(replica.disk.get_used_bytes() + (24 << 10)));
     model.append_seal(10 * SHORT_HORIZON);
-    replica.follow_log(&model);
+    replica.apply_log(&model);
+    for _ in 0..300 {
+        // Less than any merge requires.
+        replica.disk.set_capacity_bytes(Some(replica.disk.get_used_bytes() + (15 << 10)));
+        replica.run_job().unwrap();
+    }
     assert_eq!(replica.list_files("segment").len(), 1);
     check_replica(&replica, &model).unwrap();
+}
+
+#[test]
+fn survives_power_loss_at_each_operation_of_a_checkpoint() {
+    let (mut model, mut replica) = create_history(LONG_HORIZON, 100, Replica::new(None));
+    let image = replica.disk.capture_image();
+    model.append_random_entries(10);
+    model.append_seal(Duration::ZERO);
+    for (operation_count, seed) in (0..20).flat_map(|count| (0..48).map(move |seed| (count, seed)))
+    {
+        replica.disk.restore_image(&image);
+        replica.reopen().unwrap();
+        replica.apply_log(&model);
+        replica.disk.halt_after(operation_count);
+        (0..40).all(|_| replica.run_job().is_ok());
+        let durable_index = replica.store.get_durable_index().0;
+        replica.disk.lose_power(seed);
+        replica.reopen().unwrap();
+        assert!(replica.applied_index >= durable_index);
+        assert_eq!(
+            replica.store.get_corruption(),
+            None,
+            "operation_count={operation_count}, seed={seed}"
+        );
+        replica.apply_log(&model);
+        check_replica(&replica, &model).unwrap();
+    }
 }

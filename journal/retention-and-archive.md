@@ -1,0 +1,42 @@
+# Trimming, the archive and repair
+
+## Problem
+
+A dormant merchant's last snapshot can be in any segment. It must neither keep that segment from being
+trimmed, nor make a takeover depend on the archive. Three replicas should store one archive copy.
+
+## Decisions
+
+These alternatives were rejected on paper and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What survives a trim | A base segment with each workload's last expired snapshot and later inputs | Keeping a segment until no workload needs it: one unprocessed input would pin everything after it |
+| What stays local | A stub with the indexes and the blocks that a takeover needs | Indexes in the archive: a search would cost a request for each step |
+| Who uploads | Any replica; the name contains the hash, and each replica verifies before it deletes | The leader: it needs a replicated record and a rule for leader changes |
+| When objects are deleted | A day after the trim; a replica that misses them takes a peer's base segment | Agreement of all replicas: a dead one would block deletion |
+| Repair | The transfer of catch-up, which skips every file with a known hash | A request for one file: the peer may have merged it already |
+
+A stub never shrinks, so it keeps blocks of snapshots that were the latest when it was written. With 10
+million inputs in one shard, archiving cut the local bytes per input from 59 to 16, which includes the
+newest segments. A query's reads had a p99 of 16 ms for any workload and 54 ms for the hottest, from MinIO
+on loopback. A distant object store adds a round trip for each segment that a replay crosses.
+
+## What the tests found
+
+- The cluster test found that dormant workloads were never snapshotted under a short horizon. The scan's
+  next time had been computed from the default horizon, before the configured one reached the shard.
+- A review found that trims waited for merges, which a full disk postpones. Trims now accept unmerged
+  segments.
+
+The model-based tests passed on their first run, so bugs were planted to see that they can fail:
+
+| Planted bug | Caught by |
+|---|---|
+| No fsync of a file | The model with power loss; the failed-sync test |
+| No directory sync after the manifest's rename | The model with power loss |
+| No directory sync before the rename | At first nothing. Now the test that cuts power at each operation |
+| A trim drops chunks uploaded after the last snapshot | The model; the trim and archive tests |
+| A stub omits chunks | The model; the takeover test with the archive down |
+| Block checksums are ignored | The flipped-bit test |
+| A trim waits for merges | At first nothing, as the test's disk was not full enough. Now that test |
