@@ -4,13 +4,16 @@ use raft::{StateRole, eraftpb::MessageType};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::{
     NodeId, Term,
-    replication::{Membership, MembershipVersion, ReplicaId},
+    codec::decode_value,
+    replication::{EntryKind, LogEntry, Membership, MembershipVersion, ReplicaId},
 };
 
 use super::{LEASE_TICKS, RaftNode, wire::encode_replica_id};
 
 /// With 50 ms ticks, an election starts 300 to 500 ms after the leader's last message.
 const ELECTION_SLOT_COUNT: usize = 4;
+
+const LEARNER_CAMPAIGN_TICKS: usize = 40;
 
 /// Whether a replica that is not the leader may start an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +46,7 @@ impl RaftNode {
         }
         // A sole voter wins at once, and a new leader's log must be durable.
         let is_log_durable = self.raft.raft_log.persisted == self.raft.raft_log.last_index();
-        if candidacy != Candidacy::Barred && self.is_voter() && is_log_durable {
+        if candidacy != Candidacy::Barred && self.is_electable() && is_log_durable {
             self.raft.election_elapsed = 0;
             self.step_local_message(MessageType::MsgHup, self.raft.id);
         } else if !is_eager {
@@ -71,6 +74,21 @@ impl RaftNode {
         let followers = || self.membership.voters.iter().filter(|it| it.get_node() != leader);
         let index = followers().position(|voter| *voter == self.get_replica_id())?;
         Some((index + rotation) % followers().count())
+    }
+
+    /// A learner whose log holds its promotion can be the only holder of entries that were counted
+    /// toward a commit. After a long time without a leader it asks the voters to elect it.
+    fn is_electable(&self) -> bool {
+        let own_id = self.get_replica_id();
+        let is_promotion = |entry: &LogEntry| {
+            entry.kind == EntryKind::Membership
+                && decode_value::<Membership>(&entry.data)
+                    .is_ok_and(|it| it.voters.contains(&own_id))
+        };
+        self.is_voter()
+            || (self.leaderless_ticks >= LEARNER_CAMPAIGN_TICKS
+                && self.membership.has_member(own_id)
+                && self.get_log().list_entries_after(self.get_applied_index()).any(is_promotion))
     }
 
     /// Returns the ticks since the last contact with a leader, or `None` if there was none yet.

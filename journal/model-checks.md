@@ -1,0 +1,41 @@
+# Model checks
+
+## Problem
+
+Fencing and the restart rule fail only in long, specific schedules. The simulation samples such schedules; a model
+enumerates all of them within small bounds.
+
+## Results
+
+`cargo test -p tailfold-sim --test models -- --include-ignored --nocapture`
+
+| Model | Bounds | States |
+|---|---|---|
+| Fencing | 2 owners, 3 inputs, 2 messages in flight | 453,553 |
+| Fencing with one memory fault | 1 message in flight | 363,501 |
+| Restart, 3 replicas | 2 terms, 3 restarts | 1,336,351 |
+| Restart, 5 replicas | 2 terms, 1 restart | 1,991,079 |
+| Restart, 3 replicas and a spare | 1 membership change, 1 restart | 1,207,013 |
+| The same (ignored by default) | 2 membership changes, 1 restart | 13,211,149 |
+
+The counts are from before the last change to the restart model, except the one with two membership changes. Every
+configuration has one unreliable disk. Two at once among five replicas are covered only by the simulation.
+
+Fencing with 3 messages in flight, and 5 replicas
+without symmetry reduction, did not finish in 15 s. Sorting the interchangeable nodes, and a bound of 2 messages, brought them into CI.
+
+## What the models found
+
+1. **A write during a comparison.** A replica with an old image starts to compare, and records a peer's generation. That
+   write has a new write sequence and the old generation, so after a crash the surviving mark accepted the disk. This
+   appeared while translating the rule into the model, which then confirmed it. The hard state now says that the replica
+   was comparing. 200 simulation seeds did not catch the bug when it was planted again.
+2. **A removed candidate keeps a forgotten vote.** Node 1 is removed, does not know it, and gets node 0's vote. Node 0
+   returns with an old image, compares with the new membership, which excludes node 1, and votes again in that term. The
+   first counterexample had 21 steps. Now each voter reports the generations that it knows ahead of its vote, and a
+   candidate that learns a new one starts over. Comparing with the previous membership too was rejected, because a dead
+   node that had been replaced would then block every restart after a power loss.
+3. **Shrinking from three running voters to two** gives two leaders with one old disk, because the removed node and the
+   old disk form a majority of the previous membership. The product promotes a replacement before it removes a running
+   voter, and the model now does the same. By the same argument, shrinking from five voters to four is unsafe if two
+   disks are rolled back during that change.

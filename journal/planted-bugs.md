@@ -1,0 +1,29 @@
+# Planted bugs
+
+Each bug was a temporary patch to the product. The table gives the result of simulation seeds 0 to 199 with it.
+
+| Bug | Patch | Failed seeds | Checks that failed | Also caught by |
+|---|---|---|---|---|
+| Acknowledge before fsync | The WAL reports submitted batches as durable | 6 | `ReplicaAgreement` 2, `Liveness` 2, `Durability` 1, `Linearizability` 1 | |
+| Skip the tail condition | A step commits whatever position it expects | 81 | `NodeExit` 71 (the store asserts record order), `Liveness` 7, `Outputs` 3 | Fencing model |
+| Omit the input cursor | The condition ignores `next_input_offset` and `chain_hash` | 17 | `Liveness` 17 | Fencing model |
+| Vote while unconfirmed | Every starting replica trusts its disk | 4 | `ReplicaAgreement` 3, `Durability` 1 | Old-disk scenario, restart model |
+| Skip deduplication after a leader change | A retry that is applied in another term is saved again | 38 | `Deduplication` 38 | |
+| Read from a deposed leader | A read barrier completes without a majority | 11 | `Linearizability` 11 | |
+
+In these runs seed 3 also failed a lower bound on timestamps that was too strict, with or without a patch. It is not
+counted.
+
+## The first attempt missed two
+
+With faults at purely random times, 200 seeds caught neither the early acknowledgement nor the stale read.
+
+- A write is pending for under 3 ms, so a power loss almost never fell between an acknowledgement and its fsync. Now half
+  of the faults follow an acknowledgement at once, and a third of the runs add 10 ms to every write.
+- A resumed leader heard of the new term before it answered a read. Now one fault resumes it cut off from its peers and
+  reads from it at once.
+
+## Patches that are not bugs
+
+Ignoring only `output_tail`, or only `next_input_offset`, failed no seed. `chain_hash` covers every input and output, so
+equal hashes imply equal offsets. The patches above therefore remove the hash too.

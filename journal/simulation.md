@@ -1,0 +1,65 @@
+# Deterministic simulation
+
+## Problem
+
+The restart rule, checkpoint transfer, membership changes and repair interact in ways that a scripted test does not
+reach. Process tests take seconds for one schedule and cannot lose power.
+
+## Choices
+
+- **Production code above the sockets.** The simulator implements `Network`, `Executor` and `FileSystem`, and checks only
+  what clients, the wire and the disks show.
+- **Connections, not datagrams.** Duplication and reordering arise as they do with TCP: a reset reaches the two ends at
+  different times, so an old transmission can arrive after its resend.
+- **A subset of the faults for each seed,** because with all of them on the cluster is rarely up for long enough to
+  reach a deep state.
+- **A last phase with a minority stopped for good.** Healing alone hides a takeover that depends on the archive or on a
+  particular replica.
+- **Cost.** A seed takes about 90 ms of CPU in the dev profile, against a goal of 50 ms. The profile is flat (memmove 6%,
+  the allocator 13%), so it was left alone.
+
+## Faults found in the product
+
+No seed has shown a wrong answer or a lost input. The two safety faults came from the model; see
+[model-checks.md](model-checks.md). The simulation found stalls:
+
+| Rate when found | Fault | Fix |
+|---|---|---|
+| 9% of seeds | A lagging majority needed a checkpoint, whose seal entry could not commit without that majority | The log in memory reaches back to the durable checkpoint |
+| 1 in 600 | Followers with many uncommitted entries refused the entry that would have committed them | Only committed entries count as backlog |
+| 1 in 600 | A comparison's floor was an uncommitted entry whose only holder then lost its disk | Repeat the comparison while there is no leader |
+| 1 in 2,500 | A takeover from a stale instance read inputs from an archive that was down | Fall back to the snapshot |
+| 1 in 2,500 | A fetch waited 5 s on each replica that would never have the checkpoint | A follower refuses at once |
+| 1 in 5,000, then 1 in 40,000 | A peer knew a generation that its replica had proposed and forgotten, and fenced it later | Store the comparison and its generation before sending it |
+| 3 in 40,000 | The floor came from a learner that had an entry before its leader had written it | A learner reports its committed position |
+| 2 in 40,000 | The only log that could win belonged to a replica with a corrupt store | It campaigns after 2 s, replicates and hands over |
+| 1 in 40,000 | A mark named an entry that was never committed, and barred the only log that could win | A mark raises the floor only if a peer has no data |
+| 2 in 30,000 | Only a learner held its own promotion and a later entry | It campaigns after 2 s |
+
+## Limits that the simulation showed
+
+- A replica that rejoins under a new id has no vote until its promotion. With five replicas, a rejoin and two emptied
+  disks at once left a group without a majority. The fault schedule now counts a rejoin as a failure.
+- With one of three nodes unreachable and another's clock behind, the leader takes the earlier of two clocks, and shard
+  time stands still. It never moves forward wrongly. The lower bound on timestamps is checked only in runs where no log
+  node's clock is behind.
+- A start that must create a file is refused on a full disk.
+
+## Faults in the simulator
+
+Each of these first looked like a product fault.
+
+- The reference fold reset the state on a migration to the same module. The runtime rightly keeps it.
+- A failed sync dropped direct writes as it drops dirty pages, which made a healthy WAL look corrupt. Direct writes leave
+  no dirty page. The real fallback for file systems without direct I/O did have this problem, and now drops its cached
+  pages when it opens a file.
+- A frozen process that was killed never refused the connections in its backlog.
+- With a horizon of 1 s, a probe's output was trimmed before a subscriber had noticed a dead connection.
+- The stopped minority was computed from a placement that the controller was still changing.
+
+## Seeds
+
+| Seeds | Code | Result |
+|---|---|---|
+| 10,000 to 49,999 | Before the last five fixes above | 8 stalls, no other violation |
+
