@@ -22,6 +22,8 @@ const MAX_INLINE_RESTORE_CHUNKS: usize = 4;
 const INLINE_RESTORE_NS: u64 = 100_000;
 /// The next inputs are read while fewer bytes than this precede them in the queue.
 const READ_AHEAD_BYTES: usize = 2 << 20;
+/// Buffer space beyond `max_buffered_input_bytes`, for inputs that can be folded next.
+const RESERVE_BYTES: usize = 128 << 20;
 
 /// A restore that waits for chunks or for its module.
 pub(super) struct Restore {
@@ -136,11 +138,14 @@ impl Slot {
                 _ => return Need::Event,
             },
         };
-        // A workload that has no next input may always read, because a full buffer can consist
-        // entirely of inputs that follow gaps.
+        // A workload that has no next input may use the reserve, because a full buffer can
+        // consist entirely of inputs that follow gaps.
         let is_buffer_full = scope.usage.input_bytes >= scope.host.config.max_buffered_input_bytes;
         if scope.fetcher.is_reading_history(self.index) || (is_buffer_full && !is_blocked) {
             return Need::Event;
+        }
+        if scope.usage.input_bytes >= scope.host.config.max_buffered_input_bytes + RESERVE_BYTES {
+            return Need::Retry;
         }
         if !scope.fetcher.has_capacity(self.is_owner()) {
             return Need::Fetch;

@@ -144,7 +144,7 @@ impl Channel {
         total.checked_div(count)
     }
 
-    /// Returns when the outbox should be sent, given the shard's next regular flush.
+    /// Returns when the outbox should be sent.
     pub fn schedule_flush(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
         if self.outbox.is_empty() {
             None
