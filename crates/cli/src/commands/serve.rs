@@ -3,6 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{bail, ensure};
+use libmimalloc_sys::{mi_option_purge_delay, mi_option_set};
 use tailfold_client::{Client, ClientConfig, block_on};
 use tailfold_protocol::Role;
 use tailfold_transport::{NodeConfig, files};
@@ -10,6 +11,9 @@ use tailfold_transport::{NodeConfig, files};
 /// The address and zone that the node last registered, if they were ever edited.
 const REGISTRATION_FILE: &str = "registration.json";
 const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A log node reuses its buffers within seconds. Returning them to the kernel sooner causes page
+/// faults on the lanes.
+const LOG_PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +37,11 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
         tailfold_gateway::install_exporter(&config)?;
     }
     match role {
-        Role::Log => tailfold_log::run_node(config)?,
+        Role::Log => {
+            // SAFETY: the option exists, and the allocator reads it only to schedule purges.
+            unsafe { mi_option_set(mi_option_purge_delay, LOG_PURGE_DELAY_MS) };
+            tailfold_log::run_node(config)?;
+        }
         Role::Agent => tailfold_agent::run_node(config)?,
         Role::Gateway => tailfold_gateway::run_node(config)?,
         Role::Client => bail!("{id} is a client and cannot be run"),

@@ -9,8 +9,8 @@
 use std::time::Duration;
 
 /// The lowest applied rate in bytes per second for each interval in microseconds, descending.
-const INTERVALS: [(u64, u64); 4] =
-    [(48 << 20, 4096), (8 << 20, 2048), (2 << 20, 1024), (512 << 10, 512)];
+const INTERVALS: [(u64, u64); 5] =
+    [(72 << 20, 8192), (48 << 20, 4096), (8 << 20, 2048), (2 << 20, 1024), (512 << 10, 512)];
 
 #[derive(Default)]
 pub struct Cadence {

@@ -60,7 +60,7 @@ impl Default for ReplicationConfig {
             transfer_bytes_per_second: 64 << 20,
             min_available_bytes: 256 << 20,
             seal_interval: Duration::from_secs(60),
-            max_proposal_interval: Duration::from_micros(4096),
+            max_proposal_interval: Duration::from_micros(8192),
             dead_node_timeout: Duration::from_secs(60),
         }
     }

@@ -3,13 +3,14 @@
 //! The result depends only on the entries, so every replica computes the same one. The only error
 //! is a node-local read failure, after which the replica's state must be discarded.
 
+use arrayvec::ArrayVec;
 use tailfold_protocol::{
     Error, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
     codec::{decode_prefix, decode_sequence},
     deployment::MigrationVerdict,
-    records::{AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
+    records::{AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
     shard::{Append, AppendResult},
-    step::{SnapshotPart, Step, StepVerdict},
+    step::{SnapshotPart, Step, StepBatch, StepVerdict},
 };
 use tailfold_storage::{GroupStore, KeyRecord, StorageError};
 
@@ -68,6 +69,8 @@ pub trait ApplyObserver {
 /// A follower observes nothing.
 impl ApplyObserver for () {}
 
+/// Workloads are looked up in groups of this size, so that their cache misses overlap.
+const LOOKUP_GROUP_SIZE: usize = 32;
 const VALIDATED: &str = "entries are checksummed, and the leader validated them before proposing";
 
 impl ShardState {
@@ -87,9 +90,7 @@ impl ShardState {
                 }
                 Command::Append(append) => self.apply_append(&append, store, observer)?,
                 Command::Steps { agent, steps } => {
-                    for step in steps.iter().map_while(Result::ok) {
-                        self.apply_step(agent, &step, store, observer);
-                    }
+                    self.apply_steps(agent, &steps, store, observer);
                 }
                 Command::Snapshot { agent, workload, part } => {
                     self.apply_snapshot_part(agent, workload, part, store, observer);
@@ -134,10 +135,7 @@ impl ShardState {
         let result = match self.producers.check_sequence(append).transpose() {
             Some(retry_or_refusal) => retry_or_refusal,
             None => {
-                let mut outcomes = Vec::new();
-                for record in append.records.iter() {
-                    outcomes.push(self.apply_record(&record.expect(VALIDATED), store, observer)?);
-                }
+                let outcomes = self.apply_records(&append.records, store, observer)?;
                 let result = AppendResult { timestamp: self.time, outcomes };
                 Ok(self.producers.record_result(append, result))
             }
@@ -146,15 +144,38 @@ impl ShardState {
         Ok(())
     }
 
+    fn apply_records(
+        &mut self,
+        batch: &AppendBatch,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<Vec<AppendOutcome>, StorageError> {
+        let mut outcomes = Vec::new();
+        let mut records = batch.iter().map(|record| record.expect(VALIDATED)).peekable();
+        while records.peek().is_some() {
+            let group: ArrayVec<_, LOOKUP_GROUP_SIZE> =
+                records.by_ref().take(LOOKUP_GROUP_SIZE).collect();
+            let indexes: ArrayVec<_, LOOKUP_GROUP_SIZE> =
+                group.iter().map(|record| self.find_workload(record.app, record.key)).collect();
+            self.preload_workloads(indexes.iter().flatten().copied());
+            outcomes.reserve(group.len());
+            for (record, index) in group.iter().zip(indexes) {
+                let index =
+                    index.unwrap_or_else(|| self.find_or_create_workload(record.app, record.key));
+                outcomes.push(self.apply_record(index, record, store, observer)?);
+            }
+        }
+        Ok(outcomes)
+    }
+
     #[inline]
     fn apply_record(
         &mut self,
+        index: WorkloadIndex,
         record: &AppendRecord<'_>,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<AppendOutcome, StorageError> {
-        let index = self.find_workload(record.app, record.key);
-        let index = index.unwrap_or_else(|| self.create_workload(record.app, record.key));
         let deployment = self.get_latest_deployment(record.app);
         let workload = &mut self.workloads[index.0 as usize];
         if !record.idempotency_key.is_empty() {
@@ -177,6 +198,25 @@ impl ShardState {
         self.counters.input_count += 1;
         observer.handle_input(index, workload, &input);
         Ok(AppendOutcome::Saved { offset })
+    }
+
+    /// Ignores the remainder of a malformed batch.
+    fn apply_steps(
+        &mut self,
+        agent: NodeId,
+        batch: &StepBatch,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let mut steps = batch.iter().map_while(Result::ok).peekable();
+        while steps.peek().is_some() {
+            let group: ArrayVec<_, LOOKUP_GROUP_SIZE> =
+                steps.by_ref().take(LOOKUP_GROUP_SIZE).collect();
+            self.preload_workloads(group.iter().map(|step| step.workload));
+            for step in &group {
+                self.apply_step(agent, step, store, observer);
+            }
+        }
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use crate::{request::Requester, service::Context};
 
 /// Each queue contributes up to its budget to an entry, plus one command.
 const STEP_BUDGET_BYTES: usize = 1 << 20;
-const APPEND_BUDGET_BYTES: usize = 512 << 10;
+const APPEND_BUDGET_BYTES: usize = 1 << 20;
 const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
 /// A client's request is refused while its queue is this large.
 const MAX_QUEUED_BYTES: usize = 32 << 20;

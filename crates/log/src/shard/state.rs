@@ -89,8 +89,25 @@ impl ShardState {
         DeploymentId(self.list_deployments(app).len() as u32)
     }
 
+    /// Loads the fields that applying a record reads, in one short loop.
+    #[inline]
+    pub(super) fn preload_workloads(&self, indexes: impl Iterator<Item = WorkloadIndex>) {
+        let workloads = indexes.filter_map(|index| self.get_workload(index));
+        let combine_fields = |workload: &Workload| {
+            workload.input_tail.0
+                ^ workload.position.output_tail.0
+                ^ workload.boundaries.len() as u64
+                ^ u64::from(workload.position.chain_hash.0[0])
+                ^ u64::from(workload.input_deployment.0)
+        };
+        std::hint::black_box(workloads.map(combine_fields).fold(0, u64::wrapping_add));
+    }
+
     #[cold]
-    pub(super) fn create_workload(&mut self, app: AppId, key: &str) -> WorkloadIndex {
+    pub(super) fn find_or_create_workload(&mut self, app: AppId, key: &str) -> WorkloadIndex {
+        if let Some(index) = self.find_workload(app, key) {
+            return index;
+        }
         let deployment = self.list_deployments(app).last();
         let deployment = deployment.expect("the leader proposes inputs of installed applications");
         let index = WorkloadIndex(self.workloads.len() as u32);
