@@ -20,10 +20,10 @@ message and each commit takes 1 ms, a killed owner stalls its workloads for less
 
 Two owners cut their steps at different offsets, so a refusal can return a position in the middle of
 an agent's step. Keeping only the sent steps would force the agent either to trust that position or
-to restore. The journal keeps the position after every input instead (64 bytes each, until the
+to restore. The journal keeps the position after every input instead (72 bytes each, until the
 commit), so any committed position can be checked and resent from.
 
-Resending at once after each refusal looked right and is not. For a workload that always has steps
+Resending at once after each refusal was the first plan, and fails on paper. For a workload that always has steps
 in flight, the resend duplicates steps that then commit, so it is refused, which causes the next
 resend, without end. The agent therefore stops sending after a refusal until its last step has a
 verdict. That costs one round trip for each refusal.
@@ -32,8 +32,6 @@ verdict. That costs one round trip for each refusal.
 
 A frame costs as much CPU as tens of inputs, so an agent should serve few shards. Each shard has
 three home agents or its share of all agents, whichever is more.
-
-AFFINITY
 
 The sets come from node indexes, not from rendezvous hashing over all agents, which would leave some
 agents with no shard and others with several. Between 24 × 3 agents and a divisor of that count, the
