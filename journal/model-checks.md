@@ -15,6 +15,7 @@ enumerates all of them within small bounds.
 | Fencing with one memory fault | 1 message in flight | 363,501 |
 | Restart, 3 replicas | 2 terms, 3 restarts | 1,336,351 |
 | Restart, 5 replicas | 2 terms, 1 restart | 1,991,079 |
+| The same, with a move to another host and back (ignored by default) | 2 terms, 2 restarts | 45,656,106 |
 | Restart, 3 replicas and a spare | 1 membership change, 1 restart | 1,207,013 |
 | The same (ignored by default) | 2 membership changes, 1 restart | 13,211,149 |
 

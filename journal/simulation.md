@@ -15,7 +15,7 @@ reach. Process tests take seconds for one schedule and cannot lose power.
   reach a deep state.
 - **A last phase with a minority stopped for good.** Healing alone hides a takeover that depends on the archive or on a
   particular replica.
-- **Cost.** A seed takes about 90 ms of CPU in the dev profile, against a goal of 50 ms. The profile is flat (memmove 6%,
+- **Cost.** A seed takes about 90 ms of CPU in the dev profile and 60 ms in release, against a goal of 50 ms. The profile is flat (memmove 6%,
   the allocator 13%), so it was left alone.
 
 ## Faults found in the product
@@ -62,4 +62,5 @@ Each of these first looked like a product fault.
 | Seeds | Code | Result |
 |---|---|---|
 | 10,000 to 49,999 | Before the last five fixes above | 8 stalls, no other violation |
+| 100,000 to 129,999 | Before the last fix above | 2 stalls, no other violation |
 

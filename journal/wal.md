@@ -23,7 +23,8 @@ corruption, and must not stop a node whose disk is full.
 ## Direct against buffered writes
 
 `cargo run -p tailfold-storage --example wal_benchmark -- DIR`, dev profile, one writer, alternating, three runs of 1 s
-each, on a shared 32-vCPU virtual machine with ext4. Other processes used the disk during the middle runs.
+each, on a shared 32-vCPU virtual machine with ext4. Other processes used the disk during the middle runs. The
+buffered variant is in that example at commit 8a84404.
 
 | Entry | Mode | p50 (µs) | p99 (ms) | CPU per commit (µs) |
 |---|---|---|---|---|

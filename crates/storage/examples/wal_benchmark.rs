@@ -1,9 +1,8 @@
-//! Times WAL commits on a real disk, with direct writes and with buffered writes plus fdatasync.
+//! Times WAL commits on a real disk.
 //!
 //! `cargo run --release -p tailfold-storage --example wal_benchmark -- DIRECTORY`
 
 use std::{
-    io,
     path::{Path, PathBuf},
     sync::Arc,
     task::Waker,
@@ -17,7 +16,7 @@ use tailfold_protocol::{
     machine::{Executor, Job, JobClass},
 };
 use tailfold_storage::{
-    fs::{File, FileSystem, OsFileSystem, WriteMode},
+    fs::OsFileSystem,
     wal::{Entry, Record, Wal, WalConfig},
 };
 
@@ -37,76 +36,14 @@ impl Executor for InlineExecutor {
     }
 }
 
-/// Replaces each synchronous direct write by a buffered write and a sync.
-struct BufferedFileSystem;
-
-struct SyncedFile(Arc<dyn File>);
-
-impl File for SyncedFile {
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
-    }
-
-    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(buffer, offset).and_then(|()| self.0.sync())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
-    }
-
-    fn get_size_bytes(&self) -> io::Result<u64> {
-        self.0.get_size_bytes()
-    }
-}
-
-impl FileSystem for BufferedFileSystem {
-    fn create_file(&self, path: &Path, mode: WriteMode) -> io::Result<Arc<dyn File>> {
-        OsFileSystem.create_file(path, mode)
-    }
-
-    fn open_file(&self, path: &Path, _mode: WriteMode) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(SyncedFile(OsFileSystem.open_file(path, WriteMode::Buffered)?)))
-    }
-
-    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
-        OsFileSystem.rename_file(from, to)
-    }
-
-    fn remove_file(&self, path: &Path) -> io::Result<()> {
-        OsFileSystem.remove_file(path)
-    }
-
-    fn create_directory(&self, path: &Path) -> io::Result<()> {
-        OsFileSystem.create_directory(path)
-    }
-
-    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        OsFileSystem.list_directory(path)
-    }
-
-    fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        OsFileSystem.sync_directory(path)
-    }
-
-    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
-        OsFileSystem.get_available_bytes(path)
-    }
-}
-
 fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
-fn measure_commits(
-    parent: &Path,
-    name: &str,
-    file_system: Arc<dyn FileSystem>,
-    entry_bytes: usize,
-) -> Result<(), Box<dyn std::error::Error>> {
+fn measure_commits(parent: &Path, entry_bytes: usize) -> Result<(), Box<dyn std::error::Error>> {
     let directory = tempfile::tempdir_in(parent)?;
     let config = WalConfig { max_retained_bytes: 128 << 20, ..WalConfig::new(directory.path()) };
-    let (wal, _) = Wal::open(config, file_system, 1)?;
+    let (wal, _) = Wal::open(config, Arc::new(OsFileSystem), 1)?;
     let mut writer = wal.create_writer(Arc::new(InlineExecutor));
     let data: Bytes = std::iter::repeat_with(rand::random::<u8>).take(entry_bytes).collect();
     let (started_at, mut latencies, mut cpu_time) = (Instant::now(), Vec::new(), Duration::ZERO);
@@ -125,7 +62,7 @@ fn measure_commits(
     latencies.sort();
     let count = latencies.len();
     println!(
-        "{name:8} entry_bytes={entry_bytes:<7} p50={:<9.1?} p99={:<9.1?} cpu_per_commit={:<9.1?} MB/s={:.0}",
+        "entry_bytes={entry_bytes:<7} p50={:<9.1?} p99={:<9.1?} cpu_per_commit={:<9.1?} MB/s={:.0}",
         latencies[count / 2],
         latencies[count * 99 / 100],
         cpu_time / count as u32,
@@ -138,8 +75,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let parent = std::env::args_os().nth(1).map_or_else(std::env::temp_dir, PathBuf::from);
     for entry_bytes in [300, 60_000, 1_000_000] {
         for _ in 0..3 {
-            measure_commits(&parent, "direct", Arc::new(OsFileSystem), entry_bytes)?;
-            measure_commits(&parent, "buffered", Arc::new(BufferedFileSystem), entry_bytes)?;
+            measure_commits(&parent, entry_bytes)?;
         }
     }
     Ok(())

@@ -31,7 +31,7 @@ enum Defect {
 }
 
 #[derive(Debug)]
-struct FencingModel {
+pub struct FencingModel {
     /// Whether one memory fault may change an agent's state between two steps.
     can_corrupt_agent: bool,
     max_pending_messages: usize,
@@ -44,7 +44,7 @@ const MIGRATION_SYMBOL: Chain = 6;
 const CORRUPTION_SYMBOL: Chain = 7;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Position {
+pub struct Position {
     next_input_offset: usize,
     output_tail: usize,
     chain: Chain,
@@ -66,7 +66,7 @@ impl Position {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Message {
+pub enum Message {
     Step { expected: Position, next: Position, outputs: Vec<Chain> },
     Snapshot(Position),
 }
@@ -79,7 +79,7 @@ struct Agent {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct State {
+pub struct State {
     input_tail: usize,
     first_retained_input: usize,
     boundary: Option<usize>,
@@ -94,7 +94,7 @@ struct State {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-enum Action {
+pub enum Action {
     AppendInput,
     Deploy,
     Trim,
@@ -140,13 +140,11 @@ impl FencingModel {
                 state.snapshot_points.insert(state.position);
             }
             Message::Snapshot(position)
-                if position.next_input_offset > state.snapshot.next_input_offset =>
+                if position.next_input_offset > state.snapshot.next_input_offset
+                    && (state.snapshot_points.contains(&position)
+                        || self.defect == Some(Defect::NoSnapshotCheck)) =>
             {
-                if state.snapshot_points.contains(&position)
-                    || self.defect == Some(Defect::NoSnapshotCheck)
-                {
-                    state.snapshot = position;
-                }
+                state.snapshot = position;
             }
             _ => {}
         }

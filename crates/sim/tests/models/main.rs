@@ -7,37 +7,31 @@ use std::{fmt::Debug, hash::Hash};
 
 use stateright::{Checker, Expectation, Model};
 
+trait CheckableModel:
+    Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+    + Debug
+    + Send
+    + Sync
+    + 'static
+{
+}
+
+impl CheckableModel for fencing::FencingModel {}
+impl CheckableModel for restart::RestartModel {}
+
 fn count_threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Explores every state. Each `always` property must hold and each `sometimes` one be reached.
-fn assert_correct<M>(model: M)
-where
-    M: Model<
-            State: Clone + Debug + Hash + PartialEq + Send + Sync,
-            Action: Clone + Debug + PartialEq,
-        > + Debug
-        + Send
-        + Sync
-        + 'static,
-{
+fn assert_correct(model: impl CheckableModel) {
     let checker = model.checker().threads(count_threads()).spawn_dfs().join();
     println!("{} states: {:?}", checker.unique_state_count(), checker.model());
     checker.assert_properties();
 }
 
 /// Requires a counterexample to some `always` property.
-fn assert_refuted<M>(model: M)
-where
-    M: Model<
-            State: Clone + Debug + Hash + PartialEq + Send + Sync,
-            Action: Clone + Debug + PartialEq,
-        > + Debug
-        + Send
-        + Sync
-        + 'static,
-{
+fn assert_refuted(model: impl CheckableModel) {
     let invariants = model
         .properties()
         .into_iter()

@@ -47,10 +47,10 @@ pub struct RestartModel {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Location {
-    SameHost,
-    RebootedHost,
-    OtherHost,
+pub enum Host {
+    Same,
+    Rebooted,
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +78,7 @@ pub enum Action {
     Restart {
         replica: usize,
         is_from_image: bool,
-        location: Location,
+        host: Host,
     },
     LoseDisk(usize),
 }
@@ -151,11 +151,11 @@ impl Model for RestartModel {
                 actions.extend(
                     matches!(role, Role::Comparing(_)).then_some(Action::WriteHardState(index)),
                 );
-                for location in [Location::SameHost, Location::RebootedHost, Location::OtherHost] {
+                for host in [Host::Same, Host::Rebooted, Host::Other] {
                     actions.extend([false, true].map(|is_from_image| Action::Restart {
                         replica: index,
                         is_from_image,
-                        location,
+                        host,
                     }));
                 }
             }
@@ -192,8 +192,8 @@ impl Model for RestartModel {
                     .flatten()
                     .for_each(|mark| mark.is_ahead_of_image = mark.is_ahead_of_disk);
             }
-            Action::Restart { replica, is_from_image, location } => {
-                self.restart_replica(&mut state.nodes[replica], replica, is_from_image, location);
+            Action::Restart { replica, is_from_image, host } => {
+                self.restart_replica(&mut state.nodes[replica], replica, is_from_image, host);
                 state.restart_count += 1;
             }
             Action::LoseDisk(index) => {

@@ -1,6 +1,6 @@
 //! Elections, replication, comparisons and restarts in the restart model.
 
-use super::{Defect, Location, RestartModel, state::*};
+use super::{Defect, Host, RestartModel, state::*};
 
 fn is_majority(nodes: NodeSet, voters: NodeSet) -> bool {
     2 * (nodes & voters).count_ones() > voters.count_ones()
@@ -161,17 +161,11 @@ impl RestartModel {
         }
     }
 
-    pub fn restart_replica(
-        &self,
-        node: &mut Node,
-        index: usize,
-        is_from_image: bool,
-        location: Location,
-    ) {
-        match location {
-            Location::SameHost => {}
-            Location::RebootedHost => node.marks[0] = None,
-            Location::OtherHost => node.marks.swap(0, 1),
+    pub fn restart_replica(&self, node: &mut Node, index: usize, is_from_image: bool, host: Host) {
+        match host {
+            Host::Same => {}
+            Host::Rebooted => node.marks[0] = None,
+            Host::Other => node.marks.swap(0, 1),
         }
         if is_from_image {
             node.disk = node.image;

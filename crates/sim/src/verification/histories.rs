@@ -1,205 +1,26 @@
-//! The checks that follow the faults: recovery, complete histories, and audit replays.
+//! Reads each workload's history back, and replays it as an auditor does.
 
 use std::time::Duration;
 
-use rand::{RngExt, seq::SliceRandom};
+use rand::RngExt;
 use tailfold_client::core::Recipient;
 use tailfold_protocol::{
-    DeploymentId, Error, GroupId, InputOffset, NodeId, OutputOffset, Role,
-    cluster::ClusterMap,
+    DeploymentId, Error, InputOffset, OutputOffset,
     deployment::Deployment,
     message::{Request, Response},
-    metadata::{MetadataRequest, MetadataResponse},
-    replication::ReplicaStatus,
     shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
 };
 use tailfold_runtime::Workload;
 
+use super::POLL_INTERVAL;
 use crate::{
-    check::{AppendState, ReferenceRun, Violation, ensure, fail},
-    guest::{Behavior, Guests},
+    check::{ReferenceRun, Violation, ensure, fail},
+    guest::Guests,
     simulation::{MAX_STALL, Simulation},
     traffic::{APP, Traffic},
 };
 
-/// The time within which every replica must be repaired and placed as the cluster map says.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
 impl Simulation {
-    pub fn compare_checkpoints(&mut self, node: NodeId) -> Result<(), Violation> {
-        let (groups, disk) = (self.list_groups(), self.world.get_host(node).disk.clone());
-        self.world.monitor.observe_checkpoints(&disk, &groups)
-    }
-
-    /// Requires a new input of every workload to reach every subscriber within promise 3's limit.
-    pub fn require_progress(&mut self) -> Result<(), Violation> {
-        let deadline = self.world.scheduler.now + MAX_STALL;
-        let mut probe_ids: Vec<Option<u64>> = vec![None; self.profile.workload_count];
-        loop {
-            self.retry_appends(Traffic::CLIENTS[0]);
-            for (workload, probe_id) in probe_ids.iter_mut().enumerate() {
-                if probe_id
-                    .is_none_or(|id| self.history.appends[id as usize].state == AppendState::Failed)
-                {
-                    *probe_id = self
-                        .append_inputs(Traffic::CLIENTS[1], workload, &[Behavior::EmitOnce])
-                        .pop();
-                }
-            }
-            let find_stalled_workload = |simulation: &Self| {
-                (0..probe_ids.len()).find(|workload| {
-                    let offset = probe_ids[*workload]
-                        .and_then(|id| simulation.history.find_output_of_input(id));
-                    offset.is_none_or(|offset| {
-                        !simulation.traffic.has_delivered(*workload, offset + 1)
-                    })
-                })
-            };
-            let skip_count = self.traffic.skip_count;
-            self.run_for(POLL_INTERVAL)?;
-            let Some(workload) = find_stalled_workload(self) else { return Ok(()) };
-            if self.traffic.skip_count > skip_count {
-                // The outputs were trimmed before a subscriber had reconnected.
-                probe_ids.fill(None);
-            }
-            if self.world.scheduler.now >= deadline {
-                let (shard, state) = (
-                    self.locate_shard(workload),
-                    probe_ids[workload].map(|id| self.history.appends[id as usize].state),
-                );
-                let problems = self.list_replica_problems()?;
-                fail!(
-                    Liveness,
-                    "workload {workload} of shard {shard} stalled for {MAX_STALL:?} with its append {state:?}; {problems:?}"
-                );
-            }
-        }
-    }
-
-    fn fetch_cluster_map(&mut self) -> Result<Option<ClusterMap>, Violation> {
-        let request = Request::Metadata(MetadataRequest::GetClusterMap);
-        Ok(
-            match self.send_request(
-                Recipient::Leader(GroupId::METADATA),
-                request,
-                Duration::from_secs(1),
-            )? {
-                Ok(Response::Metadata(MetadataResponse::ClusterMap(map))) => {
-                    Some(ClusterMap::clone(&map))
-                }
-                _ => None,
-            },
-        )
-    }
-
-    /// Describes each replica that is not a confirmed, intact voter of the desired membership.
-    pub fn list_replica_problems(&mut self) -> Result<Vec<String>, Violation> {
-        let map = self.fetch_cluster_map()?;
-        let mut problems =
-            Vec::from_iter(map.is_none().then(|| "the metadata group does not answer".to_owned()));
-        let map = map.unwrap_or_else(|| ClusterMap::clone(&self.world.config.initial_map));
-        for group in self.list_groups() {
-            let mut placement =
-                map.get_placement(group).expect("every group has a placement").replicas.clone();
-            placement.sort();
-            for node in &placement {
-                let result = self.send_request(
-                    Recipient::Replica(group, *node),
-                    Request::GetLaneStatus,
-                    POLL_INTERVAL,
-                )?;
-                let mut status = match result {
-                    Ok(Response::LaneStatus(status)) => {
-                        status.replicas.into_iter().find(|replica| replica.group == group)
-                    }
-                    _ => None,
-                };
-                let is_healthy = status.as_mut().is_some_and(|status| {
-                    status.voters.sort();
-                    let is_intact =
-                        status.unconfirmed_reason.is_none() && status.corruption.is_none();
-                    is_intact && status.leader.is_some() && status.voters == placement
-                });
-                let describe_status = |status: ReplicaStatus| {
-                    let ReplicaStatus {
-                        term, applied_index, unconfirmed_reason, corruption, ..
-                    } = status;
-                    let leader = status.leader.map(|leader| leader.index);
-                    let voters: Vec<_> = status.voters.iter().map(|voter| voter.index).collect();
-                    let reason = unconfirmed_reason.or(corruption).unwrap_or_default();
-                    format!(
-                        "term={term} leader={leader:?} voters={voters:?} applied_index={applied_index} {reason:.90}"
-                    )
-                };
-                let description = status.map_or("no replica".to_owned(), describe_status);
-                problems.extend(
-                    (!is_healthy).then(|| format!("group {group} on {node}: {description}")),
-                );
-            }
-        }
-        Ok(problems)
-    }
-
-    pub fn require_convergence(&mut self) -> Result<(), Violation> {
-        let deadline = self.world.scheduler.now + CONVERGENCE_TIMEOUT;
-        loop {
-            let problems = self.list_replica_problems()?;
-            if problems.is_empty() {
-                return self
-                    .world
-                    .list_nodes(Role::Log)
-                    .into_iter()
-                    .try_for_each(|node| self.compare_checkpoints(node));
-            }
-            ensure!(
-                self.world.scheduler.now < deadline,
-                Liveness,
-                "no convergence in {CONVERGENCE_TIMEOUT:?}: {problems:?}"
-            );
-            self.run_for(5 * POLL_INTERVAL)?;
-        }
-    }
-
-    /// Permanently stops a minority of the log nodes and all agents but one. Sometimes also kills
-    /// and restarts the other log processes, which must then serve without the stopped ones.
-    pub fn stop_minority(&mut self) -> Result<(), Violation> {
-        let Some(map) = self.fetch_cluster_map()? else {
-            fail!(Liveness, "the metadata group does not answer")
-        };
-        let placements = map.shards.iter().chain([&map.metadata_group]);
-        let replica_count =
-            placements.map(|group| group.replicas.len()).fold(map.replica_count.into(), usize::min);
-        let random = &mut self.world.scheduler.random;
-        let [mut log_nodes, mut agents] = [Role::Log, Role::Agent].map(|role| {
-            let mut nodes: Vec<_> = map.list_nodes(role).map(|(node, _)| node).collect();
-            nodes.shuffle(random);
-            nodes
-        });
-        agents.sort_by_key(|agent| map.nodes[agent].is_draining);
-        let remaining_log_nodes = log_nodes.split_off((replica_count - 1) / 2);
-        for node in log_nodes.into_iter().chain(agents.split_off(1)) {
-            tracing::info!(time = self.world.scheduler.now.0, %node, "stopping permanently");
-            match self.world.scheduler.random.random_range(0..3) {
-                0 => self.world.kill_process(node),
-                1 => self.world.cut_power(node),
-                _ => self.world.freeze_process(node),
-            }
-        }
-        if self.world.scheduler.random.random_bool(0.1) {
-            // One more log node reaches no agent, so it must hand over the shards that it leads.
-            self.block_paths(&remaining_log_nodes[..1], &agents, false);
-        }
-        for node in remaining_log_nodes {
-            // A restart would expose latent damage, which makes this a second failed replica.
-            if !self.faults.is_damaged(node) && self.world.scheduler.random.random_bool(0.2) {
-                self.world.kill_process(node);
-                self.start_node(node)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Returns `None` if the data was trimmed.
     fn read_workload(
         &mut self,

@@ -1,0 +1,201 @@
+//! Selects the target of each fault and applies it.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tailfold_protocol::{NodeId, Role};
+use tailfold_storage::fs::DiskImage;
+
+use super::{FaultKind, Repair, format_paths};
+use crate::{check::Violation, simulation::Simulation, traffic::Traffic};
+
+impl Simulation {
+    /// Draws a log node, half of the time a current leader.
+    fn draw_log_node(&mut self) -> NodeId {
+        let (groups, nodes) = (self.list_groups(), self.world.list_nodes(Role::Log));
+        let scheduler = &mut self.world.scheduler;
+        let leader = self
+            .world
+            .monitor
+            .find_leader(scheduler.draw_item(&groups))
+            .filter(|_| scheduler.random.random());
+        leader.map_or_else(|| scheduler.draw_item(&nodes), |leader| leader.get_node())
+    }
+
+    fn draw_node(&mut self) -> NodeId {
+        let agents = self.world.list_nodes(Role::Agent);
+        match self.world.scheduler.random.random_range(0..10) {
+            0 => self.world.scheduler.draw_item(&Traffic::CLIENTS),
+            1..4 => self.world.scheduler.draw_item(&agents),
+            _ => self.draw_log_node(),
+        }
+    }
+
+    fn list_servers(&self) -> Vec<NodeId> {
+        [Role::Log, Role::Agent].map(|role| self.world.list_nodes(role)).concat()
+    }
+
+    fn crash_node(&mut self, node: NodeId, is_power_loss: bool) {
+        self.world.get_host(node).is_power_failing |= is_power_loss;
+        self.world.kill_process(node);
+        self.schedule_repair(Repair::Start(node));
+    }
+
+    /// Blocks the paths from `side` to the rest of `nodes`, and back unless `is_one_way`.
+    pub fn block_paths(
+        &mut self,
+        side: &[NodeId],
+        nodes: &[NodeId],
+        is_one_way: bool,
+    ) -> Vec<(NodeId, NodeId)> {
+        let others = || nodes.iter().filter(|node| !side.contains(node));
+        let mut paths: Vec<_> = side
+            .iter()
+            .flat_map(|source| others().map(|destination| (*source, *destination)))
+            .collect();
+        if !is_one_way {
+            paths.extend(
+                paths.clone().into_iter().map(|(source, destination)| (destination, source)),
+            );
+        }
+        paths
+            .iter()
+            .for_each(|(source, destination)| self.world.network.block_path(*source, *destination));
+        paths
+    }
+
+    fn inject_partition(&mut self, kind: FaultKind, node: NodeId) {
+        let (mut nodes, mut side) = (self.list_servers(), vec![node]);
+        if kind != FaultKind::Isolation {
+            // Omitted nodes still reach both sides.
+            nodes.extend(Traffic::CLIENTS);
+            nodes.retain(|_| self.world.scheduler.random.random_bool(0.8));
+            side.extend(nodes.iter().filter(|_| self.world.scheduler.random.random_bool(0.3)));
+        }
+        let paths = self.block_paths(&side, &nodes, kind == FaultKind::OneWayPartition);
+        tracing::info!(paths = format_paths(&paths), "blocked");
+        self.schedule_repair(Repair::UnblockPaths(paths));
+    }
+
+    fn flip_random_bit(&mut self, node: NodeId) {
+        let disk = self.world.get_host(node).disk.clone();
+        let files: Vec<_> =
+            disk.list_files().into_iter().filter(|(_, size_bytes)| *size_bytes > 0).collect();
+        if !files.is_empty() {
+            let (path, size_bytes) = self.world.scheduler.draw_item(&files);
+            let bit_offset = self.world.scheduler.random.random_range(0..8 * size_bytes);
+            // Most of a WAL block is padding, and its data is at the start.
+            let is_wal = path.extension().is_some_and(|extension| extension == "wal");
+            let bit_offset = if is_wal { bit_offset & !(8 * 4096 - 2048) } else { bit_offset };
+            tracing::info!(?path, bit_offset, "flipping");
+            disk.flip_bit(&path, bit_offset);
+        }
+    }
+
+    pub(super) fn inject_fault(&mut self, kind: FaultKind) -> Result<(), Violation> {
+        use FaultKind::*;
+        let node = match kind {
+            OldImage | EmptiedDisk | BitFlip | HostMove | ClockJump => {
+                self.world.scheduler.draw_item(&self.faults.unreliable_nodes)
+            }
+            CrashDuringWrite | DeposedLeader | SlowDisk | FullDisk | WriteError | SyncError => {
+                self.draw_log_node()
+            }
+            _ => self.draw_node(),
+        };
+        tracing::info!(time = self.world.scheduler.now.0, ?kind, %node, "injecting");
+        let disk = self.world.get_host(node).disk.clone();
+        let [is_power_loss, should_restart] = self.world.scheduler.random.random::<[bool; 2]>();
+        match kind {
+            Crash | PowerLoss => self.crash_node(node, kind == PowerLoss),
+            ClusterCrash | ClusterPowerLoss => {
+                self.list_servers()
+                    .into_iter()
+                    .for_each(|node| self.crash_node(node, kind == ClusterPowerLoss));
+            }
+            CrashDuringWrite | WriteError | SyncError => {
+                if should_restart {
+                    self.world.kill_process(node);
+                }
+                let host = self.world.get_host(node);
+                (host.may_fail, host.is_power_failing) = (true, is_power_loss);
+                match kind {
+                    WriteError => disk.fail_next_write(),
+                    SyncError => disk.fail_next_sync(),
+                    _ => disk.halt_after(self.world.scheduler.random.random_range(0..24)),
+                }
+                self.start_node(node)?;
+                self.schedule_repair(Repair::Start(node));
+            }
+            GracefulRestart => {
+                self.world.stop_gracefully(node);
+                self.schedule_repair(Repair::Start(node));
+            }
+            Freeze => {
+                self.world.freeze_process(node);
+                self.schedule_repair(Repair::Resume(node));
+            }
+            DeposedLeader => {
+                self.world.freeze_process(node);
+                let paths = self.block_paths(&[node], &self.list_servers(), false);
+                let resume_at = self.world.scheduler.now + Duration::from_secs(1);
+                self.faults.repairs.push((resume_at, Repair::ResumeDeposedLeader(node)));
+                self.faults
+                    .repairs
+                    .push((resume_at + Duration::from_millis(300), Repair::UnblockPaths(paths)));
+            }
+            Isolation | Partition | OneWayPartition => self.inject_partition(kind, node),
+            ConnectionReset => {
+                self.world.network.reset_connections(&mut self.world.scheduler, node)
+            }
+            SlowDisk => {
+                self.world.get_host(node).is_disk_slow = true;
+                self.schedule_repair(Repair::RestoreDiskSpeed(node));
+            }
+            FullDisk => {
+                let free_bytes = self.world.scheduler.draw_item(&[0, 2 << 10, 200 << 10]);
+                disk.set_capacity_bytes(Some(disk.get_used_bytes() + free_bytes));
+                self.world.get_host(node).is_disk_full = true;
+                self.schedule_repair(Repair::FreeDiskSpace(node));
+            }
+            OldImage | EmptiedDisk => {
+                self.crash_node(node, is_power_loss);
+                match self.faults.images.get(&node).filter(|_| kind == OldImage) {
+                    Some(images) => disk.restore_image(&self.world.scheduler.draw_item(images)),
+                    None => disk.restore_image(&DiskImage::default()),
+                }
+            }
+            BitFlip => {
+                self.flip_random_bit(node);
+                if should_restart {
+                    self.crash_node(node, is_power_loss);
+                }
+            }
+            HostMove => {
+                self.crash_node(node, false);
+                std::mem::swap(
+                    &mut self.world.get_host(node).mark_disk,
+                    self.faults.other_mark_disks.entry(node).or_default(),
+                );
+            }
+            ClockJump => {
+                const HOUR_US: i64 = 3_600_000_000;
+                let offset_hours = self.world.scheduler.draw_item(&[-8_760, -1, 0, 1, 8_760]);
+                if offset_hours < 0 {
+                    self.history.max_time_lag = Duration::MAX;
+                }
+                let other = self.draw_node();
+                for node in [node].into_iter().chain((other.role != Role::Log).then_some(other)) {
+                    self.world.get_host(node).clock_offset_us = offset_hours * HOUR_US;
+                }
+            }
+            ArchiveOutage => {
+                self.set_archive_outage(true);
+                self.schedule_repair(Repair::ReconnectArchive);
+            }
+            Upgrade => self.start_upgrade(),
+            MembershipChange => self.start_membership_change()?,
+        }
+        Ok(())
+    }
+}

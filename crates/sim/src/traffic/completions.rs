@@ -1,0 +1,134 @@
+//! Passes the results of appends, reads and subscriptions to the history.
+
+use tailfold_client::core::{OutputChunk, SubscriptionId};
+use tailfold_protocol::{
+    Error, GroupId, InputOffset, NodeId, OutputOffset,
+    message::Response,
+    shard::{ShardResponse, SubscriptionStart, WorkloadQuery},
+};
+
+use super::{Completion, Read};
+use crate::{
+    check::{Tails, Violation, ensure, fail},
+    simulation::Simulation,
+};
+
+impl Simulation {
+    pub fn handle_completions(&mut self) -> Result<(), Violation> {
+        while let Ok(completion) = self.traffic.completions.try_recv() {
+            match completion {
+                Completion::Append { ids, result } => {
+                    if result.is_ok() {
+                        self.faults.handle_acknowledgement(self.world.scheduler.now);
+                    }
+                    for (position, id) in ids.into_iter().enumerate() {
+                        let result = result
+                            .as_ref()
+                            .map(|result| (result.outcomes[position], result.timestamp));
+                        tracing::debug!(id, ?result, "append completed");
+                        self.history.observe_append(id, result, self.get_true_time())?;
+                    }
+                }
+                Completion::Read(read, result) => self.observe_read(&read, &result)?,
+                Completion::Chunk { client, shard, result: Ok(chunk) } => {
+                    self.observe_chunk(client, shard, &chunk)?
+                }
+                Completion::Chunk { client, shard, result: Err(error) } => {
+                    if matches!(error, Error::Trimmed { .. }) {
+                        ensure!(
+                            self.profile.short_audit_horizon.is_some(),
+                            Audit,
+                            "a subscription failed: {error}"
+                        );
+                        self.traffic.cursors.remove(&(client, shard));
+                        self.traffic.skip_count += 1;
+                    }
+                    ensure!(
+                        !matches!(error, Error::InvalidRequest(_)),
+                        Durability,
+                        "a subscription failed: {error}"
+                    );
+                    self.subscribe(client, shard);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn observe_chunk(
+        &mut self,
+        client: NodeId,
+        shard: GroupId,
+        chunk: &OutputChunk,
+    ) -> Result<(), Violation> {
+        let cursor =
+            self.traffic.cursors.get_mut(&(client, shard)).expect("a subscription has a cursor");
+        cursor.start = SubscriptionStart::At(chunk.next_sequence);
+        for output in chunk.outputs.iter() {
+            let output = output.expect("a node sends well-formed batches");
+            let Some(workload) = self.traffic.keys.iter().position(|key| key == output.key) else {
+                fail!(Outputs, "{client} received {output:?} of an unknown workload");
+            };
+            let first_offset =
+                self.profile.short_audit_horizon.map_or(OutputOffset(0), |_| output.offset);
+            let expected =
+                cursor.next_offsets.insert(workload, output.offset + 1).unwrap_or(first_offset);
+            ensure!(
+                output.offset == expected,
+                Outputs,
+                "{client} received {output:?}, expected offset {expected}"
+            );
+            self.history.observe_output(
+                workload,
+                output.offset,
+                output.input_offset,
+                output.body,
+            )?;
+        }
+        if let Some((core, _)) = self.world.access_client(client) {
+            core.add_credit(SubscriptionId(shard.0.into()), chunk.outputs.get_size_bytes() as u32);
+        }
+        Ok(())
+    }
+
+    pub fn observe_read(
+        &mut self,
+        read: &Read,
+        result: &Result<Response, Error>,
+    ) -> Result<(), Violation> {
+        let (now, history) = (self.get_true_time(), &mut self.history);
+        let &Read { workload, earlier_tails, sent_at, ref query } = read;
+        let result = result.as_ref().map(|response| match response {
+            Response::Shard(response) => response,
+            other => panic!("a read returned {other:?}"),
+        });
+        match (query, result) {
+            (&WorkloadQuery::Inputs { from, .. }, Ok(ShardResponse::Inputs(batch))) => {
+                history.observe_inputs(workload, from, earlier_tails, batch, now)
+            }
+            (WorkloadQuery::Inputs { .. }, Err(&Error::Trimmed { first, .. })) => {
+                let horizon_start = history.get_max_horizon_start(now);
+                history.workloads[workload].trims.push((InputOffset(first), horizon_start));
+                Ok(())
+            }
+            (&WorkloadQuery::Outputs { from, .. }, Ok(ShardResponse::Outputs(batch))) => {
+                history.observe_outputs(workload, from, earlier_tails, batch)
+            }
+            (WorkloadQuery::Describe, Ok(ShardResponse::Workload(info))) => {
+                let tails = info.as_ref().map(|info| Tails {
+                    input: info.input_tail,
+                    output: info.position.output_tail,
+                });
+                history.observe_tails(workload, earlier_tails, tails.unwrap_or_default())
+            }
+            (
+                &WorkloadQuery::OffsetAtTime { time: Some(time) },
+                Ok(&ShardResponse::Offset(offset)),
+            ) => history.observe_offset_at_time(workload, time, sent_at, Ok(offset), now),
+            (&WorkloadQuery::OffsetAtTime { time: Some(time) }, Err(error)) => {
+                history.observe_offset_at_time(workload, time, sent_at, Err(error), now)
+            }
+            _ => Ok(()),
+        }
+    }
+}
