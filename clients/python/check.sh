@@ -16,9 +16,10 @@ python3 -m venv "$work_directory/venv"
 PATH="$work_directory/venv/bin:$PATH"
 pip install --quiet --disable-pip-version-check ruff==0.17.8 mypy==2.5.0 pytest==9.2.0
 
-ruff format --no-cache --config pyproject.toml --check . ../../examples/consumer
-ruff check --no-cache --config pyproject.toml . ../../examples/consumer
-mypy --cache-dir "$work_directory/mypy" src benchmark.py ../../examples/consumer/consumer.py
+ruff format --no-cache --config pyproject.toml --check . ../../examples/consumer ../../scripts
+ruff check --no-cache --config pyproject.toml . ../../examples/consumer ../../scripts
+mypy --cache-dir "$work_directory/mypy" src benchmark.py ../../examples/consumer/consumer.py \
+    ../../scripts/run-benchmarks.py
 
 pip wheel --quiet --disable-pip-version-check --wheel-dir "$work_directory/dist" .
 cd "$work_directory"

@@ -1,0 +1,29 @@
+# The baseline
+
+The tag `baseline` is commit `4e334baa638d2f16f5ff0ff22e23397438ca4c79`: the first commit at which the
+main job ran end to end through separate processes. Nothing in it was tuned.
+
+Each figure is from three runs on an otherwise idle 32-vCPU AMD EPYC virtual machine with one disk,
+with 40,000 workloads, Zipf traffic, three log nodes and fresh seeds. No run had a violation.
+
+| `tailfold bench` options | p50 ms | p99 ms | Longest stall ms | CPU s per million |
+|---|---|---|---|---|
+| `--rate 750000 --agents 100 --fault freeze-agent` | 6.2 to 8.8 | 36 to 60 | 156 to 188 | 24.1 to 24.9 |
+| `--rate 1250000 --agents 12` | 11 to 36 | 56 to 492 | 153 to 709 | 12.5 to 13.0 |
+| `--rate 250000 --agents 300` | 5.4 to 6.9 | 10.1 to 23.0 | 51 to 66 | 64 to 75 |
+| `--rate 1000 --agents 12 --duration 3s` | 1.66 to 2.26 | 2.9 to 4.3 | 5 to 6 | 1,449 to 1,803 |
+
+750,000 inputs/s is the highest rate that was tried with 100 agents and a frozen one. It was
+sustained in all three runs, with 18 to 19 of the 32 cores used by the servers.
+
+At that commit `demo` worked. The tests `two_owners_without_leases_yield_one_run` and
+`acknowledged_inputs_survive_sigkill_of_every_process` passed within minutes of it, before any
+change to the data path.
+
+## What the figures said
+
+- The log nodes used 9 to 11 cores at 250,000, 750,000 and 1,250,000 inputs/s alike. The cost was in
+  commits, not in records. That led to [proposal-cadence.md](proposal-cadence.md).
+- A first guess, from a profile on a busy machine, was that copying and compression dominated. A busy
+  machine makes batches large by accident and hides the cost of wake-ups, so every later decision
+  used an idle one.
