@@ -46,3 +46,17 @@ process that resumes from a freeze reads its sockets before it suspects anyone.
   A lane now reports when any of its replicas lags or is backlogged, and must be clear for 2 s.
 - *A test with a limit of 700 ms shows that a killed leader is replaced early.* It passed with the
   mechanism disabled. Its limit is now below the lease.
+
+## On real processes
+
+`tailfold bench --agents 12 --rate RATE --fault FAULT`, release build, single runs. The 32-core machine
+was also compiling (load average 50 to 150), so these are upper bounds. No run had a violation.
+
+| Fault | Inputs/s | Longest stall | Longest stall in the first two seconds, before the fault |
+|---|---|---|---|
+| `freeze-log-leader` (before the distinct turns) | 250,000 | 511 ms | 306 ms |
+| `kill-log-leader` | 25,000 | 149 ms | 24 ms |
+| `restart-log-node` | 25,000 | 62 ms | 30 ms |
+| `restart-log-node` | 250,000 | 315 ms at the stop, 561 ms when the leaderships returned | 82 ms |
+
+The last row misses the 100 ms goal. Its cause was not separated from the machine's other load.
