@@ -54,6 +54,15 @@ async fn nodes_export_every_series_that_the_alerts_use() {
 }
 
 #[tokio::test]
+async fn stopping_gateway_ends_its_streams_with_an_error_line() {
+    let mut fixture = Fixture::start().await;
+    let mut stream = fixture.open_stream("/v1/apps/echo/outputs?follow=true").await;
+    fixture.cluster.stop_node(fixture.cluster.list_nodes(Role::Gateway)[0]).unwrap();
+    assert_eq!(stream.read_record().await.unwrap()["error"]["code"], "unavailable");
+    assert_eq!(stream.read_line().await, None);
+}
+
+#[tokio::test]
 async fn status_explains_a_stall_without_agents() {
     let mut fixture = Fixture::start().await;
     let agents = fixture.cluster.list_nodes(Role::Agent);
