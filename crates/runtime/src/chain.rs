@@ -1,7 +1,8 @@
 //! The chain hash, which identifies a workload's whole history.
 //!
-//! Each input and each migration is one link: the SHA-256 of the previous hash, a tag and the
-//! fields below, with little-endian integers. This is a stored format.
+//! Each input and each migration is one link: the hash of the previous hash, a tag and the
+//! fields below, with little-endian integers. The hash is SHA-256 up to 8,192 bytes and BLAKE3
+//! above. This is a stored format.
 //!
 //! | Tag | Fields |
 //! |---|---|
@@ -20,6 +21,8 @@ use tailfold_protocol::{
 };
 
 const TAG_INDEX: usize = 32;
+/// SHA-256 instructions are faster for a short link, and BLAKE3's parallelism for a long one.
+const MAX_SHA256_BYTES: usize = 8192;
 
 enum Tag {
     AcceptedInput,
@@ -49,7 +52,7 @@ pub fn record_rejection(transcript: &mut Vec<u8>, data_end: usize, reason: &str)
 
 #[inline]
 pub fn hash_link(preimage: &[u8]) -> Digest {
-    Digest(Sha256::digest(preimage).into())
+    if preimage.len() <= MAX_SHA256_BYTES { Digest(Sha256::digest(preimage).into()) } else { Digest::from_content(preimage) }
 }
 
 pub fn hash_migration(
