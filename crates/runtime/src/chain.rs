@@ -52,7 +52,11 @@ pub fn record_rejection(transcript: &mut Vec<u8>, data_end: usize, reason: &str)
 
 #[inline]
 pub fn hash_link(preimage: &[u8]) -> Digest {
-    if preimage.len() <= MAX_SHA256_BYTES { Digest(Sha256::digest(preimage).into()) } else { Digest::from_content(preimage) }
+    if preimage.len() <= MAX_SHA256_BYTES {
+        Digest(Sha256::digest(preimage).into())
+    } else {
+        Digest::from_content(preimage)
+    }
 }
 
 pub fn hash_migration(
