@@ -34,7 +34,8 @@ without symmetry reduction, did not finish in 15 s. Sorting the interchangeable 
 2. **A removed candidate keeps a forgotten vote.** Node 1 is removed, does not know it, and gets node 0's vote. Node 0
    returns with an old image, compares with the new membership, which excludes node 1, and votes again in that term. The
    first counterexample had 21 steps. Now each voter reports the generations that it knows ahead of its vote, and a
-   candidate that learns a new one starts over. Comparing with the previous membership too was rejected, because a dead
+   candidate that holds a vote of an earlier generation starts over. (A first version made every candidate start over on
+   any news, which turned a leadership transfer into a 340 ms stall.) Comparing with the previous membership too was rejected, because a dead
    node that had been replaced would then block every restart after a power loss.
 3. **Shrinking from three running voters to two** gives two leaders with one old disk, because the removed node and the
    old disk form a majority of the previous membership. The product promotes a replacement before it removes a running

@@ -35,6 +35,7 @@ No seed has shown a wrong answer or a lost input. The two safety faults came fro
 | 2 in 40,000 | The only log that could win belonged to a replica with a corrupt store | It campaigns after 2 s, replicates and hands over |
 | 1 in 40,000 | A mark named an entry that was never committed, and barred the only log that could win | A mark raises the floor only if a peer has no data |
 | 2 in 30,000 | Only a learner held its own promotion and a later entry | It campaigns after 2 s |
+| 1 in about 50,000 | A delayed comparison of a dead process fenced its successor, which had an old image | A generation is at least the wall time |
 
 ## Limits that the simulation showed
 
@@ -61,6 +62,6 @@ Each of these first looked like a product fault.
 
 | Seeds | Code | Result |
 |---|---|---|
-| 10,000 to 49,999 | Before the last five fixes above | 8 stalls, no other violation |
-| 100,000 to 129,999 | Before the last fix above | 2 stalls, no other violation |
+| 10,000 to 49,999 | Before the last six fixes above | 8 stalls, no other violation |
+| 100,000 to 129,999 | Before the last two fixes above | 2 stalls, no other violation |
 

@@ -115,6 +115,13 @@ impl RaftNode {
         }
     }
 
+    /// Ends a candidacy that has counted a vote of `replica`.
+    pub fn discard_vote_of(&mut self, replica: ReplicaId) {
+        if !self.is_leader() && self.raft.prs().votes().contains_key(&encode_replica_id(replica)) {
+            self.step_down();
+        }
+    }
+
     /// Treats every term up to `term` as one in which this replica has already voted.
     pub fn forfeit_votes(&mut self, term: Term) {
         self.raft.become_follower(self.raft.r.term.max(term.0), raft::INVALID_ID);

@@ -172,7 +172,16 @@ impl Replica {
         let is_due =
             self.is_leaderless() && self.tick_count.is_multiple_of(RECOMPARISON_INTERVAL_TICKS);
         let comparison = match &mut self.confirmation {
-            Confirmation::Comparing(comparison) => comparison,
+            Confirmation::Comparing(comparison) => {
+                if self.tick_count == comparison.start_tick + 1 {
+                    // An old image forgets the generations that it proposed. With the clock, a late
+                    // proposal of an earlier process rarely exceeds this one. Safety needs no clock.
+                    comparison.generation =
+                        comparison.generation.max(lane.now.wall.0.max(0) as u64);
+                    self.is_dirty = true;
+                }
+                comparison
+            }
             Confirmation::CatchingUp { comparison, .. } if is_due => {
                 if comparison.list_missing_nodes().next().is_none() {
                     comparison.replied.clear();
@@ -281,9 +290,7 @@ impl Replica {
             && self.raft.get_membership().has_member(replica)
         {
             self.record_generation(replica, generation, None);
-            if !self.raft.is_leader() {
-                self.raft.step_down();
-            }
+            self.raft.discard_vote_of(replica);
         }
     }
 

@@ -68,7 +68,10 @@ impl RestartModel {
                 && matches!(node.role, Role::Candidate { .. })
                 && !self.has_defect(Defect::KeepForgottenVotes)
             {
-                (node.disk.peer_generations[peer], node.role) = (generation, Role::Follower);
+                node.disk.peer_generations[peer] = generation;
+                if node.role.get_peer_state(peer) != 0 {
+                    node.role = Role::Follower;
+                }
             }
         }
         let Role::Candidate { votes } = &mut node.role else { return };
