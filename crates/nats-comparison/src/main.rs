@@ -43,10 +43,10 @@ struct Arguments {
     #[arg(long, value_name = "PATH", default_value = "target/release/tailfold")]
     tailfold: PathBuf,
     /// The number of JetStream streams
-    #[arg(long, value_name = "N", default_value_t = 12, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
     streams: u32,
     /// The most publishes in flight in each stream; fewer make larger batches
-    #[arg(long, value_name = "N", default_value_t = 1024, value_parser = value_parser!(u32).range(1..=4096))]
+    #[arg(long, value_name = "N", default_value_t = 4096, value_parser = value_parser!(u32).range(1..=4096))]
     in_flight: u32,
     /// Run only JetStream, to tune its options
     #[arg(long)]

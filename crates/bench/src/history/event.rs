@@ -1,6 +1,6 @@
 //! What clients sent and received, in a form that can be stored as JSON Lines.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tailfold_protocol::{
     Timestamp,
     records::{InputRecord, OutputBody, OutputRecord},
@@ -9,7 +9,7 @@ use tailfold_protocol::{
 use crate::gateway_client::StateBody;
 
 /// One operation. Both times are readings of the recorder's monotonic clock.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Event {
     /// For example `rust-0` or `http-1`.
     pub client: String,
@@ -20,7 +20,7 @@ pub struct Event {
     pub observation: Observation,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 #[serde(tag = "operation", rename_all = "snake_case")]
 pub enum Observation {
     /// One attempt. `data` identifies the input, so attempts with equal `data` are retries.
@@ -57,7 +57,7 @@ pub enum Observation {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AppendResult {
     Saved {
@@ -73,7 +73,7 @@ pub enum AppendResult {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Input {
     pub offset: u64,
     pub timestamp: Timestamp,
@@ -86,7 +86,7 @@ impl From<InputRecord<'_>> for Input {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Output {
     pub offset: u64,
     pub input_offset: u64,
@@ -110,7 +110,7 @@ impl From<OutputRecord<'_>> for Output {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StatePoint {
     Latest,

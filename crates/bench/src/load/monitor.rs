@@ -89,6 +89,8 @@ impl ShardCounters {
                     move_count: shard_status.move_count,
                     hedge_count: shard_status.hedge_count,
                     refused_step_count: shard_status.refused_step_count,
+                    backlog_input_count: shard_status.input_count
+                        - shard_status.processed_input_count,
                 },
             );
         }
@@ -109,6 +111,7 @@ impl ShardCounters {
             // A new leader counts moves and hedges from zero.
             let same_leader_start =
                 if election_count == 0 { *start } else { ClusterActivity::default() };
+            sum.backlog_input_count += end.backlog_input_count;
             sum.election_count += election_count;
             sum.move_count += end.move_count.saturating_sub(same_leader_start.move_count);
             sum.hedge_count += end.hedge_count.saturating_sub(same_leader_start.hedge_count);

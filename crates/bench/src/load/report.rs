@@ -91,6 +91,8 @@ pub struct ClusterActivity {
     pub move_count: u64,
     pub hedge_count: u64,
     pub refused_step_count: u64,
+    /// Inputs that were saved and not yet processed when the load ended.
+    pub backlog_input_count: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -168,7 +170,7 @@ impl fmt::Display for BenchReport {
                 format!("{:.2} cores, {memory_mib} MiB", usage.cores),
             )?;
         }
-        let ClusterActivity { election_count, move_count, hedge_count, refused_step_count } =
+        let ClusterActivity { election_count, move_count, hedge_count, refused_step_count, .. } =
             self.activity;
         write_row(
             "activity",

@@ -47,40 +47,50 @@ pub fn replace_disk(
     scenario.cluster.start_nodes(&[node])
 }
 
-/// Flips one bit in the middle of the written part of each file whose path contains `pattern`.
+/// Flips bits near the middle of the written part of each file whose path contains `pattern`.
+///
+/// A WAL block is mostly padding and starts with a redundant header, where a flip loses nothing.
+/// So the flips hit the last non-zero byte of several blocks.
 fn flip_bits(directory: &Path, pattern: &str) -> anyhow::Result<()> {
-    let mut file_count = 0;
+    const BLOCK_BYTES: usize = 4096;
+    let find_last_used = |bytes: &[u8]| bytes.iter().rposition(|byte| *byte != 0);
+    let mut flip_count = 0;
     for entry in walkdir::WalkDir::new(directory) {
         let path = entry?.into_path();
-        if path.is_file() && path.strip_prefix(directory)?.to_string_lossy().contains(pattern) {
-            let content = fs::read(&path)?;
-            let Some(last_index) = content.iter().rposition(|byte| *byte != 0) else { continue };
-            let padding_length =
-                content[last_index / 2..].iter().take_while(|byte| **byte == 0).count();
-            let index = last_index / 2 + padding_length;
-            File::options()
-                .write(true)
-                .open(&path)?
-                .write_all_at(&[content[index] ^ 4], index as u64)?;
-            file_count += 1;
+        if !path.is_file() || !path.strip_prefix(directory)?.to_string_lossy().contains(pattern) {
+            continue;
+        }
+        let (content, file) = (fs::read(&path)?, File::options().write(true).open(&path)?);
+        let middle = find_last_used(&content).map_or(0, |index| index.div_ceil(2));
+        for (block_index, block) in content[..middle].chunks(BLOCK_BYTES).enumerate().rev().take(4)
+        {
+            let Some(index) = find_last_used(block) else { continue };
+            file.write_all_at(&[block[index] ^ 4], (block_index * BLOCK_BYTES + index) as u64)?;
+            flip_count += 1;
         }
     }
-    ensure!(file_count > 0, "no file in {} matches pattern={pattern:?}", directory.display());
+    ensure!(flip_count > 0, "no file in {} matches pattern={pattern:?}", directory.display());
     Ok(())
 }
 
 /// Kills `node`, flips bits in its files that match `pattern`, and starts it.
-fn corrupt_disk(scenario: &Scenario<'_>, node: NodeId, pattern: &str) -> anyhow::Result<()> {
+async fn corrupt_disk(scenario: &Scenario<'_>, node: NodeId, pattern: &str) -> anyhow::Result<()> {
     scenario.cluster.kill_nodes(&[node])?;
     flip_bits(&scenario.cluster.get_data_directory(node)?, pattern)?;
-    scenario.cluster.start_nodes(&[node])
+    scenario.cluster.start_nodes(&[node])?;
+    let is_reported =
+        async || scenario.cluster.read_log_tail(node, usize::MAX).contains("discarding the WAL");
+    match pattern {
+        "wal" => wait_until("the node reports its corrupt WAL", is_reported).await,
+        _ => Ok(()),
+    }
 }
 
 async fn corrupt_leader(pattern: &str) -> anyhow::Result<()> {
     run_scenario(SMALL_SEGMENTS, async |scenario| {
         scenario.hold_fault().await?;
         let node = scenario.find_leader().await?;
-        corrupt_disk(scenario, node, pattern)?;
+        corrupt_disk(scenario, node, pattern).await?;
         scenario.wait_for_replicas().await?;
         // As the leader it serves the final reads, and the restores of the restarted agents.
         scenario.wait_until_leading(node).await?;
@@ -154,7 +164,7 @@ async fn run_with_reverted_majority(damage: Damage) -> anyhow::Result<()> {
                 match damage {
                     Damage::OldImage => replace_disk(scenario, reverted, Some(&image))?,
                     Damage::Empty => replace_disk(scenario, reverted, None)?,
-                    Damage::FlippedBit => corrupt_disk(scenario, reverted, "wal")?,
+                    Damage::FlippedBit => corrupt_disk(scenario, reverted, "wal").await?,
                 }
                 let start_us = scenario.recorder.read_time_us();
                 scenario.cluster.network.heal_links(&scenario.list_others(&[current]));

@@ -83,6 +83,28 @@ async fn two_benchmarks_share_running_cluster() -> anyhow::Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn check_promises_records_running_cluster() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster("").await?;
+    let access = cluster.get_access();
+    let directory = &access.client_config.node.directory;
+    let history_path = directory.join("history.jsonl");
+    let report = run_json_command(&format!(
+        "check-promises --duration 3s --cluster {} --gateway {} --history-file {}",
+        directory.display(),
+        access.gateway_urls[0],
+        history_path.display()
+    ))
+    .await?;
+    assert_eq!(report["violation_count"], 0);
+    let history = std::fs::read_to_string(history_path)?;
+    let events = history.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+    let deliveries = events.iter().filter(|event| event["operation"] == "delivery");
+    assert_eq!(report["delivery_count"], deliveries.count());
+    Ok(())
+}
+
 /// The conditional append alone provides correctness.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_owners_without_leases_yield_one_run() -> anyhow::Result<()> {
