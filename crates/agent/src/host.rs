@@ -50,6 +50,8 @@ pub struct Host {
     /// The estimated fold time and the input count since the last tick.
     pub fold_ns: u64,
     pub input_count: u64,
+    /// The value of `fold_ns` from which arriving inputs are queued until the next poll.
+    pub inline_limit_ns: u64,
     runtime: Runtime,
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
@@ -81,6 +83,7 @@ impl Host {
             metrics,
             fold_ns: 0,
             input_count: 0,
+            inline_limit_ns: 0,
             runtime,
             executor,
             programs: BTreeMap::new(),

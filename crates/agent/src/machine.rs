@@ -21,6 +21,11 @@ use crate::{
 
 /// The estimated time after which the queued work of all shards yields to the network.
 const RUN_BUDGET_NS: u64 = 2_000_000;
+/// The estimated time for which inputs are folded on arrival between two polls. Queuing the rest
+/// lets an overloaded agent keep reporting, so that its leaders do not take it for frozen.
+const INLINE_BUDGET_NS: u64 = 4_000_000;
+/// The agent is saturated after it has had queued work for this long.
+const SATURATION_DELAY: Duration = Duration::from_millis(50);
 /// The interval of load reports and of eviction.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Programs of old deployments are forgotten while more than this many are compiled.
@@ -35,6 +40,8 @@ pub struct Agent {
     last_upkeep_at: MonotonicTime,
     /// Idle instances that were last used before this time are evicted to free memory.
     eviction_cutoff: MonotonicTime,
+    /// The first of the consecutive polls that left queued work.
+    busy_since: Option<MonotonicTime>,
     stop_deadline: Option<MonotonicTime>,
 }
 
@@ -51,6 +58,7 @@ impl Agent {
             next_tick_at: MonotonicTime(0),
             last_upkeep_at: MonotonicTime(0),
             eviction_cutoff: MonotonicTime(0),
+            busy_since: None,
             stop_deadline: None,
         }
     }
@@ -222,6 +230,7 @@ impl StateMachine for Agent {
         }
         let environment = &mut Environment { now, host: &mut self.host, network };
         let mut deadline = Some(self.next_tick_at);
+        let is_saturated = self.busy_since.is_some_and(|since| since + SATURATION_DELAY <= now);
         let budget_ns = RUN_BUDGET_NS / self.shards.len().max(2) as u64;
         for shard in self.shards.values_mut() {
             if self.stop_deadline.is_some_and(|stop_deadline| stop_deadline <= now) {
@@ -230,8 +239,11 @@ impl StateMachine for Agent {
             if is_tick {
                 shard.handle_tick(environment);
             }
+            shard.port.report.is_saturated = is_saturated;
             deadline = select_earliest(deadline, shard.poll(environment, budget_ns));
         }
+        self.busy_since = (deadline == Some(now)).then(|| self.busy_since.unwrap_or(now));
+        self.host.inline_limit_ns = self.host.fold_ns + INLINE_BUDGET_NS;
         deadline
     }
 

@@ -39,6 +39,7 @@ impl Slot {
             && input.offset == replica.get_offset()
             && input.offset < self.next_boundary_offset
             && self.inline_ns < INLINE_QUANTUM_NS
+            && scope.host.fold_ns < scope.host.inline_limit_ns
             && self.heavy_until <= scope.now
             && self.accounted_journal_bytes < MAX_JOURNAL_BYTES
             && scope.usage.journal_bytes < MAX_SHARD_JOURNAL_BYTES

@@ -201,3 +201,23 @@ fn moves_two_hot_workloads_apart_and_keeps_them_apart_under_a_new_leader() {
     let owners = cluster.list_owners();
     assert_ne!(owners[0], owners[neighbour]);
 }
+
+#[test]
+fn a_saturated_agent_delays_appends_unless_one_workload_is_the_cause() {
+    for (workload_count, expects_delay) in [(40, true), (1, false)] {
+        let mut cluster = start_with_agents(1, AgentConfig::default());
+        // A trap is estimated at 20 microseconds, so each round brings several rounds of work.
+        for _ in 0..200 {
+            cluster.append_inputs(
+                (0..400).map(|index| (to_key(index % workload_count), InputKind::Trap)),
+            );
+            cluster.run_idle(1);
+        }
+        assert_eq!(cluster.count_unacknowledged() > 20, expects_delay);
+        let status = cluster.get_status();
+        let backlog_count = status.input_count - status.processed_input_count;
+        assert_eq!(backlog_count < 20_000, expects_delay, "{backlog_count}");
+        assert_eq!(status.hedge_count, 0);
+        cluster.finish_outputs();
+    }
+}

@@ -47,6 +47,7 @@ pub(super) struct Channel {
     /// The total answer time and the number of answered batches in the current tick.
     answer_times: (Duration, u32),
     pub slow_tick_count: u32,
+    pub is_saturated: bool,
     pub is_stopping: bool,
     pub load: Load,
 }

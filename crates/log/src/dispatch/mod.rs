@@ -51,8 +51,10 @@ use crate::{
     },
 };
 
-/// Appends wait while this many inputs wait for responsive agents.
+/// Appends wait while more inputs than this wait for the agents.
 const MAX_BACKLOG_COUNT: u64 = 32_768;
+/// The limit while an agent is saturated. Two lagging workloads alone do not exceed it.
+const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
 /// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
 const MAX_QUEUED_AGENT_BYTES: usize = 256 << 20;
 
@@ -175,6 +177,7 @@ impl Dispatcher {
         let hedge_timeout = self.router.roster.config.get_hedge_timeout();
         let link = self.router.roster.get_link_mut(index);
         link.channel.acknowledge_bytes(now, report.acknowledged_bytes);
+        link.channel.is_saturated = report.is_saturated;
         let unanswered_since = link.channel.get_unanswered_since();
         link.health
             .renew_lease(now, unanswered_since.is_none_or(|since| now < since + hedge_timeout));
@@ -251,7 +254,7 @@ impl Dispatcher {
         let (hedge_timeout, limit_bytes) =
             (roster.config.get_hedge_timeout(), roster.config.window_bytes / 2);
         let (mut has_flushed, mut deadline) = (false, None);
-        let (mut has_responsive_agent, mut has_full_window) = (false, false);
+        let (mut has_agent, mut has_full_window, mut is_saturated) = (false, false, false);
         for link in &mut roster.links {
             let channel = &mut link.channel;
             match channel.schedule_flush(now) {
@@ -261,7 +264,8 @@ impl Dispatcher {
                 }
                 flush_at => deadline = select_earliest(deadline, flush_at),
             }
-            has_responsive_agent |= link.status.is_responsive();
+            has_agent |= link.health.has_lease;
+            is_saturated |= channel.is_saturated;
             has_full_window |= channel.get_unacknowledged_bytes() > limit_bytes
                 && now < link.health.renewed_at + hedge_timeout;
         }
@@ -269,12 +273,13 @@ impl Dispatcher {
             let first_stage = hedge_timeout - get_confirmation_delay(&roster.config);
             self.next_check_at = self.next_check_at.min(now + first_stage);
         }
-        self.is_backlogged = has_responsive_agent
-            && (has_full_window || self.router.backlog_count > MAX_BACKLOG_COUNT);
+        let max_count = if is_saturated { MAX_SATURATED_BACKLOG_COUNT } else { MAX_BACKLOG_COUNT };
+        self.is_backlogged =
+            has_agent && (has_full_window || self.router.backlog_count > max_count);
         deadline
     }
 
-    /// Returns whether appends should wait for the agents. False while no agent responds.
+    /// Returns whether appends should wait for the agents. False while no agent holds a lease.
     pub fn is_backlogged(&self) -> bool {
         self.is_backlogged
     }
