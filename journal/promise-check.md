@@ -46,7 +46,7 @@ current. The test now commits to the metadata group too, and keeps every asserti
 
 `corrupt_disk_forms_no_majority_with_lagging_peer` failed once with a leader, and the node had logged no
 corruption. The test flipped the first non-zero byte after the middle of the WAL. That is usually the
-first of a frame's two header copies, where a flip loses nothing, so the disk was still current. The
+first of a frame's two header copies, where a flip loses nothing, so the disk was most likely current. The
 test now flips payload bytes and also requires the node to report the corruption. It then passed five
 runs of five.
 
