@@ -17,7 +17,7 @@ enumerates all of them within small bounds.
 | Restart, 5 replicas | 2 terms, 1 restart | 1,991,079 |
 | The same, with a move to another host and back (ignored by default) | 2 terms, 2 restarts | 45,656,106 |
 | Restart, 3 replicas and a spare | 1 membership change, 1 restart | 1,207,013 |
-| The same (ignored by default) | 2 membership changes, 1 restart | 13,211,149 |
+| The same (ignored by default) | 2 membership changes, 1 restart | 14,925,647 |
 
 The counts are from before the last change to the restart model, except the one with two membership changes. Every
 configuration has one unreliable disk. Two at once among five replicas are covered only by the simulation.

@@ -36,6 +36,7 @@ No seed has shown a wrong answer or a lost input. The two safety faults came fro
 | 1 in 40,000 | A mark named an entry that was never committed, and barred the only log that could win | A mark raises the floor only if a peer has no data |
 | 2 in 30,000 | Only a learner held its own promotion and a later entry | It campaigns after 2 s |
 | 1 in about 50,000 | A delayed comparison of a dead process fenced its successor, which had an old image | A generation is at least the wall time |
+| 1 in about 50,000 | An initial replica that had rejoined under a new id, and had no checkpoint yet, discarded its log at its next start | Its log starts at the initial position whatever its id |
 
 ## Limits that the simulation showed
 
@@ -62,6 +63,6 @@ Each of these first looked like a product fault.
 
 | Seeds | Code | Result |
 |---|---|---|
-| 10,000 to 49,999 | Before the last six fixes above | 8 stalls, no other violation |
-| 100,000 to 129,999 | Before the last two fixes above | 2 stalls, no other violation |
+| 10,000 to 49,999 | Before the last seven fixes above | 8 stalls, no other violation |
+| 100,000 to 129,999 | Before the last three fixes above | 2 stalls, no other violation |
 

@@ -128,7 +128,9 @@ impl Replica {
         let OpenedStore { store, checkpoint, is_damaged } = opened;
         let start = checkpoint.as_ref().map(|it| decode_checkpoint(group, it)).transpose()?;
         let recovered = stored.filter(|_| !is_damaged).and_then(|(state, entries)| {
-            let is_initial = state.voting.replica.incarnation == ReplicaId::INITIAL_INCARNATION;
+            // An initial replica that rejoined under a new id still has its initial log.
+            let is_initial = state.voting.replica.incarnation == ReplicaId::INITIAL_INCARNATION
+                || state.last_index >= INITIAL_POSITION.index;
             let (base, membership) = match start.clone() {
                 None if is_initial => {
                     (INITIAL_POSITION, build_initial_membership(&lane.node, group))
