@@ -35,8 +35,9 @@ No seed has shown a wrong answer or a lost input. The two safety faults came fro
 | 2 in 40,000 | The only log that could win belonged to a replica with a corrupt store | It campaigns after 2 s, replicates and hands over |
 | 1 in 40,000 | A mark named an entry that was never committed, and barred the only log that could win | A mark raises the floor only if a peer has no data |
 | 2 in 30,000 | Only a learner held its own promotion and a later entry | It campaigns after 2 s |
-| 1 in about 50,000 | A delayed comparison of a dead process fenced its successor, which had an old image | A generation is at least the wall time |
-| 1 in about 50,000 | An initial replica that had rejoined under a new id, and had no checkpoint yet, discarded its log at its next start | Its log starts at the initial position whatever its id |
+| 1 in 100,000 | A delayed comparison of a dead process fenced its successor, which had an old image | A generation is at least the wall time |
+| 3 in 100,000 | An initial replica that had rejoined under a new id, and had no checkpoint yet, discarded its log at its next start | Its log starts at the initial position whatever its id |
+| 1 in 100,000 | A follower kept waiting for the checkpoint of an earlier leader | It takes the new leader's earlier checkpoint |
 
 ## Limits that the simulation showed
 
@@ -63,6 +64,7 @@ Each of these first looked like a product fault.
 
 | Seeds | Code | Result |
 |---|---|---|
-| 10,000 to 49,999 | Before the last seven fixes above | 8 stalls, no other violation |
-| 100,000 to 129,999 | Before the last three fixes above | 2 stalls, no other violation |
+| 10,000 to 49,999 | Before the last eight fixes above | 8 stalls, no other violation |
+| 100,000 to 129,999 | Before the last four fixes above | 2 stalls, no other violation |
+| 1,000,000 to 1,099,999 | Commit 2290dc8, before the last three fixes above; release, 24 minutes on 6 threads | 5 stalls, no other violation |
 

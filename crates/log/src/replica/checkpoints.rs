@@ -61,7 +61,8 @@ impl CheckpointState {
 
     pub fn require_checkpoint(&mut self, index: LogIndex, commit_index: LogIndex) {
         // An earlier index is kept: it converges even if the leader's log keeps moving.
-        if self.required_index <= commit_index {
+        // A new leader can have an earlier checkpoint and need this replica to commit a later one.
+        if self.required_index <= commit_index || index < self.required_index {
             self.required_index = index;
         }
     }
