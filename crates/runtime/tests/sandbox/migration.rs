@@ -111,20 +111,26 @@ fn chain_hash_covers_each_part_of_the_history() {
 
 /// Follows the documented format, which stored histories depend on.
 #[test]
-fn chain_link_is_the_sha256_of_the_input_and_its_outputs() {
+fn chain_link_is_the_hash_of_the_input_and_its_outputs() {
     use sha2::{Digest, Sha256};
-    let mut workload = create_counter();
-    let previous = workload.get_position().chain_hash;
-    let output = apply_data(&mut workload, b"xyz").unwrap().remove(0);
-    let fields: [&[u8]; 8] = [
-        &previous.0,
-        &[0],
-        &3u64.to_le_bytes(),
-        &3000i64.to_le_bytes(),
-        &3u32.to_le_bytes(),
-        b"xyz",
-        &(output.len() as u32).to_le_bytes(),
-        &output,
-    ];
-    assert_eq!(workload.get_position().chain_hash.0[..], Sha256::digest(fields.concat())[..]);
+    for length in [3u32, 9000] {
+        let (mut workload, data) = (create_counter(), vec![b'x'; length as usize]);
+        let previous = workload.get_position().chain_hash;
+        let output = apply_data(&mut workload, &data).unwrap().remove(0);
+        let fields: [&[u8]; 8] = [
+            &previous.0,
+            &[0],
+            &3u64.to_le_bytes(),
+            &3000i64.to_le_bytes(),
+            &length.to_le_bytes(),
+            &data,
+            &(output.len() as u32).to_le_bytes(),
+            &output,
+        ];
+        let expected: [u8; 32] = match fields.concat() {
+            preimage if preimage.len() <= 8192 => Sha256::digest(preimage).into(),
+            preimage => blake3::hash(&preimage).into(),
+        };
+        assert_eq!(workload.get_position().chain_hash.0, expected);
+    }
 }
