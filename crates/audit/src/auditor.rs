@@ -90,7 +90,9 @@ impl Auditor {
         if let Some(loaded) = lock_cache().iter().find(is_match) {
             return Ok(loaded.clone());
         }
-        let (runtime, deployment, module) = (self.get_runtime(), deployment.clone(), module.await?);
+        let runtime = self.get_runtime();
+        let deployment = deployment.clone();
+        let module = module.await?;
         let compile = move || {
             Ok(LoadedProgram { program: runtime.load_program(&deployment, &module)?, module })
         };

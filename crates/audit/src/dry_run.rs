@@ -108,7 +108,8 @@ impl Auditor {
         let mut report = DryRunReport::default();
         for offset in [end, start] {
             history.range.start = offset;
-            let (mut replay, candidate) = (history.start_replay().await?, candidate.clone());
+            let mut replay = history.start_replay().await?;
+            let candidate = candidate.clone();
             let migrate = move || {
                 replay.run_migrations()?;
                 Ok((replay.workload.migrate_to(&candidate)?, replay))

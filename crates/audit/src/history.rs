@@ -112,8 +112,8 @@ impl History {
         let to_count = if period.to == period.from { from_count } else { to_count };
 
         let required = from_count.max(to_count).unwrap_or_default();
-        let (deadline, mut poll_interval) =
-            (Instant::now() + PROCESSING_TIMEOUT, Duration::from_millis(1));
+        let deadline = Instant::now() + PROCESSING_TIMEOUT;
+        let mut poll_interval = Duration::from_millis(1);
         let info = loop {
             let info = source.client.describe_workload(source.app, &source.key).await?;
             let processed =
@@ -160,8 +160,9 @@ impl History {
             );
             return Err(Error::InvalidRequest(message).into());
         }
-        let (auditor, source, first_offset) =
-            (auditor.clone(), source.clone(), first.min(range.start));
+        let auditor = auditor.clone();
+        let source = source.clone();
+        let first_offset = first.min(range.start);
         Ok(Self {
             auditor,
             source,

@@ -50,8 +50,8 @@ impl Auditor {
         let source = WorkloadSource::open(client, app, key).await?;
         let period = Period { from: point, to: point };
         let attempt = || async { History::open(self, &source, period).await?.start_replay().await };
-        let (mut replay, argument) =
-            (source.retry_after_trim(attempt).await?, query_argument.to_vec());
+        let mut replay = source.retry_after_trim(attempt).await?;
+        let argument = query_argument.to_vec();
         self.run_job(move || StateReport::from_workload(&mut replay.workload, &argument)).await
     }
 

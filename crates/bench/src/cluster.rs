@@ -199,7 +199,8 @@ impl ManagedCluster {
     }
 
     pub fn start_node_with_clock_offset(&self, node: NodeId, offset_s: i64) -> anyhow::Result<()> {
-        let (offset_s, fault_path) = (offset_s.to_string(), self.get_disk_fault_path(node)?);
+        let offset_s = offset_s.to_string();
+        let fault_path = self.get_disk_fault_path(node)?;
         let mut environment = Vec::new();
         if offset_s != "0" {
             environment.push(("TAILFOLD_CLOCK_OFFSET_S", offset_s.as_str()));

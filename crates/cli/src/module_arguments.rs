@@ -45,7 +45,8 @@ pub fn read_module(path: &Path) -> anyhow::Result<Vec<u8>> {
 }
 
 fn read_bounded_file(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let (file, mut source) = (File::open(path)?, Vec::new());
+    let file = File::open(path)?;
+    let mut source = Vec::new();
     Error::check_size("the module", file.metadata()?.len() as usize, MAX_MODULE_BYTES)?;
     // A pipe has no size.
     file.take(MAX_MODULE_BYTES as u64 + 1).read_to_end(&mut source)?;

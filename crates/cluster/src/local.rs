@@ -85,11 +85,10 @@ impl LocalCluster {
         let _ = std::fs::remove_file(path.join(CLUSTER_FILE));
         let mut ports = PortAllocator::new(options.base_port);
         let is_new = !ClusterDirectory::has_cluster(path);
-        let directory = match is_new {
-            true => {
-                ClusterDirectory::create(path, &options.settings, &options.plan_nodes(&mut ports)?)?
-            }
-            false => ClusterDirectory::open(path)?,
+        let directory = if is_new {
+            ClusterDirectory::create(path, &options.settings, &options.plan_nodes(&mut ports)?)?
+        } else {
+            ClusterDirectory::open(path)?
         };
         let configs = directory.list_nodes()?.into_iter().map(|node| directory.load_node(node));
         let mut configs = configs.collect::<Result<Vec<_>, _>>()?;

@@ -118,8 +118,9 @@ async fn run_jetstream(arguments: &Arguments, seed: u64) -> anyhow::Result<JetSt
     clock.sleep_until(end_us).await;
     let cpu_s = cluster.read_cpu_s() - start_cpu_s;
 
-    let (mut latencies, mut acknowledged_count, mut checked_input_count) =
-        (Latencies::default(), 0.0, 0);
+    let mut latencies = Latencies::default();
+    let mut acknowledged_count = 0.0;
+    let mut checked_input_count = 0;
     for result in try_join_all(tasks).await? {
         let (result, input_count) = result?;
         latencies.merge(&result.latencies);
@@ -141,9 +142,10 @@ async fn main() -> anyhow::Result<()> {
     arguments.bench.load.validate()?;
     let seed = *arguments.bench.load.seed.get_or_insert_with(|| rand::random::<u32>().into());
     let jetstream = run_jetstream(&arguments, seed).await?;
-    let tailfold = match arguments.skip_tailfold {
-        true => None,
-        false => Some(run_benchmark(&arguments.bench, &arguments.tailfold, &|_| {}).await?),
+    let tailfold = if arguments.skip_tailfold {
+        None
+    } else {
+        Some(run_benchmark(&arguments.bench, &arguments.tailfold, &|_| {}).await?)
     };
     println!(
         "{}",

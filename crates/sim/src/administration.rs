@@ -58,11 +58,9 @@ impl Simulation {
     }
 
     pub fn start_membership_change(&mut self) -> Result<(), Violation> {
-        let (mut log_nodes, agents, groups) = (
-            self.world.list_nodes(Role::Log),
-            self.world.list_nodes(Role::Agent),
-            self.list_groups(),
-        );
+        let mut log_nodes = self.world.list_nodes(Role::Log);
+        let agents = self.world.list_nodes(Role::Agent);
+        let groups = self.list_groups();
         let scheduler = &mut self.world.scheduler;
         let change = match scheduler.random.random_range(0..6) {
             0 => {

@@ -80,8 +80,9 @@ fn main() -> ExitCode {
     }
     let thread_count =
         arguments.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
-    let (started_count, totals, started_at) =
-        (AtomicU64::new(0), Mutex::<Totals>::default(), Instant::now());
+    let started_count = AtomicU64::new(0);
+    let totals = Mutex::<Totals>::default();
+    let started_at = Instant::now();
     let run_seeds = || {
         while let index = started_count.fetch_add(1, Ordering::Relaxed)
             && index < arguments.count

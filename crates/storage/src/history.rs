@@ -37,8 +37,8 @@ impl History<'_> {
             Query::Inputs { workload, from, limit } => {
                 let mut batch = InputBatch::default();
                 self.scan_batch(workload.0, Stream::Inputs, Bound::Key(from.0), limit, |record| {
-                    let (offset, timestamp) =
-                        (InputOffset(record.id.key), Timestamp(record.id.order.cast_signed()));
+                    let offset = InputOffset(record.id.key);
+                    let timestamp = Timestamp(record.id.order.cast_signed());
                     batch.push(&InputRecord { offset, timestamp, data: record.payload });
                     Ok(batch.get_size_bytes() < max_bytes)
                 })?;
@@ -153,8 +153,8 @@ impl History<'_> {
             if record.sequence >= end || batch.get_size_bytes() >= MAX_READ_BYTES {
                 return false;
             }
-            let (sequence, workload) =
-                (OutputSequence(record.sequence), WorkloadIndex(record.id.workload));
+            let sequence = OutputSequence(record.sequence);
+            let workload = WorkloadIndex(record.id.workload);
             result = decode_output(record)
                 .map(|record| batch.push(&SequencedOutput { sequence, workload, record }));
             result.is_ok()
@@ -170,8 +170,8 @@ impl History<'_> {
             SegmentReader::new(segment, self.access).scan_sequences(from, &mut visit)?;
         } else {
             self.memtables.iter().all(|memtable| {
-                let (range, outputs) =
-                    (memtable.get_output_range(), memtable.get_stream(Stream::Outputs));
+                let range = memtable.get_output_range();
+                let outputs = memtable.get_stream(Stream::Outputs);
                 (from.max(range.start)..range.end)
                     .all(|sequence| visit(&outputs.get_record((sequence - range.start) as usize)))
             });

@@ -158,7 +158,9 @@ impl KeyRun {
             (key_count as usize).div_ceil(KEYS_PER_BUCKET * BUCKETS_PER_PARTITION);
         let mut partitions = Vec::with_capacity(partition_count);
         let (file, root) = FileWriter::write_file(directory, FileKind::Keys, |writer| {
-            let (mut pending, mut page, mut bucket) = (next_entry()?, Vec::new(), 0);
+            let mut pending = next_entry()?;
+            let mut page = Vec::new();
+            let mut bucket = 0;
             for _ in 0..partition_count {
                 let mut filter = Filter {
                     pages: Default::default(),

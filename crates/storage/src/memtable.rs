@@ -94,8 +94,8 @@ impl StreamBuffer {
         };
         let mut end = 0;
         std::iter::from_fn(move || {
-            let (start, limit) =
-                (end, get_position(self.entries.get(end)?).saturating_add(size_bytes));
+            let start = end;
+            let limit = get_position(self.entries.get(end)?).saturating_add(size_bytes);
             end = self.entries.partition_point(|entry| get_position(entry) < limit).max(start + 1);
             Some(start..end)
         })

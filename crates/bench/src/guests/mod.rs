@@ -121,8 +121,8 @@ impl Traffic {
                 let draw_skewed = |stream, limit| {
                     (draw_random(stream) % limit) * (draw_random(stream + 1) % limit) / limit
                 };
-                let (card, amount) =
-                    (draw_skewed(0, CARDS_PER_MERCHANT), 100 + draw_skewed(2, 50_000));
+                let card = draw_skewed(0, CARDS_PER_MERCHANT);
+                let amount = 100 + draw_skewed(2, 50_000);
                 let country = COUNTRIES[draw_random(4) as usize % COUNTRIES.len()];
                 return write!(
                     record,

@@ -181,8 +181,8 @@ pub async fn query_states(mut session: Session, gateways: Vec<GatewayClient>) {
             StatePoint::Offset(offset) => format!("?offset={offset}"),
             StatePoint::Time(time) => format!("?time={time}"),
         };
-        let (gateway, invoked_us) =
-            (select_gateway(&mut session, &gateways), session.shared.clock.read_us());
+        let gateway = select_gateway(&mut session, &gateways);
+        let invoked_us = session.shared.clock.read_us();
         let answer = match gateway.get_json(&format!("workloads/{key}/state{query}")).await {
             Ok(answer) => Some(answer),
             Err(HttpError::Refused { status: 410 | 416, .. }) => None,
@@ -222,8 +222,8 @@ async fn read_stream(
                 StreamLine::Checkpoint { cursor } => {
                     *start = format!("cursor={cursor}");
                     for mut line in uncommitted.drain(..) {
-                        let (key, received_us) =
-                            (std::mem::take(&mut line.key), session.shared.clock.read_us());
+                        let key = std::mem::take(&mut line.key);
+                        let received_us = session.shared.clock.read_us();
                         session.record_event(
                             &key,
                             received_us,

@@ -97,8 +97,8 @@ impl Readers {
         let mut output_count = 0;
         for rank in 0..self.verifier.workloads.len() {
             let actual = results.iter().map(|hashes| hashes[rank]).find(|hash| hash.length > 0);
-            let (actual, expected) =
-                (actual.unwrap_or_default(), self.verifier.lock_checker(rank).received_outputs);
+            let actual = actual.unwrap_or_default();
+            let expected = self.verifier.lock_checker(rank).received_outputs;
             output_count += actual.length;
             if actual != expected {
                 let description = format!("a catch-up read {actual:?}, expected {expected:?}");

@@ -36,9 +36,8 @@ impl Latencies {
     }
 
     pub fn summarize(&self) -> Percentiles {
-        let find_ms = |quantile| match self.0.is_empty() {
-            true => 0.0,
-            false => to_ms(self.0.value_at_quantile(quantile)),
+        let find_ms = |quantile| {
+            if self.0.is_empty() { 0.0 } else { to_ms(self.0.value_at_quantile(quantile)) }
         };
         Percentiles {
             p50: find_ms(0.5),

@@ -79,8 +79,8 @@ async fn run_demo(
     let freeze_time = freeze_time.get().context("the owner was never frozen")?;
     let time = Timestamp(freeze_time.as_microsecond()).saturating_add(Duration::from_secs(1));
     let client = access.connect_client(1, CLIENT_TIMEOUT).await?;
-    let (auditor, app) =
-        (Auditor::new(Runtime::new(RuntimeConfig::default())?), options.load.guest.get_app_name());
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
+    let app = options.load.guest.get_app_name();
     let audit_state =
         auditor.fetch_state(&client, app, MERCHANT, StatePoint::Time(time), b"").await?;
     let last_input = Period::from_input(InputOffset(audit_state.offset.0.saturating_sub(1)));

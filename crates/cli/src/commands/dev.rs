@@ -135,9 +135,10 @@ fn print_summary(cluster: &LocalCluster, arguments: &Arguments) -> anyhow::Resul
         log_node_count: count_nodes(Role::Log),
         agent_count: count_nodes(Role::Agent),
     };
-    let cluster_option = match arguments.data_dir.as_os_str() == DEFAULT_CLUSTER_DIRECTORY {
-        true => String::new(),
-        false => format!(" --cluster {}", arguments.data_dir.display()),
+    let cluster_option = if arguments.data_dir.as_os_str() == DEFAULT_CLUSTER_DIRECTORY {
+        String::new()
+    } else {
+        format!(" --cluster {}", arguments.data_dir.display())
     };
     arguments.output.print_result(&summary, |summary| {
         format!(

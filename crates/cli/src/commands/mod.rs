@@ -163,8 +163,8 @@ fn block_on_pool(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::R
         .enable_all()
         .build();
     runtime.context("cannot start the async runtime")?.block_on(async {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
         let (sender, interruption) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
             let _ = sender.send(tokio::select! {

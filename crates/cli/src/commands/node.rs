@@ -196,11 +196,10 @@ async fn wait_for_drain(client: &Client, node: NodeId) -> anyhow::Result<String>
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
     }
     spinner.finish_and_clear();
-    Ok(match keeps_replicas {
-        true => {
-            format!("{node} leads no group. It keeps its replicas until another log node is added.")
-        }
-        false => format!("{node} is drained. Stop it, or run `tailfold node remove {node}`."),
+    Ok(if keeps_replicas {
+        format!("{node} leads no group. It keeps its replicas until another log node is added.")
+    } else {
+        format!("{node} is drained. Stop it, or run `tailfold node remove {node}`.")
     })
 }
 

@@ -87,9 +87,10 @@ impl LogReader<'_> {
         let (mut pages, mut unrequested, mut page_record_count) = (VecDeque::new(), offsets, 64);
         loop {
             while pages.len() < PREFETCH_PAGE_COUNT && !unrequested.is_empty() {
-                let page_end = match unrequested.start < tail {
-                    true => unrequested.end.min(unrequested.start + page_record_count),
-                    false => unrequested.end,
+                let page_end = if unrequested.start < tail {
+                    unrequested.end.min(unrequested.start + page_record_count)
+                } else {
+                    unrequested.end
                 };
                 pages.push_back(self.request_page(unrequested.start..page_end));
                 unrequested.start = page_end;
@@ -107,11 +108,12 @@ impl LogReader<'_> {
 
     /// At the tail of the outputs, the response waits for a new one.
     fn request_page(&self, offsets: Range<u64>) -> PendingPage {
-        let (from, limit) =
-            (offsets.start, (offsets.end - offsets.start).try_into().unwrap_or(u32::MAX));
-        let query = match self.arguments.inputs {
-            true => WorkloadQuery::Inputs { from: InputOffset(from), limit },
-            false => WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait: FOLLOW_WAIT },
+        let from = offsets.start;
+        let limit = (offsets.end - offsets.start).try_into().unwrap_or(u32::MAX);
+        let query = if self.arguments.inputs {
+            WorkloadQuery::Inputs { from: InputOffset(from), limit }
+        } else {
+            WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait: FOLLOW_WAIT }
         };
         PendingPage { offsets, response: Box::pin(self.send_query(query)) }
     }

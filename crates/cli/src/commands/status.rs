@@ -28,7 +28,8 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let (client, output) = (arguments.cluster.connect_client().await?, arguments.output);
+    let client = arguments.cluster.connect_client().await?;
+    let output = arguments.output;
     let problem_count = match (&arguments.app, &arguments.key) {
         (None, _) => {
             let report = fetch_cluster_report(&client).await?;

@@ -62,9 +62,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             },
         )
     };
-    let end = match arguments.no_follow {
-        true => Some(subscribe(Start::Latest).await?.get_cursor().clone()),
-        false => None,
+    let end = if arguments.no_follow {
+        Some(subscribe(Start::Latest).await?.get_cursor().clone())
+    } else {
+        None
     };
     let mut subscription = subscribe(start).await?;
     let mut cursor = subscription.get_cursor().clone();
@@ -80,7 +81,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if remaining_count == 0 || end.as_ref().is_some_and(|end| cursor.has_reached(end)) {
             return Ok(());
         }
-        let (mut next_batch, mut size_bytes) = (Some(subscription.next_batch().await?), 0);
+        let mut next_batch = Some(subscription.next_batch().await?);
+        let mut size_bytes = 0;
         while let Some(batch) = next_batch.take() {
             let mut next_sequence = batch.next_sequence;
             for output in batch.outputs.iter() {

@@ -54,7 +54,8 @@ fn parse_role(text: &str) -> serde_json::Result<TokenRole> {
 pub async fn run_command(command: Command) -> anyhow::Result<()> {
     let (Command::Create { common, .. } | Command::List(common) | Command::Revoke { common, .. }) =
         &command;
-    let (client, output) = (common.cluster.connect_client().await?, common.output);
+    let client = common.cluster.connect_client().await?;
+    let output = common.output;
     match command {
         Command::Create { name, role, app, key_prefix, .. } => {
             let grant =

@@ -41,8 +41,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .with_context(|| format!("cannot verify {}", path.display()))?;
         return arguments.output.print_result(&report, |report| format_period("Verified", report));
     }
-    let (app, key) =
-        (arguments.app.as_deref().expect("clap requires it"), arguments.key.as_deref());
+    let app = arguments.app.as_deref().expect("clap requires it");
+    let key = arguments.key.as_deref();
     let client = arguments.cluster.connect_client().await?;
     let progress = create_count_bar("Replayed inputs:", None);
     let report_progress = move |input_count| progress.inc(input_count);

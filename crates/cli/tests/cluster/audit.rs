@@ -66,8 +66,9 @@ impl Merchant {
         let (app, program) = deploy_source(&client, LEDGER).await?;
         let mut reference = Workload::new(&program)?;
         let states = vec![(reference.compute_state_digest(), reference.get_position().chain_hash)];
-        let (auditor, pending_programs, timestamps) =
-            (Auditor::new(RUNTIME.clone()), Vec::new(), Vec::new());
+        let auditor = Auditor::new(RUNTIME.clone());
+        let pending_programs = Vec::new();
+        let timestamps = Vec::new();
         Ok(Self { cluster, client, auditor, app, reference, pending_programs, states, timestamps })
     }
 

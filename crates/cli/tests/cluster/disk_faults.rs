@@ -60,7 +60,8 @@ fn flip_bits(directory: &Path, pattern: &str) -> anyhow::Result<()> {
         if !path.is_file() || !path.strip_prefix(directory)?.to_string_lossy().contains(pattern) {
             continue;
         }
-        let (content, file) = (fs::read(&path)?, File::options().write(true).open(&path)?);
+        let content = fs::read(&path)?;
+        let file = File::options().write(true).open(&path)?;
         let middle = find_last_used(&content).map_or(0, |index| index.div_ceil(2));
         for (block_index, block) in content[..middle].chunks(BLOCK_BYTES).enumerate().rev().take(4)
         {
@@ -248,7 +249,8 @@ async fn full_disks_refuse_inputs_until_space_returns() -> anyhow::Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn failed_sync_stops_node_and_restart_recovers_it() -> anyhow::Result<()> {
     run_scenario("", async |scenario| {
-        let (cluster, leader) = (scenario.cluster, scenario.find_leader().await?);
+        let cluster = scenario.cluster;
+        let leader = scenario.find_leader().await?;
         cluster.expect_exit(leader);
         cluster.set_disk_fault(leader, DiskFault { fail_sync: true, ..Default::default() })?;
         wait_until("the node exits", async || !cluster.is_running(leader)).await?;

@@ -39,8 +39,8 @@ async fn leader_loses_one_follower_and_then_all_agents() -> anyhow::Result<()> {
         scenario.block_direction(&[leader], &[follower]).await?;
 
         // A log majority still reaches the agents, so output must resume.
-        let (leader, agents) =
-            (scenario.find_leader().await?, scenario.cluster.list_nodes(Role::Agent));
+        let leader = scenario.find_leader().await?;
+        let agents = scenario.cluster.list_nodes(Role::Agent);
         scenario.cluster.network.block_direction(&agents, &[leader]);
         scenario.block_direction(&[leader], &agents).await
     })

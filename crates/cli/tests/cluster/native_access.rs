@@ -82,7 +82,8 @@ async fn each_certificate_permits_only_the_messages_of_its_role() -> Result<()> 
     let directory = ClusterDirectory::open(&cluster.get_path())?;
     let admin_config = cluster.get_access().client_config;
     let admin_token = Message::Authenticate(admin_config.token.clone().context("no token")?);
-    let (log_node, agent) = (directory.load_node(LOG_NODE)?, directory.load_node(AGENT)?);
+    let log_node = directory.load_node(LOG_NODE)?;
+    let agent = directory.load_node(AGENT)?;
     let batch = ReplicationMessage::Batch {
         health: Default::default(),
         is_link_needed: false,
@@ -199,8 +200,8 @@ async fn each_token_permits_only_its_role_and_scope() -> Result<()> {
     let cluster = start_cluster("--agents 1").await?;
     let config = cluster.get_access().client_config;
     let admin = Client::connect(config.clone()).await?;
-    let (app, other_app) =
-        (deploy_guest(&admin, Guest::Ledger).await?, deploy_guest(&admin, Guest::Fraud).await?);
+    let app = deploy_guest(&admin, Guest::Ledger).await?;
+    let other_app = deploy_guest(&admin, Guest::Fraud).await?;
     let app_name = admin.get_cluster_map().applications[app.0 as usize].name.clone();
     let start_client = |token| Client::start(ClientConfig { token, ..config.clone() });
 

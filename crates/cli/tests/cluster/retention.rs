@@ -74,11 +74,11 @@ impl Fixture {
     }
 
     async fn append_payments(&mut self, key: &'static str, payment_count: usize) -> Result<()> {
-        let (merchant, mut batch) =
-            (self.merchants.entry(key).or_default(), self.client.create_batch());
+        let merchant = self.merchants.entry(key).or_default();
+        let mut batch = self.client.create_batch();
         for _ in 0..payment_count {
-            let (offset, mut outputs) =
-                (merchant.expected_outputs.len() as u64, Outputs::default());
+            let offset = merchant.expected_outputs.len() as u64;
+            let mut outputs = Outputs::default();
             let data = generate_record(key.len() as u64, offset);
             merchant
                 .ledger
@@ -99,8 +99,8 @@ impl Fixture {
     async fn check_new_outputs(&mut self, key: &'static str) -> Result<()> {
         let merchant = self.merchants.get_mut(key).context("no payment was appended")?;
         while merchant.checked_count < merchant.expected_outputs.len() {
-            let (from, wait) =
-                (OutputOffset(merchant.checked_count as u64), Duration::from_secs(20));
+            let from = OutputOffset(merchant.checked_count as u64);
+            let wait = Duration::from_secs(20);
             let batch = self.client.read_outputs(self.app, key, from, u32::MAX, wait).await?;
             ensure!(!batch.is_empty(), "no output of {key} at offset {from}");
             for output in batch.iter() {

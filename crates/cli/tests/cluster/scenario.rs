@@ -83,7 +83,8 @@ impl Scenario<'_> {
 
     /// Returns the leader of the busiest workload, then the other log nodes.
     pub async fn list_log_nodes(&self) -> anyhow::Result<[NodeId; 3]> {
-        let (leader, mut nodes) = (self.find_leader().await?, self.cluster.list_nodes(Role::Log));
+        let leader = self.find_leader().await?;
+        let mut nodes = self.cluster.list_nodes(Role::Log);
         nodes.sort_by_key(|node| *node != leader);
         Ok(nodes.as_slice().try_into()?)
     }

@@ -122,7 +122,8 @@ async fn dev_reopens_its_directory_and_stops_its_nodes() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_from_init_run_from_moved_directories_and_register_a_new_address() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::new(None));
+    let directory = tempfile::tempdir()?;
+    let mut ports = PortAllocator::new(None);
     let cluster = directory.path().join("cluster");
     let mut init = format!("init {} --shards 4 --lanes 1", cluster.display());
     for zone in ["a", "b", "c"] {

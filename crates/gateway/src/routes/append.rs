@@ -99,9 +99,10 @@ pub(super) async fn append_lines(
         }
         let body = read_body(request, "the request body", MAX_LINES_BYTES).await?;
         let decode_body = || decode_batch(&caller, &path.app, app, &body.bytes);
-        let batch = match body.bytes.len() > MAX_INLINE_DECODE_BYTES {
-            true => tokio::task::block_in_place(decode_body)?,
-            false => decode_body()?,
+        let batch = if body.bytes.len() > MAX_INLINE_DECODE_BYTES {
+            tokio::task::block_in_place(decode_body)?
+        } else {
+            decode_body()?
         };
         Ok((caller, batch, body))
     };

@@ -141,7 +141,8 @@ pub(super) async fn explain_inputs(
     Query(parameters): Query<PeriodParameters>,
 ) -> Result<Json<Explanation>, ApiError> {
     caller.authorize_workload(Action::Audit, &path).await?;
-    let (gateway, period) = (&caller.gateway, parameters.parse_period()?);
+    let gateway = &caller.gateway;
+    let period = parameters.parse_period()?;
     let limit =
         parameters.limit.unwrap_or(DEFAULT_EXPLAINED_INPUT_COUNT).min(MAX_EXPLAINED_INPUT_COUNT);
     Ok(Json(
@@ -197,7 +198,8 @@ pub(super) async fn export_period(
     Query(parameters): Query<PeriodParameters>,
 ) -> Result<Response, ApiError> {
     caller.authorize_workload(Action::Audit, &path).await?;
-    let (gateway, period) = (caller.gateway.clone(), parameters.parse_period()?);
+    let gateway = caller.gateway.clone();
+    let period = parameters.parse_period()?;
     if parameters.limit.is_some() {
         return Err(ApiError::new_invalid("limit does not apply to an export; pass from and to"));
     }

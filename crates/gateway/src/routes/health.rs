@@ -79,8 +79,9 @@ pub(super) async fn check_readiness(
         let probes = map.list_shards().map(|shard| Box::pin(client.fetch_shard_status(shard)));
         select_ok(probes).await.is_ok()
     };
-    match gateway.readiness_probe.run_shared(probe_shards).await {
-        true => Ok("ok\n"),
-        false => Err(Error::Unavailable("the gateway reaches no shard".into()).into()),
+    if gateway.readiness_probe.run_shared(probe_shards).await {
+        Ok("ok\n")
+    } else {
+        Err(Error::Unavailable("the gateway reaches no shard".into()).into())
     }
 }

@@ -179,9 +179,10 @@ pub(super) async fn subscribe_outputs(
             SubscribeOptions { start, key_prefix: key_prefix.clone(), ..Default::default() };
         caller.gateway.client.subscribe(app, options)
     };
-    let end = match parameters.follow {
-        true => None,
-        false => Some(subscribe(Start::Latest).await?.get_cursor().clone()),
+    let end = if parameters.follow {
+        None
+    } else {
+        Some(subscribe(Start::Latest).await?.get_cursor().clone())
     };
     let subscription = subscribe(start).await?;
     let mut encoder = LineEncoder::new(parameters.encoding);

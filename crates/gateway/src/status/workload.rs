@@ -49,9 +49,10 @@ pub struct WorkloadReport {
 
 impl WorkloadReport {
     pub(super) fn from_info(map: &ClusterMap, info: &WorkloadInfo) -> Self {
-        let stall = match info.input_tail > info.position.next_input_offset {
-            true => info.shard_time.duration_since(info.last_progress_at),
-            false => Duration::ZERO,
+        let stall = if info.input_tail > info.position.next_input_offset {
+            info.shard_time.duration_since(info.last_progress_at)
+        } else {
+            Duration::ZERO
         };
         Self {
             app: map

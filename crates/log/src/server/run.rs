@@ -27,7 +27,8 @@ pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
 }
 
 fn create_storage(config: &NodeConfig) -> Result<Storage, NodeError> {
-    let (store_config, file_system) = (config.get_tuning("store")?, open_data_file_system());
+    let store_config = config.get_tuning("store")?;
+    let file_system = open_data_file_system();
     Ok(match &config.archive {
         Some(archive) => {
             Storage::with_archive_config(store_config, file_system, archive, &config.cluster_id)?

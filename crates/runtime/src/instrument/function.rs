@@ -126,8 +126,8 @@ impl FunctionWriter {
     }
 
     fn emit_stack_check(&mut self, frame_units: u32) {
-        let (stack, remaining) =
-            (self.map.get_counter(Counter::Stack), self.get_local(Scratch::RemainingStack));
+        let stack = self.map.get_counter(Counter::Stack);
+        let remaining = self.get_local(Scratch::RemainingStack);
         let sink = &mut self.function.instructions();
         sink.global_get(stack).i32_const(frame_units as i32).i32_sub().local_tee(remaining);
         sink.i32_const(0).i32_lt_s().if_(BlockType::Empty);

@@ -58,8 +58,8 @@ impl ReferenceRun {
             Timestamps,
             "the timestamps of workload {workload} decrease: {timestamps:?}"
         );
-        let (actual_tail, expected_tail) =
-            (info.position.output_tail, OutputOffset(outputs.len() as u64));
+        let actual_tail = info.position.output_tail;
+        let expected_tail = OutputOffset(outputs.len() as u64);
         ensure!(
             actual_tail == expected_tail,
             Outputs,

@@ -104,10 +104,8 @@ impl ReplicaMonitor {
         let RaftBody::Append { previous, entries, commit_index } = body else { return Ok(()) };
         let mut positions = vec![*previous];
         for (entry, count) in entries.iter().zip(1..) {
-            let (position, hash) = (
-                LogPosition { term: entry.term, index: previous.index + count },
-                xxh3_64(&entry.data),
-            );
+            let position = LogPosition { term: entry.term, index: previous.index + count };
+            let hash = xxh3_64(&entry.data);
             let is_same = *self.entry_hashes.entry((group, position)).or_insert(hash) == hash;
             ensure!(is_same, ReplicaAgreement, "group {group} has two entries at {position:?}");
             positions.push(position);

@@ -217,15 +217,13 @@ impl Simulation {
     }
 
     fn start_random_read(&mut self, client: NodeId, workload: usize) {
-        let (tails, now, shard) = (
-            self.history.workloads[workload].tails,
-            self.get_true_time(),
-            self.locate_shard(workload),
-        );
+        let tails = self.history.workloads[workload].tails;
+        let now = self.get_true_time();
+        let shard = self.locate_shard(workload);
         let log_nodes = self.world.list_nodes(Role::Log);
         let scheduler = &mut self.world.scheduler;
-        let (distance, limit) =
-            (scheduler.draw_item(&[1, 1, 10, 1_000]), scheduler.draw_item(&[1, 20]));
+        let distance = scheduler.draw_item(&[1, 1, 10, 1_000]);
+        let limit = scheduler.draw_item(&[1, 20]);
         let query = match scheduler.random.random_range(0..5) {
             0 => WorkloadQuery::Inputs {
                 from: InputOffset(tails.input.0.saturating_sub(distance)),

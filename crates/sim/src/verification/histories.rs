@@ -197,8 +197,8 @@ impl Simulation {
                 instance.apply_input(&input, 0, &mut Vec::new()).expect("the host has memory");
             }
         }
-        let (actual, expected) =
-            (instance.run_query(&[]).ok(), reference.states[offset.0 as usize].hash.to_le_bytes());
+        let actual = instance.run_query(&[]).ok();
+        let expected = reference.states[offset.0 as usize].hash.to_le_bytes();
         ensure!(
             actual.as_deref() == Some(&expected),
             Audit,

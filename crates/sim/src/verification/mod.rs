@@ -63,10 +63,8 @@ impl Simulation {
                 probe_ids.fill(None);
             }
             if self.world.scheduler.now >= deadline {
-                let (shard, state) = (
-                    self.locate_shard(workload),
-                    probe_ids[workload].map(|id| self.history.appends[id as usize].state),
-                );
+                let shard = self.locate_shard(workload);
+                let state = probe_ids[workload].map(|id| self.history.appends[id as usize].state);
                 let problems = self.list_replica_problems()?;
                 fail!(
                     Liveness,

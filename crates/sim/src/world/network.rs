@@ -229,8 +229,8 @@ impl SimulatedNetwork {
         connection: ConnectionId,
         is_listening: bool,
     ) -> Option<Event> {
-        let (peer, is_blocked) =
-            (self.get_node(get_peer(connection)), self.is_blocked_toward(connection));
+        let peer = self.get_node(get_peer(connection));
+        let is_blocked = self.is_blocked_toward(connection);
         loop {
             let endpoint = &mut self.endpoints[connection.0 as usize];
             let (_, packet) =
@@ -292,8 +292,9 @@ impl Network for LoopNetwork<'_> {
         let connection = ConnectionId(self.network.endpoints.len() as u64);
         let acceptor = LoopId { node: target.node, lane: target.lane.0.into() };
         for (owner, state) in [(self.owner, State::Connecting), (acceptor, State::Listening)] {
-            let (outbox, inbox, last_reachable_at) =
-                (Vec::new(), VecDeque::new(), self.scheduler.now);
+            let outbox = Vec::new();
+            let inbox = VecDeque::new();
+            let last_reachable_at = self.scheduler.now;
             self.network.endpoints.push(Endpoint {
                 owner,
                 state,

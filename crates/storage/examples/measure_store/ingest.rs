@@ -57,8 +57,8 @@ pub fn append_history(
     let workload_count = arguments.workloads as usize;
     let weights =
         (1..=workload_count).map(|rank| if arguments.uniform { 1.0 } else { 1.0 / rank as f64 });
-    let (distribution, mut random) =
-        (WeightedIndex::new(weights)?, SmallRng::seed_from_u64(arguments.seed));
+    let distribution = WeightedIndex::new(weights)?;
+    let mut random = SmallRng::seed_from_u64(arguments.seed);
     let mut ledgers: Vec<_> = (0..workload_count).map(|_| Ledger::default()).collect();
     let (mut input_counts, mut chunk_counts) = (vec![0; workload_count], vec![0; workload_count]);
     let (mut cpu, mut outputs) = (CpuTimes::default(), Outputs::default());
@@ -184,8 +184,9 @@ fn append_payment(
     store.append_chunk(workload, chunk_offset, content);
     let [chain_hash, state_digest, chunk_hash] =
         [0, 1, 2].map(|index| Digest::from_content(&content[index..][..8]));
-    let (next_input_offset, output_tail, deployment) =
-        (input_offset + 1, output.offset + 1, DeploymentId(1));
+    let next_input_offset = input_offset + 1;
+    let output_tail = output.offset + 1;
+    let deployment = DeploymentId(1);
     let position = Position { next_input_offset, output_tail, chain_hash, deployment };
     let manifest = SnapshotManifest {
         position,

@@ -126,7 +126,8 @@ fn main() -> anyhow::Result<()> {
         read_process_counter("status", "VmHWM:") >> 10,
     );
 
-    let (storage, start) = (arguments.create_storage()?, Instant::now());
+    let storage = arguments.create_storage()?;
+    let start = Instant::now();
     let (store, _) = open_store(storage)?;
     println!("open: {:.2?}", start.elapsed());
     reads::measure_reads(&store, &history, arguments.seed)?;

@@ -232,8 +232,9 @@ impl<'a> SegmentReader<'a> {
         handle: &BlockHandle,
         measure: impl FnOnce(&T) -> usize,
     ) -> Result<Arc<T>, StorageError> {
-        let (storage, access, key) =
-            (self.storage, self.access, (self.segment.get_hash(), handle.offset));
+        let storage = self.storage;
+        let access = self.access;
+        let key = (self.segment.get_hash(), handle.offset);
         let load = || {
             let value = decode_value(&self.read_block(handle, 0)?).map_err(self.wrap_decode())?;
             let size_bytes = measure(&value);

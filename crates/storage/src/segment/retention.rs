@@ -164,13 +164,15 @@ impl Selection {
         tails: &[Tails],
     ) -> bool {
         (entry.first.workload..=entry.last.workload).any(|workload| {
-            let first = match workload == entry.first.workload {
-                true => entry.first.key,
-                false => get_tail(previous_tails, workload, stream).key_end,
+            let first = if workload == entry.first.workload {
+                entry.first.key
+            } else {
+                get_tail(previous_tails, workload, stream).key_end
             };
-            let end = match workload == entry.last.workload {
-                true => entry.last.key + 1,
-                false => get_tail(tails, workload, stream).key_end,
+            let end = if workload == entry.last.workload {
+                entry.last.key + 1
+            } else {
+                get_tail(tails, workload, stream).key_end
             };
             first < end && self.get_keys(workload, stream).intersects(first, end - 1)
         })

@@ -37,8 +37,9 @@ impl SealedMemtable {
         directory: &Arc<Directory>,
         previous_history_bytes: u64,
     ) -> Result<FlushedFiles, StorageError> {
-        let (memtable, first_index, last_index) =
-            (&self.memtable, self.first_index, self.checkpoint.index);
+        let memtable = &self.memtable;
+        let first_index = self.first_index;
+        let last_index = self.checkpoint.index;
         let write_segment = || {
             let (outputs, sealed_at) = (memtable.get_output_range(), self.times.shard_time);
             let (first_sequence, sequence_end) = (outputs.start, outputs.end);

@@ -180,7 +180,8 @@ impl GroupStore {
     }
 
     fn start_flush(&mut self) -> Option<()> {
-        let (sealed, directory) = (self.sealed.front()?.clone(), self.directory.clone());
+        let sealed = self.sealed.front()?.clone();
+        let directory = self.directory.clone();
         let history_bytes =
             self.manifest.segments.last().map_or(0, |last| last.extent.history_bytes);
         self.scheduler.spawn_job(Task::Flush, JobClass::Background, move || {

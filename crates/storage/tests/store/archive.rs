@@ -191,8 +191,8 @@ fn archives_to_s3() {
 #[test]
 fn refuses_an_invalid_url() {
     for url in ["", "bucket", "ftp://host/path", "file://host/path", "s3://key:secret@bucket"] {
-        let (config, disk) =
-            (create_archive_config(url.to_owned(), None), Arc::new(MemoryFileSystem::new()));
+        let config = create_archive_config(url.to_owned(), None);
+        let disk = Arc::new(MemoryFileSystem::new());
         let error =
             Storage::with_archive_config(create_config(), disk, &config, "cluster").err().unwrap();
         assert!(error.to_string().contains("url must be") && !error.to_string().contains("secret"));

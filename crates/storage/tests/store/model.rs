@@ -193,9 +193,10 @@ impl Model {
         operations.push(Operation::Input(index, offset));
         if self.random.random_ratio(1, 3) {
             let is_reused = !self.keys.is_empty() && self.random.random_ratio(1, 10);
-            let hash = match is_reused {
-                true => self.keys[self.random.random_range(0..self.keys.len())].0,
-                false => self.random.random(),
+            let hash = if is_reused {
+                self.keys[self.random.random_range(0..self.keys.len())].0
+            } else {
+                self.random.random()
             };
             let (offset, payload_hash) = (InputOffset(offset as u64), self.random.random());
             self.keys.push((hash, KeyRecord { offset, timestamp: self.time, payload_hash }));

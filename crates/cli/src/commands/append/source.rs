@@ -158,9 +158,10 @@ impl RecordParser {
             let result = self.decoder.decode_line(self.app, line, consume);
             return result.context("without KEY or --key-field, a line is an object such as {\"key\":\"4711\",\"text\":\"…\"}");
         }
-        let fields = match key_field.is_some() || idempotency_field.is_some() {
-            true => parse_json_line(line).context("the record must be a JSON object")?,
-            false => BTreeMap::new(),
+        let fields = if key_field.is_some() || idempotency_field.is_some() {
+            parse_json_line(line).context("the record must be a JSON object")?
+        } else {
+            BTreeMap::new()
         };
         let key = select_text(&fields, key_field, key)?;
         let idempotency_key = select_text(&fields, idempotency_field, idempotency_key)?;

@@ -26,10 +26,8 @@ impl RestartModel {
 
     /// Applies the generation fence to a Raft message. Returns whether the receiver handles it.
     fn admit_message(&self, state: &mut State, sender: usize, receiver: usize) -> bool {
-        let (generation, recorded) = (
-            state.nodes[sender].disk.generation,
-            state.nodes[receiver].disk.peer_generations[sender],
-        );
+        let generation = state.nodes[sender].disk.generation;
+        let recorded = state.nodes[receiver].disk.peer_generations[sender];
         if state.nodes[receiver].role == Role::DiskLost {
             return false;
         } else if generation < recorded && !self.has_defect(Defect::IgnoreGenerations) {
