@@ -11,7 +11,8 @@ use crate::{
     Period,
     history::History,
     replay::{Replay, get_failure, visit_inputs},
-    span::{Span, WorkloadSource},
+    source::WorkloadSource,
+    span::Span,
     verify::{CONCURRENT_WORKLOADS, check_key},
 };
 

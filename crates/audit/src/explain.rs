@@ -9,7 +9,7 @@ use crate::{
     AuditError, Auditor, ExplainedInput, Explanation, Payload, Period,
     history::History,
     replay::{Replay, visit_inputs},
-    span::WorkloadSource,
+    source::WorkloadSource,
     state_diff::list_changes,
 };
 

@@ -14,7 +14,7 @@ use crate::{
     export_file::{Frame, FrameReader, FrameWriter},
     history::History,
     replay::{PendingMigration, Replay, create_mismatch},
-    span::WorkloadSource,
+    source::WorkloadSource,
     verify::check_key,
 };
 

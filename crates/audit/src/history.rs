@@ -4,11 +4,10 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tailfold_client::Client;
 use tailfold_protocol::{
-    ChunkOffset, DeploymentId, Error, InputOffset, Timestamp,
+    DeploymentId, Error, InputOffset,
     deployment::{Boundary, Deployment},
-    shard::{ShardResponse, WorkloadQuery},
+    shard::{WorkloadInfo, WorkloadQuery},
     step::{Position, SnapshotRecord},
 };
 use tailfold_runtime::{RuntimeError, Workload};
@@ -18,62 +17,16 @@ use crate::{
     AuditError, Auditor, Period, StatePoint,
     auditor::LoadedProgram,
     replay::{PendingMigration, Replay, create_mismatch},
-    span::{ReadOptions, SpanReader, WorkloadSource, create_response_error},
+    source::WorkloadSource,
+    span::{ReadOptions, SpanReader},
 };
 
 /// Longer than a takeover may take.
 const PROCESSING_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONCURRENT_CHUNK_READS: usize = 8;
-const MAX_ATTEMPT_COUNT: usize = 4;
 
-impl WorkloadSource {
-    pub async fn open(client: &Client, app: &str, key: &str) -> Result<Self, Error> {
-        Ok(Self {
-            client: client.clone(),
-            app: client.find_application(app).await?,
-            key: key.into(),
-        })
-    }
-
-    /// Counts the inputs stamped at or before `time`, or before the audit horizon for `None`.
-    async fn count_inputs(&self, time: Option<Timestamp>) -> Result<InputOffset, Error> {
-        match self.send_query(WorkloadQuery::OffsetAtTime { time }).await? {
-            ShardResponse::Offset(offset) => Ok(offset),
-            _ => Err(create_response_error()),
-        }
-    }
-
-    pub async fn list_deployments(&self) -> Result<Vec<Deployment>, Error> {
-        self.client.list_deployments(self.client.locate_shard(self.app, &self.key), self.app).await
-    }
-
-    async fn read_chunk(&self, offset: ChunkOffset) -> Result<Bytes, Error> {
-        match self.send_query(WorkloadQuery::Chunk { offset }).await? {
-            ShardResponse::Bytes(chunk) => Ok(chunk),
-            _ => Err(create_response_error()),
-        }
-    }
-
-    /// Repeats `attempt` if trimming or thinning removed data while it ran. The next attempt
-    /// starts from a retained snapshot, or is refused because the horizon has moved.
-    pub async fn retry_after_trim<T, F: Future<Output = Result<T, AuditError>>>(
-        &self,
-        attempt: impl Fn() -> F,
-    ) -> Result<T, AuditError> {
-        for _ in 1..MAX_ATTEMPT_COUNT {
-            match attempt().await {
-                Err(AuditError::Cluster(Error::Trimmed { .. })) => {}
-                // Trimmed outputs are omitted from a read, which then looks like a mismatch.
-                Err(AuditError::Mismatch { offset, .. })
-                    if offset < self.count_inputs(None).await? => {}
-                result => return result,
-            }
-        }
-        attempt().await
-    }
-}
-
+/// One workload's history as of one moment, with a resolved period.
 pub struct History {
     pub auditor: Auditor,
     pub source: WorkloadSource,
@@ -112,20 +65,7 @@ impl History {
         let to_count = if period.to == period.from { from_count } else { to_count };
 
         let required = from_count.max(to_count).unwrap_or_default();
-        let deadline = Instant::now() + PROCESSING_TIMEOUT;
-        let mut poll_interval = Duration::from_millis(1);
-        let info = loop {
-            let info = source.client.describe_workload(source.app, &source.key).await?;
-            let processed =
-                info.as_ref().map(|info| info.position.next_input_offset).unwrap_or_default();
-            if processed >= required {
-                break info;
-            } else if Instant::now() >= deadline {
-                return Err(AuditError::ProcessingTimeout { required, processed });
-            }
-            sleep(poll_interval).await;
-            poll_interval = (poll_interval * 2).min(MAX_POLL_INTERVAL);
-        };
+        let info = wait_until_processed(source, required).await?;
         // Read after `info`, so that it has every deployment that `info` names.
         let deployments = source.list_deployments().await?;
         let (committed, initial_deployment, boundaries) = match (info, deployments.last()) {
@@ -257,5 +197,27 @@ impl History {
             return Ok(());
         }
         replay.check_position(&self.committed, "the shard")
+    }
+}
+
+/// Returns the workload's description once at least `required` of its inputs are processed.
+async fn wait_until_processed(
+    source: &WorkloadSource,
+    required: InputOffset,
+) -> Result<Option<WorkloadInfo>, AuditError> {
+    let deadline = Instant::now() + PROCESSING_TIMEOUT;
+    let mut poll_interval = Duration::from_millis(1);
+    loop {
+        let info = source.client.describe_workload(source.app, &source.key).await?;
+        let processed =
+            info.as_ref().map(|info| info.position.next_input_offset).unwrap_or_default();
+        if processed >= required {
+            return Ok(info);
+        }
+        if Instant::now() >= deadline {
+            return Err(AuditError::ProcessingTimeout { required, processed });
+        }
+        sleep(poll_interval).await;
+        poll_interval = (poll_interval * 2).min(MAX_POLL_INTERVAL);
     }
 }

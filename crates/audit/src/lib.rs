@@ -18,6 +18,7 @@ mod export_file;
 mod history;
 mod replay;
 mod report;
+mod source;
 mod span;
 mod state;
 mod state_diff;

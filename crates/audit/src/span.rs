@@ -3,14 +3,15 @@
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, Error, InputOffset, OutputOffset,
+    Error, InputOffset, OutputOffset,
     records::{InputBatch, OutputBatch},
-    shard::{ShardResponse, WorkloadQuery},
-    step::{SnapshotManifest, SnapshotRecord},
+    shard::WorkloadQuery,
+    step::SnapshotManifest,
 };
 use tokio::task::JoinHandle;
+
+use crate::source::WorkloadSource;
 
 const PIPELINE_DEPTH: usize = 4;
 const MAX_SPAN_INPUTS: u64 = 4096;
@@ -29,36 +30,7 @@ pub struct Span {
     pub snapshot: Option<SnapshotManifest>,
 }
 
-/// One workload in a cluster.
-#[derive(Clone)]
-pub struct WorkloadSource {
-    pub client: Client,
-    pub app: AppId,
-    pub key: String,
-}
-
-pub fn create_response_error() -> Error {
-    Error::Unavailable("a log node sent a response of the wrong type".into())
-}
-
 impl WorkloadSource {
-    pub fn send_query(
-        &self,
-        query: WorkloadQuery,
-    ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
-        self.client.read_workload(self.app, &self.key, query)
-    }
-
-    pub async fn find_snapshot(
-        &self,
-        query: WorkloadQuery,
-    ) -> Result<Option<SnapshotRecord>, Error> {
-        match self.send_query(query).await? {
-            ShardResponse::Snapshot(snapshot) => Ok(snapshot),
-            _ => Err(create_response_error()),
-        }
-    }
-
     /// Returns the outputs of a non-empty prefix of `range`, and the end of that prefix.
     async fn read_outputs(
         &self,
@@ -66,11 +38,7 @@ impl WorkloadSource {
         output_tail: OutputOffset,
     ) -> Result<(OutputBatch, u64), Error> {
         let (from, mut limit) = (InputOffset(range.start), (range.end - range.start) as u32 + 1);
-        let ShardResponse::Outputs(mut page) =
-            self.send_query(WorkloadQuery::OutputsOfInputs { from, limit }).await?
-        else {
-            return Err(create_response_error());
-        };
+        let mut page = self.client.read_outputs_of_inputs(self.app, &self.key, from, limit).await?;
         let (mut outputs, mut previous_input) = (OutputBatch::default(), range.start);
         loop {
             let mut next_offset = output_tail;

@@ -6,7 +6,7 @@ use tailfold_runtime::{QueryError, Workload};
 
 use crate::{
     AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport, history::History,
-    replay::get_failure, span::WorkloadSource,
+    replay::get_failure, source::WorkloadSource,
 };
 
 impl StateReport {

@@ -5,7 +5,7 @@ use tailfold_client::Client;
 use tailfold_protocol::{AppId, Error};
 
 use crate::{
-    AuditError, Auditor, Mismatch, Period, Verification, history::History, span::WorkloadSource,
+    AuditError, Auditor, Mismatch, Period, Verification, history::History, source::WorkloadSource,
 };
 
 pub(crate) const CONCURRENT_WORKLOADS: usize = 16;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    AppId, DeploymentId, Error, GroupId, InputOffset, OutputOffset, WorkloadIndex,
+    AppId, DeploymentId, Error, GroupId, InputOffset, OutputOffset, Timestamp, WorkloadIndex,
     deployment::Deployment,
     records::{InputBatch, OutputBatch},
     shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
@@ -62,6 +62,32 @@ impl Client {
         expect_variant!(self.read_workload(app, key, query).await?, ShardResponse::Outputs)
     }
 
+    /// Returns at most `limit` outputs, from the first retained one whose input offset is at least
+    /// `from`.
+    pub async fn read_outputs_of_inputs(
+        &self,
+        app: AppId,
+        key: &str,
+        from: InputOffset,
+        limit: u32,
+    ) -> Result<OutputBatch, Error> {
+        let query = WorkloadQuery::OutputsOfInputs { from, limit };
+        expect_variant!(self.read_workload(app, key, query).await?, ShardResponse::Outputs)
+    }
+
+    /// Returns the final count of the inputs stamped at or before `time`. `None` selects the start
+    /// of the audit horizon.
+    pub async fn find_offset_at_time(
+        &self,
+        app: AppId,
+        key: &str,
+        time: Option<Timestamp>,
+    ) -> Result<InputOffset, Error> {
+        let query = WorkloadQuery::OffsetAtTime { time };
+        expect_variant!(self.read_workload(app, key, query).await?, ShardResponse::Offset)
+    }
+
+    /// Returns a reader that waits for each output from `from` on.
     pub fn follow_outputs(&self, app: AppId, key: &str, from: OutputOffset) -> OutputFollower {
         OutputFollower { client: self.clone(), app, key: key.to_owned(), next_offset: from }
     }

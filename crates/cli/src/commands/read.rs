@@ -115,14 +115,8 @@ impl LogReader<'_> {
         } else {
             WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait: FOLLOW_WAIT }
         };
-        PendingPage { offsets, response: Box::pin(self.send_query(query)) }
-    }
-
-    fn send_query(
-        &self,
-        query: WorkloadQuery,
-    ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
-        self.client.read_workload(self.app, &self.arguments.key, query)
+        let response = self.client.read_workload(self.app, &self.arguments.key, query);
+        PendingPage { offsets, response: Box::pin(response) }
     }
 
     async fn find_start(&self, tail: u64) -> anyhow::Result<u64> {
@@ -144,19 +138,12 @@ impl LogReader<'_> {
         // The inputs stamped before a time are those stamped at or before its previous microsecond.
         let time =
             self.arguments.timezone.parse_time(time)?.saturating_sub(Duration::from_micros(1));
-        let ShardResponse::Offset(from) =
-            self.send_query(WorkloadQuery::OffsetAtTime { time: Some(time) }).await?
-        else {
-            bail!("the log node did not answer with an offset");
-        };
+        let key = &self.arguments.key;
+        let from = self.client.find_offset_at_time(self.app, key, Some(time)).await?;
         if self.arguments.inputs {
             return Ok(Some(from.0));
         }
-        let ShardResponse::Outputs(outputs) =
-            self.send_query(WorkloadQuery::OutputsOfInputs { from, limit: 1 }).await?
-        else {
-            bail!("the log node did not answer with outputs");
-        };
+        let outputs = self.client.read_outputs_of_inputs(self.app, key, from, 1).await?;
         Ok(outputs.iter().next().transpose()?.map(|output| output.offset.0))
     }
 }
