@@ -253,10 +253,7 @@ impl ManagedCluster {
 
     /// Returns the last lines that `node` wrote to stderr.
     pub fn read_log_tail(&self, node: NodeId, line_count: usize) -> String {
-        let log = self.local.lock().get_log_path(node).ok().and_then(|path| fs::read(path).ok());
-        let log = String::from_utf8_lossy(log.as_deref().unwrap_or_default());
-        let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(line_count)..].join("\n")
+        self.local.lock().read_log_tail(node, line_count).unwrap_or_default()
     }
 
     /// Makes [`Self::supervise_nodes`] accept the next exit of `node`.

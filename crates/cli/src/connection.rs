@@ -39,7 +39,7 @@ impl ClusterArguments {
     }
 
     /// Returns the token that overrides the cluster directory's, if any.
-    pub fn read_token_override(&self) -> anyhow::Result<Option<Token>> {
+    fn read_token_override(&self) -> anyhow::Result<Option<Token>> {
         let text = match &self.token_file {
             Some(path) => std::fs::read_to_string(path)
                 .with_context(|| format!("cannot read the token file {}", path.display()))?,

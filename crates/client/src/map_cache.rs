@@ -52,8 +52,7 @@ impl MapCache {
 
     fn save_map(&self, map: &ClusterMap) {
         let Some(path) = &self.file else { return };
-        let public_map = ClusterMap { tokens: Default::default(), ..map.clone() };
-        if let Err(error) = files::write_json(path, &public_map) {
+        if let Err(error) = files::write_json(path, &map.clone_without_tokens()) {
             tracing::warn!(%error, "cannot save the addresses of the log nodes");
         }
     }

@@ -7,7 +7,7 @@
 //! ```
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
 };
@@ -209,7 +209,7 @@ impl<'a> MapFiles<'a> {
         if config.id.role == Role::Log {
             files::write_json(&path, self.map)?;
         } else if self.public_copy.as_ref().is_none_or(|copy| fs::hard_link(copy, &path).is_err()) {
-            files::write_json(&path, &ClusterMap { tokens: BTreeMap::new(), ..self.map.clone() })?;
+            files::write_json(&path, &self.map.clone_without_tokens())?;
             self.public_copy = Some(path);
         }
         Ok(())

@@ -27,6 +27,7 @@ use crate::{
 };
 
 const CLUSTER_FILE: &str = "cluster.json";
+const LOG_TAIL_LINES: usize = 12;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node that has not exited this long after SIGTERM is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -154,6 +155,11 @@ impl LocalCluster {
         Ok(self.get_node(node)?.get_log_path())
     }
 
+    /// Returns the last `line_count` lines that `node` wrote to stderr.
+    pub fn read_log_tail(&self, node: NodeId, line_count: usize) -> Result<String, ClusterError> {
+        Ok(self.get_node(node)?.read_log_tail(line_count))
+    }
+
     /// Changes a node's configuration file. The change takes effect when the node starts.
     pub fn update_config(
         &mut self,
@@ -254,7 +260,7 @@ impl LocalCluster {
         let mut unready_nodes: Vec<_> = self.list_pids().into_iter().map(|(id, _)| id).collect();
         loop {
             if let Some((node, status)) = self.reap_exited_nodes().pop() {
-                let log_tail = self.nodes[&node].read_log_tail();
+                let log_tail = self.nodes[&node].read_log_tail(LOG_TAIL_LINES);
                 return Err(ClusterError::NodeExited { node, status, log_tail });
             }
             let mut cause = None;

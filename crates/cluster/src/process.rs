@@ -18,7 +18,6 @@ use tailfold_transport::{NodeConfig, TransportError, files::map_file_error};
 use crate::ClusterError;
 
 const LOG_FILE: &str = "node.log";
-const LOG_TAIL_LINES: usize = 12;
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
@@ -55,11 +54,11 @@ impl NodeProcess {
         self.config.directory.join(LOG_FILE)
     }
 
-    pub(crate) fn read_log_tail(&self) -> String {
+    pub(crate) fn read_log_tail(&self, line_count: usize) -> String {
         let log = std::fs::read(self.get_log_path()).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+        lines[lines.len().saturating_sub(line_count)..].join("\n")
     }
 
     pub(crate) fn get_pid(&self) -> Option<u32> {

@@ -8,7 +8,7 @@ use axum::{
 };
 use futures_util::StreamExt;
 use serde::{Deserialize, de::DeserializeOwned};
-use tailfold_protocol::Error;
+use tailfold_protocol::{Error, text::strip_byte_order_mark};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::timeout,
@@ -110,8 +110,4 @@ pub(crate) async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T
     let body = read_body(request, "the request body", MAX_JSON_BYTES).await?;
     serde_json::from_slice(strip_byte_order_mark(&body.bytes))
         .map_err(|error| ApiError::new_invalid(format!("invalid request body: {error}")))
-}
-
-pub(crate) fn strip_byte_order_mark(text: &[u8]) -> &[u8] {
-    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
 }

@@ -71,7 +71,7 @@ impl Session {
         if administers || self.peer.role == Role::Log {
             return map.clone();
         }
-        Arc::new(ClusterMap { tokens: Default::default(), ..ClusterMap::clone(map) })
+        Arc::new(map.clone_without_tokens())
     }
 
     /// A gateway checks its callers' tokens itself. Agents and log nodes may only read.

@@ -105,6 +105,11 @@ impl ClusterMap {
         (0..self.shards.len() as u32).map(GroupId)
     }
 
+    /// Returns the shards, then the metadata group.
+    pub fn list_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        self.list_shards().chain([GroupId::METADATA])
+    }
+
     pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
         let range = NodeId::new(role, 0)..=NodeId::new(role, u32::MAX);
         self.nodes.range(range).map(|(id, info)| (*id, info))
@@ -126,6 +131,12 @@ impl ClusterMap {
         index.map(|index| AppId(index as u32)).ok_or_else(|| Error::UnknownApplication(name.into()))
     }
 
+    /// Returns the map for a node or client that must not see the token hashes.
+    pub fn clone_without_tokens(&self) -> Self {
+        Self { tokens: BTreeMap::new(), ..self.clone() }
+    }
+
+    /// Fails with [`Error::Unauthenticated`] if the token is unknown or revoked.
     pub fn find_grant(&self, token_hash: &Digest) -> Result<&Grant, Error> {
         self.tokens.get(token_hash).ok_or(Error::Unauthenticated)
     }

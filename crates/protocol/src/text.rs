@@ -1,4 +1,4 @@
-//! Durations and times as users type them, on the command line and in URLs.
+//! Text that users write: durations, times and files that may start with a byte order mark.
 
 use std::time::Duration;
 
@@ -101,6 +101,11 @@ fn parse_timezone(name: &str) -> Result<TimeZone, Error> {
              such as +01:00"
         ))
     })
+}
+
+/// Returns `text` without its leading UTF-8 byte order mark, if it has one.
+pub fn strip_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use tailfold_protocol::{
     DeploymentId, Digest, Timestamp,
     deployment::{Deployment, GuestLimits},
     limits::MAX_MODULE_BYTES,
+    text::strip_byte_order_mark,
 };
 use wasmtime::{Config, Engine, Linker, Module};
 
@@ -27,7 +28,6 @@ use crate::{
 };
 
 const MEMORY_CACHE_MODULE_COUNT: usize = 32;
-const UTF8_BOM: &[u8] = b"\xef\xbb\xbf";
 
 #[derive(Clone, Debug)]
 pub struct RuntimeConfig {
@@ -122,7 +122,7 @@ impl Runtime {
     ) -> Result<PreparedModule, ModuleError> {
         check_limits(limits)?;
         check_module_size("module", source)?;
-        let binary = wat::parse_bytes(source.strip_prefix(UTF8_BOM).unwrap_or(source))
+        let binary = wat::parse_bytes(strip_byte_order_mark(source))
             .map_err(|error| ModuleError::InvalidText(error.to_string()))?;
         let bytes = instrument_module(&binary)?;
         check_module_size("instrumented module", &bytes)?;

@@ -1,7 +1,7 @@
 //! The shape of one run, drawn from its seed. Each run enables only some faults and options, which
 //! reaches more states than enabling all of them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tailfold_agent::AgentConfig;
@@ -12,7 +12,7 @@ use tailfold_log::{
 };
 use tailfold_protocol::{
     NodeId, Role,
-    cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
+    cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
 };
 use tailfold_storage::{StoreConfig, wal::WalConfig};
@@ -82,18 +82,8 @@ impl Profile {
     fn create_cluster_map(&self) -> ClusterMap {
         let log_nodes = (0..self.log_node_count).map(|index| NodeId::new(Role::Log, index));
         let agents = (0..self.agent_count).map(|index| NodeId::new(Role::Agent, index));
-        let mut map = ClusterMap {
-            version: 1,
-            lane_count: self.lane_count,
-            replica_count: self.replica_count,
-            retention: self.get_retention(),
-            nodes: log_nodes.chain(agents).map(|node| (node, describe_node(node))).collect(),
-            shards: Vec::new(),
-            metadata_group: GroupPlacement { replicas: Vec::new() },
-            removed_nodes: Default::default(),
-            applications: Vec::new(),
-            tokens: BTreeMap::new(),
-        };
+        let mut map = ClusterMap::new(self.lane_count, self.replica_count, self.get_retention());
+        map.nodes = log_nodes.chain(agents).map(|node| (node, describe_node(node))).collect();
         assign_initial_placements(&mut map, self.shard_count);
         map
     }

@@ -59,7 +59,7 @@ impl Simulation {
     }
 
     pub fn list_groups(&self) -> Vec<GroupId> {
-        self.world.config.initial_map.list_shards().chain([GroupId::METADATA]).collect()
+        self.world.config.initial_map.list_groups().collect()
     }
 
     /// Starts the node unless it runs. A client resumes its subscriptions.

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::json;
 use tailfold_client::{Client, ClusterStatus};
 use tailfold_cluster::{ClusterDirectory, NodeSpec};
-use tailfold_protocol::{GroupId, NodeId, Role, metadata::Change};
+use tailfold_protocol::{NodeId, Role, metadata::Change};
 
 use super::{
     init::finish_creation,
@@ -155,7 +155,7 @@ async fn add_nodes(
 /// Returns the number of groups that place `node`, count it as a voter or hold its lease.
 fn count_served_groups(status: &ClusterStatus, node: NodeId) -> usize {
     let map = &status.cluster_map;
-    let placed = (map.list_shards().chain([GroupId::METADATA])).filter(|group| {
+    let placed = map.list_groups().filter(|group| {
         map.get_placement(*group).is_some_and(|placement| placement.replicas.contains(&node))
     });
     let voting = status.list_leaders().filter(|(_, replica)| replica.voters.contains(&node));

@@ -104,6 +104,6 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn read_cursor(path: &Path) -> anyhow::Result<Cursor> {
-    let cursor = files::read_text(path)?.trim_start_matches('\u{feff}').trim().parse();
+    let cursor = files::read_text(path)?.parse();
     cursor.with_context(|| format!("cannot resume from {}", path.display()))
 }

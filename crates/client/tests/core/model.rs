@@ -90,16 +90,10 @@ impl Model {
         let replicas: Vec<_> = (0..3).map(|index| NodeId::new(Role::Log, index)).collect();
         let info = NodeInfo { address: "model".into(), zone: String::new(), is_draining: false };
         let map = ClusterMap {
-            version: 1,
-            lane_count: 1,
-            replica_count: 3,
-            retention: Default::default(),
             nodes: replicas.iter().map(|node| (*node, info.clone())).collect(),
             shards: vec![GroupPlacement { replicas: replicas.clone() }],
             metadata_group: GroupPlacement { replicas: replicas.clone() },
-            removed_nodes: Default::default(),
-            applications: Vec::new(),
-            tokens: BTreeMap::new(),
+            ..ClusterMap::new(1, 3, Default::default())
         };
         Self {
             core: ClientCore::new(

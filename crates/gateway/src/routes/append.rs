@@ -8,13 +8,14 @@ use tailfold_protocol::{
     access::{Action, Scope},
     limits::MAX_RECORD_BYTES,
     records::AppendRecord,
+    text::strip_byte_order_mark,
 };
 
 use super::{openapi::Binary, streams::create_lines_response};
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, Path, WorkloadPath, read_body, strip_byte_order_mark},
+    extract::{AppPath, Path, WorkloadPath, read_body},
     lines::{AppendLine, LineDecoder, LineEncoder},
 };
 

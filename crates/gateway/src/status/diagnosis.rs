@@ -191,7 +191,7 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
     let is_placed_here = |group| {
         map.get_placement(group).is_some_and(|placement| placement.replicas.contains(&node))
     };
-    let groups = map.list_shards().chain([GroupId::METADATA]);
+    let groups = map.list_groups();
     let joining_count =
         groups.filter(|group| is_placed_here(*group) && !is_voter_of(*group)).count();
     if joining_count > 0 && reasons.is_empty() {

@@ -39,7 +39,7 @@ impl Cluster {
     }
 
     fn complete_moves(&mut self) {
-        for group in self.map.list_shards().chain([GroupId::METADATA]) {
+        for group in self.map.list_groups() {
             let voters = self.map.get_placement(group).unwrap().replicas.clone();
             let bytes_per_second = self.reports.get(&group).map_or(0, |it| it.bytes_per_second);
             self.reports.insert(group, GroupReport { voters, bytes_per_second });

@@ -42,7 +42,7 @@ fn list_initial_groups(config: &LogConfig) -> Vec<(GroupId, StoredGroup)> {
     let map = &config.initial_map;
     let replica =
         ReplicaId { node_index: config.node.index, incarnation: ReplicaId::INITIAL_INCARNATION };
-    let groups = map.list_shards().chain([GroupId::METADATA]).filter(|group| {
+    let groups = map.list_groups().filter(|group| {
         map.get_placement(*group).is_some_and(|placement| placement.replicas.contains(&config.node))
     });
     groups.map(|group| (group, StoredGroup::Active(HardState::new(replica)))).collect()
