@@ -3,6 +3,7 @@
 mod cluster_settings;
 mod commands;
 mod connection;
+mod executor;
 mod failure;
 mod logging;
 mod module_arguments;

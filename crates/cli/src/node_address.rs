@@ -25,7 +25,7 @@ impl FromStr for NodeAddress {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (address, zone) =
-            text.split_once('@').map_or((text, None), |(a, zone)| (a, Some(zone)));
+            text.split_once('@').map_or((text, None), |(address, zone)| (address, Some(zone)));
         let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
             Some((host, port)) => {
                 let number = port.parse().ok().filter(|number| *number > 0);

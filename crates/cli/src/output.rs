@@ -2,7 +2,6 @@
 
 use std::{
     borrow::Cow,
-    fmt,
     io::{self, Write},
 };
 
@@ -28,16 +27,9 @@ impl OutputArguments {
 }
 
 /// The reader of stdout has exited, as `head` does. The command ends with status 0.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is closed")]
 pub struct StdoutClosed;
-
-impl fmt::Display for StdoutClosed {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("stdout is closed")
-    }
-}
-
-impl std::error::Error for StdoutClosed {}
 
 /// Writes and flushes `bytes`. Unlike `println!`, does not panic on a closed pipe.
 pub fn write_stdout(bytes: &[u8]) -> anyhow::Result<()> {
@@ -56,9 +48,9 @@ pub fn escape_controls(text: &str) -> Cow<'_, str> {
     let mut escaped = String::with_capacity(text.len() + 8);
     for character in text.chars() {
         if character.is_control() {
-            escaped.extend(character.escape_default())
+            escaped.extend(character.escape_default());
         } else {
-            escaped.push(character)
+            escaped.push(character);
         }
     }
     escaped.into()

@@ -5,7 +5,6 @@
 
 use std::{
     cell::Cell,
-    fmt,
     ops::{Deref, DerefMut, Range},
 };
 
@@ -35,36 +34,23 @@ pub struct Budget {
 }
 
 /// A deterministic failure of a call. The chain hash covers its text, which must never change.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
 pub enum Fault {
+    #[error("gas limit exceeded: limit={0}")]
     Gas(u64),
+    #[error("stack limit exceeded: limit={0}")]
     Stack(u32),
+    #[error("memory limit exceeded: limit_bytes={0}")]
     Memory(u64),
+    #[error("output size limit exceeded: limit_bytes={0}")]
     OutputBytes(u64),
+    #[error("output count limit exceeded: limit={0}")]
     OutputCount(u32),
+    #[error("trap: {0}")]
     Trap(&'static str),
+    #[error("{0}")]
     Abort(String),
 }
-
-impl fmt::Display for Fault {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Gas(limit) => write!(formatter, "gas limit exceeded: limit={limit}"),
-            Self::Stack(limit) => write!(formatter, "stack limit exceeded: limit={limit}"),
-            Self::Memory(limit) => write!(formatter, "memory limit exceeded: limit_bytes={limit}"),
-            Self::OutputBytes(limit) => {
-                write!(formatter, "output size limit exceeded: limit_bytes={limit}")
-            }
-            Self::OutputCount(limit) => {
-                write!(formatter, "output count limit exceeded: limit={limit}")
-            }
-            Self::Trap(description) => write!(formatter, "trap: {description}"),
-            Self::Abort(reason) => formatter.write_str(reason),
-        }
-    }
-}
-
-impl std::error::Error for Fault {}
 
 impl Fault {
     /// Returns `None` for a trap that depends on the host, such as a native stack overflow.

@@ -1,4 +1,4 @@
-//! `tailfold admin-log`
+//! `tailfold admin-log`: prints the log of administrative actions.
 
 use tailfold_gateway::administration::AdminLogEntry;
 

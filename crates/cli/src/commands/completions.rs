@@ -1,4 +1,4 @@
-//! `tailfold completions`
+//! `tailfold completions`: prints a shell completion script.
 
 use std::io::Write;
 

@@ -36,13 +36,13 @@ struct DemoReport {
 
 pub async fn run_command(Arguments { output }: Arguments) -> anyhow::Result<()> {
     // A closed stdout fails the final write, after the cluster has stopped.
-    let narrate =
+    let print_step =
         |text: &str| drop((!output.json).then(|| write_stdout(format!("{text}\n").as_bytes())));
     let options = BenchOptions::parse_text(OPTIONS)?;
     let binary = std::env::current_exe().context("cannot locate the tailfold binary")?;
-    narrate("1. Start 3 log nodes, 3 agents and a gateway, each in its own process.");
+    print_step("1. Start 3 log nodes, 3 agents and a gateway, each in its own process.");
     let cluster = ManagedCluster::start(&binary, &options.cluster, Default::default()).await?;
-    let report = cluster.supervise_nodes(run_demo(&options, &cluster, &narrate)).await?;
+    let report = cluster.supervise_nodes(run_demo(&options, &cluster, &print_step)).await?;
     drop(cluster);
     output.print_result(&report, format_results)?;
     ensure!(report.load.violations.count == 0, "the run had {}", report.load.violations);
@@ -52,9 +52,9 @@ pub async fn run_command(Arguments { output }: Arguments) -> anyhow::Result<()> 
 async fn run_demo(
     options: &BenchOptions,
     cluster: &ManagedCluster,
-    narrate: &dyn Fn(&str),
+    print_step: &dyn Fn(&str),
 ) -> anyhow::Result<DemoReport> {
-    narrate(&format!(
+    print_step(&format!(
         "\n2. Append {} payments/s to the ledgers of {} merchants, and freeze the agent\n   \
          that owns the busiest one. It resumes unaware that it was replaced.\n",
         options.load.rate, options.load.workloads
@@ -62,7 +62,7 @@ async fn run_demo(
     let freeze_time = Cell::new(None);
     let show_progress = |progress: Progress<'_>| match progress {
         Progress::Phase(_) => {}
-        Progress::Second { second, .. } => narrate(&format!(
+        Progress::Second { second, .. } => print_step(&format!(
             "   {:>2} s  {:>5} outputs/s   p99 {:>6.1} ms",
             second.time_s + 1,
             second.inputs_per_s,
@@ -70,7 +70,7 @@ async fn run_demo(
         )),
         Progress::Fault(step) => {
             freeze_time.set(freeze_time.get().or(Some(jiff::Timestamp::now())));
-            narrate(&format!("         -> {step}"));
+            print_step(&format!("         -> {step}"));
         }
     };
     let access = cluster.get_access();

@@ -1,4 +1,4 @@
-//! `tailfold deploy` and `tailfold deployments`
+//! `tailfold deploy` and `tailfold deployments`: upgrade an application and list its upgrades.
 
 use std::path::PathBuf;
 

@@ -1,4 +1,4 @@
-//! `tailfold explain`
+//! `tailfold explain`: shows each input of a period, its outputs and its effect on the state.
 
 use serde_json::Value;
 use tailfold_audit::{Auditor, ExplainedInput, Explanation, Output};

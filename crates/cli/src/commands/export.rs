@@ -1,4 +1,4 @@
-//! `tailfold export`
+//! `tailfold export`: writes a period of one workload's history to a verifiable file.
 
 use std::{
     io::BufWriter,

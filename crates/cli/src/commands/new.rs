@@ -1,4 +1,4 @@
-//! `tailfold new`
+//! `tailfold new`: creates a Rust guest project from a template.
 
 use std::{fs, path::PathBuf};
 

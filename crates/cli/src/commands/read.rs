@@ -1,4 +1,4 @@
-//! `tailfold read`
+//! `tailfold read`: prints or follows one workload's outputs, or prints its inputs.
 
 use std::{collections::VecDeque, ops::Range, pin::Pin, time::Duration};
 

@@ -1,4 +1,4 @@
-//! `tailfold retention`
+//! `tailfold retention`: shows or changes the audit horizon and the idempotency key lifetime.
 
 use std::time::Duration;
 

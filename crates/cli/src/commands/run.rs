@@ -1,4 +1,4 @@
-//! `tailfold run`
+//! `tailfold run`: folds a file of inputs through a module, with no cluster.
 
 use std::{path::PathBuf, time::Duration};
 

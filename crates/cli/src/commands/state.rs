@@ -1,4 +1,4 @@
-//! `tailfold state`
+//! `tailfold state`: replays a workload's latest or past state.
 
 use tailfold_audit::{Auditor, StatePoint, StateReport};
 use tailfold_runtime::{Runtime, RuntimeConfig};

@@ -1,4 +1,4 @@
-//! `tailfold status`
+//! `tailfold status`: reports the health of the cluster, of an application or of one workload.
 
 use anyhow::ensure;
 use tailfold_gateway::status::{

@@ -1,4 +1,4 @@
-//! `tailfold subscribe`
+//! `tailfold subscribe`: prints an application's outputs and keeps a cursor to resume from.
 
 use std::path::{Path, PathBuf};
 

@@ -1,4 +1,4 @@
-//! `tailfold token`
+//! `tailfold token`: creates, lists and revokes access tokens.
 
 use tailfold_gateway::administration::{CreatedToken, list_grants};
 use tailfold_protocol::{

@@ -1,4 +1,4 @@
-//! `tailfold verify`
+//! `tailfold verify`: replays stored history or an export file and reports each mismatch.
 
 use std::{
     fs::File,

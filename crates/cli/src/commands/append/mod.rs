@@ -1,4 +1,4 @@
-//! `tailfold append`
+//! `tailfold append`: appends records from an argument, a file or stdin.
 //!
 //! A thread parses batches, one task submits them and another collects their results. Bounded
 //! channels connect the three, so memory does not depend on the size of the input.
