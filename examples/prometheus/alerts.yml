@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "Replicas on {{ $labels.instance }} do not vote. `tailfold status` says why."
 
+      - alert: TailfoldClockSkew
+        expr: tailfold_clock_skew_seconds > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from a peer's by {{ $value | humanizeDuration }}."
+
       - alert: TailfoldHighLatency
         expr: histogram_quantile(0.99, sum by (le) (rate(tailfold_shard_latency_seconds_bucket[5m]))) > 0.1
         for: 10m

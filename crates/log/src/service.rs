@@ -48,6 +48,9 @@ pub trait Consensus {
     /// while too few clocks are known.
     fn get_majority_time(&self, now: Now) -> Option<Timestamp>;
 
+    /// Reports the `time` of an applied entry, from which unreachable clocks are extrapolated.
+    fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp);
+
     /// Returns a node whose disk is too full for new inputs, if that prevents a majority.
     fn find_full_disk(&self) -> Option<NodeId>;
 }

@@ -9,7 +9,7 @@ use tailfold_log::{
     shard::{Shard, command::Command},
 };
 use tailfold_protocol::{
-    GroupId, LogIndex, NodeId, Now, Role, Term, Timestamp,
+    GroupId, LogIndex, MonotonicTime, NodeId, Now, Role, Term, Timestamp,
     cluster::ClusterMap,
     codec::encode_value,
     machine::{Event, Executor},
@@ -63,6 +63,8 @@ impl Consensus for SingleReplica {
     fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
         Some(now.wall)
     }
+
+    fn record_committed_time(&mut self, _now: MonotonicTime, _time: Timestamp) {}
 
     fn find_full_disk(&self) -> Option<NodeId> {
         None

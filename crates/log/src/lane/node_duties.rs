@@ -40,6 +40,10 @@ impl Lane {
                 lane.peers.require_link(nodes[index]);
             }
         }
+        if self.tick_count.is_multiple_of(TICKS_PER_SECOND) {
+            metrics::gauge!("tailfold_clock_skew_seconds")
+                .set(lane.peers.measure_clock_skew(lane.now));
+        }
         for (subject, report) in lane.node.take_reports() {
             for node in &metadata_nodes {
                 let message = GroupMessage::Report { subject, report: report.clone() };

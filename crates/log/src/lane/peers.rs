@@ -103,6 +103,12 @@ impl Peers {
         (age < HEALTH_LIFETIME).then(|| health.wall_time.saturating_add(age))
     }
 
+    /// Returns the largest difference between this node's clock and a peer's.
+    pub fn measure_clock_skew(&self, now: Now) -> Duration {
+        let times = self.peers.keys().filter_map(|node| self.estimate_wall_time(*node, now));
+        Duration::from_micros(times.map(|time| time.0.abs_diff(now.wall.0)).max().unwrap_or(0))
+    }
+
     pub fn has_faster_disk(&self, node: NodeId) -> bool {
         let own_latency = self.own_health.write_latency;
         self.get_health(node).is_some_and(|it| is_much_slower(own_latency, it.write_latency))

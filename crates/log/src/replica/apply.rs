@@ -13,7 +13,7 @@ use tailfold_protocol::{
 };
 use tailfold_storage::StorageError;
 
-use super::Replica;
+use super::{Replica, clock::GroupClock};
 use crate::{
     consensus::RaftNode,
     lane::{LaneState, Peers},
@@ -27,6 +27,7 @@ const MAX_APPLY_BYTES_PER_POLL: usize = 1 << 20;
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
     peers: &'a Peers,
+    clock: &'a mut GroupClock,
     max_unapplied_bytes: u64,
     proposal_interval: Duration,
 }
@@ -62,14 +63,17 @@ impl Consensus for ConsensusView<'_> {
 
     fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
         let membership = self.raft.get_membership();
-        let list_times = || {
-            let voters = membership.voters.iter();
-            voters.filter_map(|voter| self.peers.estimate_wall_time(voter.get_node(), now))
-        };
-        let is_reached_by_majority = |time: &Timestamp| {
-            list_times().filter(|other| other >= time).count() >= membership.get_majority_count()
-        };
-        list_times().filter(is_reached_by_majority).max()
+        let voter_times = (membership.voters.iter())
+            .map(|voter| self.peers.estimate_wall_time(voter.get_node(), now));
+        self.clock.compute_majority_time(
+            now.monotonic,
+            voter_times,
+            membership.get_majority_count(),
+        )
+    }
+
+    fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
+        self.clock.record_committed_time(now, time);
     }
 
     fn find_full_disk(&self) -> Option<NodeId> {
@@ -113,6 +117,7 @@ impl Replica {
             consensus: &mut ConsensusView {
                 raft: &mut self.raft,
                 peers: &lane.peers,
+                clock: &mut self.clock,
                 max_unapplied_bytes,
                 proposal_interval: lane.cadence.get_interval(),
             },

@@ -9,6 +9,7 @@
 
 mod apply;
 mod checkpoints;
+mod clock;
 mod confirmation;
 mod hard_state;
 mod leadership;
@@ -29,6 +30,7 @@ use tailfold_storage::wal::{Entry, Record};
 
 use self::{
     checkpoints::CheckpointState,
+    clock::GroupClock,
     confirmation::{Confirmation, PeerGenerations},
     leadership::LeadershipState,
 };
@@ -67,6 +69,7 @@ pub struct Replica {
     must_discard_entries: bool,
     checkpoints: CheckpointState,
     leadership: LeadershipState,
+    clock: GroupClock,
     tick_count: u64,
 }
 

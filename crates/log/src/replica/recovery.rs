@@ -162,6 +162,7 @@ impl Replica {
             must_discard_entries,
             checkpoints: CheckpointState::new(raft.get_applied_index(), lane.now.monotonic),
             leadership: Default::default(),
+            clock: Default::default(),
             tick_count: 0,
             raft,
         };

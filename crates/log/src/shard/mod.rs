@@ -63,10 +63,11 @@ impl Service for Shard {
         _index: LogIndex,
         data: &[u8],
     ) -> Result<(), StorageError> {
-        let Some(leader) = &mut self.leader else {
-            return self.state.apply_entry(data, &mut self.store, &mut ());
+        let result = match &mut self.leader {
+            Some(leader) => leader.apply_entry(context, &mut self.state, &mut self.store, data),
+            None => self.state.apply_entry(data, &mut self.store, &mut ()),
         };
-        let result = leader.apply_entry(context, &mut self.state, &mut self.store, data);
+        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
         if let Some(leader) = self.leader.take_if(|_| result.is_err()) {
             leader.close(context);
         }

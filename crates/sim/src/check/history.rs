@@ -63,8 +63,7 @@ pub struct History {
     pub appends: Vec<Append>,
     pub workloads: Vec<WorkloadHistory>,
     pub restored_snapshot_count: u64,
-    /// How far timestamps and the horizon may trail the true time. Unbounded once a log node's clock
-    /// is behind: a leader that hears only that clock and one other takes the earlier one.
+    /// How far timestamps and the horizon may trail the true time.
     pub max_time_lag: Duration,
     audit_horizon: Duration,
 }

@@ -92,19 +92,6 @@ fn a_follower_that_loses_only_its_leader_causes_no_election() {
     });
 }
 
-/// The history check fails on a timestamp that is far from the true time.
-#[test]
-fn a_leader_whose_clock_is_wrong_by_years_stamps_the_majority_time() {
-    const YEAR_US: i64 = 365 * 24 * 3_600_000_000;
-    run_scenario(3, 3, |simulation, nodes| {
-        for offset_us in [10 * YEAR_US, -10 * YEAR_US] {
-            simulation.world.get_host(nodes[0]).clock_offset_us = offset_us;
-            simulation.require_append_latency(2 * SECOND, 50)?;
-        }
-        Ok(())
-    });
-}
-
 #[test]
 fn a_full_disk_refuses_inputs_only_if_the_majority_needs_it() {
     run_scenario(3, 3, |simulation, nodes| {

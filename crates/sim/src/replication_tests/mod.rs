@@ -1,5 +1,6 @@
 //! Scripted replication scenarios. Durations are virtual, so a seed reproduces each one exactly.
 
+mod clocks;
 mod commit_order;
 mod failover;
 mod membership;
