@@ -155,6 +155,7 @@ pub struct ShardStatus {
     pub refused_step_count: u64,
     /// Refused steps whose chain hash differed from the committed one at the same offset.
     pub divergence_count: u64,
+    pub last_divergence_at: Option<Timestamp>,
     pub failed_migration_count: u64,
     /// The inputs that this leader saw processed, by the time from their timestamp to the commit
     /// of their step. Bucket `i` ends at [`get_latency_bucket_bound`]`(i)` and excludes lower ones.

@@ -125,7 +125,7 @@ pub struct ShardReport {
 
 /// Returns within about two seconds, also if no node answers. Fails if the token is refused.
 pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Error> {
-    let time = tailfold_transport::Clock::from_environment().read_time().wall.to_string();
+    let time = tailfold_transport::Clock::from_environment().read_time().wall;
     let status = client.fetch_cluster_status().await;
     let node_errors = status.log_nodes.values().filter_map(|answer| answer.as_ref().err());
     let mut errors =
@@ -149,10 +149,10 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
     lagging_workloads.sort_by_key(|workload| Reverse(workload.stall_ms));
     lagging_workloads.truncate(MAX_LAGGING_WORKLOAD_COUNT);
     let totals = answered_shards().fold(Counts::default(), Counts::add_shard);
-    let problems = diagnose_cluster(&status, &totals, &lagging_workloads);
+    let problems = diagnose_cluster(&status, time, &lagging_workloads);
     let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
     Ok(ClusterReport {
-        time,
+        time: time.to_string(),
         is_healthy: problems.is_empty(),
         problems,
         totals,

@@ -5,13 +5,16 @@ use std::{collections::BTreeMap, fmt::Display, time::Duration};
 use serde::Serialize;
 use tailfold_client::ClusterStatus;
 use tailfold_protocol::{
-    GroupId, NodeId, deployment::MigrationVerdict, replication::ReplicaStatus, shard::WorkloadInfo,
+    GroupId, NodeId, Timestamp, deployment::MigrationVerdict, replication::ReplicaStatus,
+    shard::WorkloadInfo,
 };
 
-use super::{Counts, WorkloadReport};
+use super::WorkloadReport;
 
 /// Longer than a takeover or an election.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
+/// A divergence stops being a problem after this time, so that `status --check` can succeed again.
+const DIVERGENCE_REPORT_DURATION: Duration = Duration::from_hours(1);
 const LOW_DISK_BYTES: u64 = 2 << 30;
 const MAX_LISTED_ITEM_COUNT: usize = 8;
 const START_AGENT_ACTION: &str = "Start an agent, or check that the log nodes can connect to the \
@@ -103,7 +106,7 @@ pub(super) fn diagnose_shard(status: &ClusterStatus, shard: GroupId) -> Problem 
 /// Returns the cluster's problems, most severe first.
 pub(super) fn diagnose_cluster(
     status: &ClusterStatus,
-    totals: &Counts,
+    now: Timestamp,
     lagging_workloads: &[WorkloadReport],
 ) -> Vec<Problem> {
     let mut shards_by_problem = BTreeMap::<Problem, Vec<GroupId>>::new();
@@ -127,12 +130,9 @@ pub(super) fn diagnose_cluster(
             ),
         })
         .collect();
-    if totals.divergence_count > 0 {
-        problems.push(Problem::new(
-            format!("Agents disagreed with the committed history {} times.", totals.divergence_count),
-            "Run `tailfold verify` on each application, and find the faulty machine in the agents' logs.",
-        ));
-    }
+    let last_divergence_at =
+        status.shards.iter().flatten().filter_map(|shard| shard.last_divergence_at).max();
+    problems.extend(last_divergence_at.and_then(|time| diagnose_divergence(time, now)));
     let is_stalled = |workload: &&WorkloadReport| {
         workload.owner.is_some() && u128::from(workload.stall_ms) >= STALL_THRESHOLD.as_millis()
     };
@@ -149,6 +149,15 @@ pub(super) fn diagnose_cluster(
     }
     problems.extend(status.log_nodes.keys().flat_map(|node| diagnose_log_node(status, *node)));
     problems
+}
+
+fn diagnose_divergence(diverged_at: Timestamp, now: Timestamp) -> Option<Problem> {
+    (now.duration_since(diverged_at) < DIVERGENCE_REPORT_DURATION).then(|| {
+        Problem::new(
+            format!("An agent disagreed with the committed history at {diverged_at}."),
+            "Run `tailfold verify` on each application; follow \"Divergence\" in docs/operations.md.",
+        )
+    })
 }
 
 fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
@@ -218,5 +227,20 @@ fn format_list(items: &[impl Display]) -> String {
     match items.len() - names.len() {
         0 => names.join(", "),
         omitted_count => format!("{} and {omitted_count} more", names.join(", ")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_a_divergence_for_one_hour() {
+        let diagnose_after = |minutes| {
+            let now = Timestamp(0).saturating_add(Duration::from_mins(minutes));
+            diagnose_divergence(Timestamp(0), now)
+        };
+        assert!(diagnose_after(59).unwrap().cause.contains("1970-01-01T00:00:00"));
+        assert_eq!(diagnose_after(60), None);
     }
 }

@@ -237,7 +237,10 @@ impl ShardState {
                 let is_divergent = verdict == StepVerdict::PositionMismatch
                     && step.expected.next_input_offset == workload.position.next_input_offset;
                 self.counters.refused_step_count += 1;
-                self.counters.divergence_count += u64::from(is_divergent);
+                if is_divergent {
+                    self.counters.divergence_count += 1;
+                    self.counters.last_divergence_at = Some(self.time);
+                }
                 return observer.handle_step(agent, step, verdict, workload);
             }
         };

@@ -47,6 +47,7 @@ pub struct ShardCounters {
     pub rejection_count: u64,
     pub refused_step_count: u64,
     pub divergence_count: u64,
+    pub last_divergence_at: Option<Timestamp>,
     pub failed_migration_count: u64,
 }
 

@@ -77,6 +77,7 @@ impl Describer<'_, '_> {
             rejection_count: counters.rejection_count,
             refused_step_count: counters.refused_step_count,
             divergence_count: counters.divergence_count,
+            last_divergence_at: counters.last_divergence_at,
             failed_migration_count: counters.failed_migration_count,
             latency_counts: self.latency.bucket_counts.clone(),
             max_snapshot_lag: state.workloads.iter().map(get_snapshot_lag).max().unwrap_or(0),

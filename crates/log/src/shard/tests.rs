@@ -219,6 +219,7 @@ fn refuses_a_step_if_any_part_of_the_condition_differs() {
     }
     assert_eq!(shard.get_position(), position);
     assert_eq!(shard.state.counters.divergence_count, 3);
+    assert_eq!(shard.state.counters.last_divergence_at, Some(shard.state.time));
 }
 
 #[test]
