@@ -25,10 +25,13 @@ pub struct ClusterArguments {
 
 impl ClusterArguments {
     pub fn load_client_config(&self) -> anyhow::Result<ClientConfig> {
-        let mut config = ClientConfig::load(&self.cluster).with_context(|| {
-            let path = self.cluster.display();
-            format!("no cluster at {path}; start one with `tailfold dev`, or pass --cluster")
-        })?;
+        let path = self.cluster.display();
+        ensure!(
+            self.cluster.try_exists().unwrap_or(true),
+            "no cluster at {path}; start one with `tailfold dev`, or pass --cluster"
+        );
+        let mut config = ClientConfig::load(&self.cluster)
+            .with_context(|| format!("cannot load {path} as a cluster or client directory"))?;
         config.token = self.read_token_override()?.or(config.token);
         config.timeout = self.timeout;
         Ok(config)

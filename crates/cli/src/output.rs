@@ -16,13 +16,18 @@ pub struct OutputArguments {
 
 impl OutputArguments {
     /// Prints `value` as one line of JSON, or else the result of `format_text` and a newline.
+    ///
+    /// A closed pipe is not an error here, so that a later failure still sets the exit status.
     pub fn print_result<T: Serialize>(
         self,
         value: &T,
         format_text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
         let text = if self.json { serde_json::to_string(value)? } else { format_text(value) };
-        write_stdout(format!("{}\n", text.trim_end_matches('\n')).as_bytes())
+        match write_stdout(format!("{}\n", text.trim_end_matches('\n')).as_bytes()) {
+            Err(error) if error.is::<StdoutClosed>() => Ok(()),
+            result => result,
+        }
     }
 }
 
@@ -38,6 +43,12 @@ pub fn write_stdout(bytes: &[u8]) -> anyhow::Result<()> {
         io::ErrorKind::BrokenPipe => StdoutClosed.into(),
         _ => anyhow::Error::new(error).context("cannot write to stdout"),
     })
+}
+
+/// Explains on stderr a result that is valid and can also be the effect of a mistyped argument.
+pub fn print_note(text: &str) {
+    // There is no other channel on which to report a failure of stderr.
+    let _ = writeln!(io::stderr(), "note: {text}");
 }
 
 /// Escapes control characters, so that text from a user cannot drive the terminal or fake a line.

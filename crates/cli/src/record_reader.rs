@@ -68,11 +68,6 @@ impl RecordReader {
 
     /// Returns the next record, or `None` at the end. Errors name the file and the line.
     pub fn read_record(&mut self) -> anyhow::Result<Option<&[u8]>> {
-        Ok(self.read_numbered_record()?.map(|(_, record)| record))
-    }
-
-    /// Like `read_record`, but also returns the record's line number.
-    pub fn read_numbered_record(&mut self) -> anyhow::Result<Option<(u64, &[u8])>> {
         let has_record = match self.format {
             RecordFormat::Raw => self.read_whole_input(),
             RecordFormat::Lines | RecordFormat::Base64 => self.read_nonblank_line(),
@@ -81,12 +76,12 @@ impl RecordReader {
             return Ok(None);
         }
         if self.format != RecordFormat::Base64 {
-            return Ok(Some((self.line_number, &self.line)));
+            return Ok(Some(&self.line));
         }
         self.decoded.clear();
         let result = BASE64_STANDARD.decode_vec(self.line.trim_ascii(), &mut self.decoded);
         result.with_context(|| format!("{}: invalid base64", self.format_location()))?;
-        Ok(Some((self.line_number, &self.decoded)))
+        Ok(Some(&self.decoded))
     }
 
     /// Returns the file and line of the last record, for error messages.

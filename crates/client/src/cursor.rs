@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const FORMAT_VERSION: u8 = 1;
 
-/// The next output of each subscribed shard. It is valid for one application of one cluster.
+/// The next output of each subscribed shard. It is valid for one cluster, application and key
+/// prefix: with another prefix, it would skip the earlier outputs of the added workloads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     scope: u32,
@@ -19,8 +20,9 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    pub(crate) fn new(cluster_id: &str, app: AppId) -> Self {
-        let scope = xxh3_64_with_seed(cluster_id.as_bytes(), app.0.into()) as u32;
+    pub(crate) fn new(cluster_id: &str, app: AppId, key_prefix: &str) -> Self {
+        let app_hash = xxh3_64_with_seed(cluster_id.as_bytes(), app.0.into());
+        let scope = xxh3_64_with_seed(key_prefix.as_bytes(), app_hash) as u32;
         Self { scope, positions: BTreeMap::new() }
     }
 
@@ -77,7 +79,7 @@ mod tests {
     use super::*;
 
     fn create_cursor(positions: [u64; 3]) -> Cursor {
-        let mut cursor = Cursor::new("cluster", AppId(1));
+        let mut cursor = Cursor::new("cluster", AppId(1), "");
         for (shard, position) in (0..).zip(positions) {
             cursor.set_position(GroupId(shard), OutputSequence(position));
         }

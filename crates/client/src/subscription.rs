@@ -133,7 +133,7 @@ impl Client {
             client: self.clone(),
             inbox: Arc::default(),
             streams: BTreeMap::new(),
-            cursor: Cursor::new(&self.shared.cluster_id, app),
+            cursor: Cursor::new(&self.shared.cluster_id, app, &options.key_prefix),
             window_bytes: options.window_bytes_per_shard.max(1),
         };
         let layout = &self.shared.layout;
@@ -165,7 +165,7 @@ impl Subscription {
             Start::Latest => Ok(SubscriptionStart::Latest),
             Start::Cursor(cursor) if !cursor.has_same_scope(&self.cursor) => {
                 Err(Error::InvalidRequest(
-                    "the cursor belongs to another application or cluster".into(),
+                    "the cursor belongs to another application, key prefix or cluster".into(),
                 ))
             }
             Start::Cursor(cursor) => (cursor

@@ -11,6 +11,7 @@ use tailfold_protocol::{
 
 use crate::{
     connection::ClusterArguments,
+    output::print_note,
     progress::create_count_bar,
     record_printer::{PrinterArguments, RecordPrinter},
     time::TimezoneArguments,
@@ -64,6 +65,12 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let app = client.find_application(&arguments.app).await?;
     let reader = LogReader { client: &client, app, arguments: &arguments };
     let workload = client.describe_workload(app, &arguments.key).await?;
+    if workload.is_none() {
+        let Arguments { app, key, .. } = &arguments;
+        print_note(&format!(
+            "workload {key:?} has no inputs; `tailfold status {app}` lists the keys"
+        ));
+    }
     let tail = workload.map_or(0, |info| {
         if arguments.inputs { info.input_tail.0 } else { info.position.output_tail.0 }
     });

@@ -5,7 +5,7 @@ use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use crate::{
     connection::ClusterArguments,
-    output::{OutputArguments, escape_controls},
+    output::{OutputArguments, escape_controls, print_note},
     progress::create_spinner,
     time::TimezoneArguments,
 };
@@ -49,6 +49,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
     let report = auditor.fetch_state(&client, app, key, point, argument.as_bytes()).await?;
     drop(spinner);
+    if report.offset.0 == 0 && matches!(point, StatePoint::Latest | StatePoint::Time(_)) {
+        print_note(&format!(
+            "workload {key:?} has no processed input at that time, so this is the initial state"
+        ));
+    }
     arguments.output.print_result(&report, format_state)
 }
 

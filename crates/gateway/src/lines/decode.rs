@@ -1,9 +1,9 @@
 //! Parses the lines of a bulk append.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, marker::PhantomData};
 
 use base64::Engine;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, de::DeserializeSeed};
 use serde_json::value::RawValue;
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
 
@@ -34,9 +34,9 @@ pub struct AppendLine<'a> {
     idempotency_key: Option<Text<'a>>,
 }
 
-/// Borrows from the line unless the string has escapes.
+/// A JSON string. Borrows from the line unless it has escapes.
 #[derive(Deserialize)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 /// Unlike `Option`'s own implementation, keeps `null` as a value.
 fn deserialize_any_value<'a, D: Deserializer<'a>>(
@@ -46,9 +46,14 @@ fn deserialize_any_value<'a, D: Deserializer<'a>>(
 }
 
 /// Parses one line. An error names the column, and the caller adds the line number.
-pub fn parse_json_line<'a, T: Deserialize<'a>>(line: &'a [u8]) -> Result<T, Error> {
+pub fn parse_json_line<'a, S: DeserializeSeed<'a>>(
+    line: &'a [u8],
+    seed: S,
+) -> Result<S::Value, Error> {
     let line = str::from_utf8(line).map_err(|error| Error::InvalidRequest(error.to_string()))?;
-    serde_json::from_str(line).map_err(|error| {
+    let mut deserializer = serde_json::Deserializer::from_str(line);
+    let result = seed.deserialize(&mut deserializer);
+    result.and_then(|value| deserializer.end().map(|()| value)).map_err(|error| {
         let kind = if error.is_data() { "" } else { "invalid JSON: " };
         Error::InvalidRequest(format!("{kind}{error}").replace(" at line 1 column ", " at column "))
     })
@@ -68,7 +73,7 @@ impl LineDecoder {
         line: &[u8],
         consume: impl FnOnce(&AppendRecord<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let fields: AppendLine<'_> = parse_json_line(line)?;
+        let fields: AppendLine<'_> = parse_json_line(line, PhantomData)?;
         let data = match (&fields.data, &fields.text, fields.json) {
             (Some(Text(encoded)), None, None) => {
                 self.payload.clear();

@@ -9,7 +9,7 @@ mod encode;
 use std::sync::LazyLock;
 
 use base64::engine::{Simd, general_purpose::PAD};
-pub use decode::{AppendLine, LineDecoder, parse_json_line};
+pub use decode::{AppendLine, LineDecoder, Text, parse_json_line};
 pub use encode::{Encoding, LineEncoder};
 
 static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));

@@ -1,8 +1,9 @@
 //! `tailfold append`: appends records from an argument, a file or stdin.
 //!
 //! A thread parses batches, one task submits them and another collects their results. Bounded
-//! channels connect the three, so memory does not depend on the size of the input.
+//! channels connect the three, so memory does not depend on the number of records.
 
+mod fields;
 mod source;
 
 use std::path::PathBuf;
@@ -51,7 +52,7 @@ pub struct Arguments {
     /// Take the idempotency key from this field of each JSON record
     #[arg(long, value_name = "FIELD", group = "idempotency", requires = "workload")]
     idempotency_field: Option<String>,
-    /// Give each record the idempotency key PREFIX:LINE, so that the command can be repeated
+    /// Give the Nth record of each workload the idempotency key PREFIX:N, so that the command can be repeated
     #[arg(long, value_name = "PREFIX", group = "idempotency")]
     idempotency_prefix: Option<String>,
     #[command(flatten)]

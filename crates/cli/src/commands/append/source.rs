@@ -1,15 +1,14 @@
 //! Turns the input of `tailfold append` into batches of keyed records.
 
-use std::{borrow::Cow, collections::BTreeMap, io::Write};
+use std::{collections::HashMap, io::Write};
 
-use anyhow::{Context, bail, ensure};
-use serde_json::value::RawValue;
+use anyhow::{Context, ensure};
 use tailfold_client::{Client, RecordBatch};
-use tailfold_gateway::lines::{LineDecoder, parse_json_line};
+use tailfold_gateway::lines::LineDecoder;
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
 use tokio::sync::mpsc;
 
-use super::Arguments;
+use super::{Arguments, fields::select_fields};
 use crate::{
     progress::create_byte_bar,
     record_reader::{RecordFormat, RecordReader},
@@ -48,7 +47,7 @@ impl RecordSource {
             arguments,
             app,
             decoder: LineDecoder::default(),
-            generated_key: Vec::new(),
+            key_generator: KeyGenerator::default(),
         };
         let mut source = Self { reader: parser.open_reader()?, parser };
         if let Some(size_bytes) = source.get_size_bytes() {
@@ -107,10 +106,10 @@ impl RecordSource {
         &mut self,
         consume: impl FnOnce(&AppendRecord<'_>) -> Result<(), Error>,
     ) -> anyhow::Result<bool> {
-        let Some((line_number, line)) = self.reader.read_numbered_record()? else {
+        let Some(line) = self.reader.read_record()? else {
             return Ok(false);
         };
-        let result = self.parser.parse_record(line, line_number, consume);
+        let result = self.parser.parse_record(line, consume);
         result.with_context(|| self.reader.format_location())?;
         Ok(true)
     }
@@ -120,8 +119,7 @@ struct RecordParser {
     arguments: Arguments,
     app: AppId,
     decoder: LineDecoder,
-    /// The idempotency key from `--idempotency-prefix` for the current line.
-    generated_key: Vec<u8>,
+    key_generator: KeyGenerator,
 }
 
 impl RecordParser {
@@ -135,7 +133,6 @@ impl RecordParser {
     fn parse_record(
         &mut self,
         line: &[u8],
-        line_number: u64,
         consume: impl FnOnce(&AppendRecord<'_>) -> Result<(), Error>,
     ) -> anyhow::Result<()> {
         let Arguments {
@@ -146,49 +143,63 @@ impl RecordParser {
             idempotency_prefix,
             ..
         } = &self.arguments;
-        if let Some(prefix) = idempotency_prefix {
-            self.generated_key.clear();
-            write!(self.generated_key, "{prefix}:{line_number}")?;
-        }
-        let consume = |record: &AppendRecord<'_>| match record.idempotency_key {
-            [] => consume(&AppendRecord { idempotency_key: &self.generated_key, ..*record }),
-            _ => consume(record),
+        let consume = |record: &AppendRecord<'_>| {
+            if key.is_none() {
+                check_key_whitespace(record.key)?;
+            }
+            let idempotency_key = match (record.idempotency_key, idempotency_prefix) {
+                ([], Some(prefix)) => self.key_generator.generate_key(prefix, record.key),
+                (idempotency_key, _) => idempotency_key,
+            };
+            Ok(consume(&AppendRecord { idempotency_key, ..*record })?)
         };
         if key.is_none() && key_field.is_none() {
-            let result = self.decoder.decode_line(self.app, line, consume);
-            return result.context("without KEY or --key-field, a line is an object such as {\"key\":\"4711\",\"text\":\"…\"}");
+            let result = self.decoder.decode_line(self.app, line, |record| Ok(consume(record)));
+            return result.context(
+                r#"without KEY or --key-field, a line is an object such as {"key":"4711","text":"…"}"#,
+            )?;
         }
-        let fields = if key_field.is_some() || idempotency_field.is_some() {
-            parse_json_line(line).context("the record must be a JSON object")?
-        } else {
-            BTreeMap::new()
-        };
-        let key = select_text(&fields, key_field, key)?;
-        let idempotency_key = select_text(&fields, idempotency_field, idempotency_key)?;
-        Ok(consume(&AppendRecord {
+        let [field_key, field_idempotency_key] =
+            select_fields(line, [key_field.as_deref(), idempotency_field.as_deref()])?;
+        let idempotency_key = field_idempotency_key.as_deref().or(idempotency_key.as_deref());
+        consume(&AppendRecord {
             app: self.app,
-            key: &key,
-            idempotency_key: idempotency_key.as_bytes(),
+            key: field_key.as_deref().or(key.as_deref()).unwrap_or_default(),
+            idempotency_key: idempotency_key.unwrap_or_default().as_bytes(),
             data: line,
-        })?)
+        })
     }
 }
 
-/// Returns the string or the integer in `field` if a field is named, and otherwise `fallback`.
-fn select_text<'a>(
-    fields: &BTreeMap<String, &'a RawValue>,
-    field: &Option<String>,
-    fallback: &'a Option<String>,
-) -> anyhow::Result<Cow<'a, str>> {
-    let Some(field) = field else { return Ok(fallback.as_deref().unwrap_or_default().into()) };
-    let json =
-        fields.get(field).with_context(|| format!("the record has no field {field:?}"))?.get();
-    // 4711.0 and 4.711e3 would name other workloads than 4711, so only digits are accepted.
-    if json.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit()) {
-        return Ok(json.into());
-    }
-    match serde_json::from_str::<String>(json) {
-        Ok(text) if !text.is_empty() => Ok(text.into()),
-        _ => bail!("field {field:?} is {json:.40}; expected a non-empty string or an integer"),
+/// Keys are compared byte for byte, so a padded field would silently create a second workload.
+fn check_key_whitespace(key: &str) -> anyhow::Result<()> {
+    ensure!(
+        key.trim() == key,
+        "the workload key {key:?} starts or ends with whitespace; remove it, or pass this key as KEY"
+    );
+    Ok(())
+}
+
+/// Generates the idempotency keys of `--idempotency-prefix`.
+///
+/// Records are numbered within their workload. If a line was inserted or deleted since an earlier
+/// run, the later records of that workload reuse keys with other payloads, which is an error.
+/// Numbered by line, they would get unused keys and be saved twice without one.
+#[derive(Default)]
+struct KeyGenerator {
+    record_counts: HashMap<Box<str>, u64>,
+    idempotency_key: Vec<u8>,
+}
+
+impl KeyGenerator {
+    fn generate_key(&mut self, prefix: &str, workload_key: &str) -> &[u8] {
+        let record_count = match self.record_counts.get_mut(workload_key) {
+            Some(record_count) => record_count,
+            None => self.record_counts.entry(workload_key.into()).or_default(),
+        };
+        *record_count += 1;
+        self.idempotency_key.clear();
+        write!(self.idempotency_key, "{prefix}:{record_count}").expect("a Vec accepts every write");
+        &self.idempotency_key
     }
 }

@@ -1,18 +1,8 @@
-//! Tokens, their refusals, and HTTPS.
+//! Tokens and their refusals.
 
-use std::{
-    io::{Read, Write},
-    net::TcpStream,
-    sync::Arc,
-};
-
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde_json::{Value, json};
-use tailfold_protocol::Role;
-use tailfold_transport::credentials::TRUSTED_AUTHORITIES_FILE;
 
 use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
-use crate::support::wait_until;
 
 async fn create_token(fixture: &Fixture, grant: Value) -> String {
     let created = fixture.send("POST /v1/tokens", grant.to_string()).await.parse_json();
@@ -161,48 +151,4 @@ async fn revocation_ends_streams_and_is_logged_without_the_secret() {
         let text = std::fs::read_to_string(node.log_file).unwrap() + &node.argv.concat();
         assert!(!text.contains(&token) && !text.contains(&admin_token), "{}", node.id);
     }
-}
-
-#[tokio::test]
-async fn an_address_other_than_loopback_serves_only_https() {
-    let mut fixture = Fixture::start().await;
-    let gateway = fixture.cluster.list_nodes(Role::Gateway)[0];
-    let config = fixture.cluster.get_config(gateway).unwrap().clone();
-    let address = config.listen_address;
-    fixture
-        .cluster
-        .update_config(gateway, |config| {
-            config.listen_address = address.replace("127.0.0.1", "0.0.0.0")
-        })
-        .unwrap();
-    fixture.cluster.start_node(gateway, &[]).unwrap();
-    wait_until("the gateway listens", async || TcpStream::connect(&address).is_ok()).await.unwrap();
-    assert!(fixture.build_request("GET /healthz").send().await.is_err());
-
-    let mut roots = rustls::RootCertStore::empty();
-    roots
-        .add(
-            CertificateDer::from_pem_file(config.directory.join(TRUSTED_AUTHORITIES_FILE)).unwrap(),
-        )
-        .unwrap();
-    let tls_config = rustls::ClientConfig::builder_with_provider(Arc::new(
-        rustls::crypto::aws_lc_rs::default_provider(),
-    ))
-    .with_safe_default_protocol_versions()
-    .unwrap()
-    .with_root_certificates(roots)
-    .with_no_client_auth();
-    let connection =
-        rustls::ClientConnection::new(Arc::new(tls_config), "127.0.0.1".try_into().unwrap())
-            .unwrap();
-    let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(&address).unwrap());
-    write!(
-        stream,
-        "GET /v1/apps HTTP/1.1\r\nAuthorization: Bearer {}\r\nConnection: close\r\n\r\n",
-        fixture.token
-    )
-    .unwrap();
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    assert!(response.starts_with("HTTP/1.1 200") && response.contains("\"echo\""), "{response}");
 }

@@ -80,6 +80,45 @@ async fn appends_to_many_workloads_and_resumes_a_subscription() {
 }
 
 #[tokio::test]
+async fn refuses_a_cursor_of_another_key_prefix() {
+    let fixture = Fixture::start().await;
+    fixture.append("outside the prefix").await;
+    fixture.wait_until_processed().await;
+    let arguments = "subscribe echo --cursor-file cursor --no-follow";
+    let reply = fixture.run_command(&format!("{arguments} --key-prefix eu-"), "").await;
+    assert_eq!(reply.get_text(), "");
+    fixture.run_command(arguments, "").await.assert_command_failure("key prefix");
+}
+
+#[tokio::test]
+async fn repeated_import_detects_or_tolerates_moved_lines() {
+    let fixture = Fixture::start().await;
+    let import = async |records: &[(&str, &str)]| {
+        let format_line = |(key, text): &(_, _)| format!("{}\n", json!({"key": key, "text": text}));
+        let lines: String = records.iter().map(format_line).collect();
+        fixture.run_command("append echo --idempotency-prefix import --json", &lines).await
+    };
+    import(&[("m1", "a"), ("m2", "b"), ("m1", "c")]).await.parse_json();
+    let summary = import(&[("m3", "d"), ("m1", "a"), ("m2", "b"), ("m1", "c")]).await.parse_json();
+    assert_eq!(["saved_count", "duplicate_count"].map(|field| &summary[field]), [4, 3]);
+    import(&[("m2", "b"), ("m1", "c")]).await.assert_command_failure("another payload");
+    assert_eq!(fixture.run_command("read echo m1 --inputs", "").await.get_text(), "a\nc\n");
+}
+
+#[tokio::test]
+async fn reading_an_unknown_key_prints_a_note() {
+    let fixture = Fixture::start().await;
+    fixture.append("a").await;
+    fixture.wait_until_processed().await;
+    for command in ["read", "state"] {
+        let reply = fixture.run_command(&format!("{command} echo m2"), "").await;
+        assert!(reply.status == 0 && reply.stderr.contains("\"m2\" has no"), "{reply:?}");
+        let reply = fixture.run_command(&format!("{command} echo m1"), "").await;
+        assert!(reply.status == 0 && !reply.stderr.contains("note:"), "{reply:?}");
+    }
+}
+
+#[tokio::test]
 async fn bad_input_names_its_cause_and_what_is_saved() {
     let fixture = Fixture::start().await;
     let oversized = format!("a\n{}\n", "b".repeat((1 << 20) + 1));
@@ -102,6 +141,7 @@ async fn bad_input_names_its_cause_and_what_is_saved() {
             "line 1: field \"merchant\" is 1.0",
         ),
         ("append echo", "{\"type\":\"fee\"}", "without KEY or --key-field"),
+        ("append echo --key-field merchant", "{\"merchant\":\"m1 \"}", "with whitespace"),
         ("append missing m1 --data a", "", "unknown application \"missing\""),
         ("deploy echo imports.wat", "", "random"),
         ("deploy echo oversized.txt", "", "cannot deploy oversized.txt"),

@@ -2,7 +2,9 @@
 
 mod access;
 mod audit;
+mod capacity;
 mod commands;
 mod fixture;
+mod https;
 mod operations;
 mod records;
