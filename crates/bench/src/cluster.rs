@@ -50,25 +50,31 @@ impl ClusterAccess {
     pub fn connect_gateway(
         &self,
         index: usize,
-        guest: Guest,
+        app_name: &str,
         timeout: Duration,
     ) -> anyhow::Result<GatewayClient> {
         let url = self.gateway_urls.get(index).context("HTTP requests need --gateway")?;
         let token = self.client_config.token.clone().context("HTTP requests need a token")?;
-        Ok(GatewayClient::new(url, token, guest.get_app_name(), timeout)?)
+        Ok(GatewayClient::new(url, token, app_name, timeout)?)
     }
 }
 
 /// Has no effect if the guest is already deployed.
 pub async fn deploy_guest(client: &Client, guest: Guest) -> anyhow::Result<AppId> {
+    deploy_module(client, guest.get_app_name(), guest.get_module()).await
+}
+
+/// Has no effect if `source` is the application's latest module.
+pub async fn deploy_module(
+    client: &Client,
+    app_name: &str,
+    source: &[u8],
+) -> anyhow::Result<AppId> {
     let limits = GuestLimits::default();
     let module = block_in_place(|| {
-        anyhow::Ok(
-            Runtime::new(RuntimeConfig::default())?.prepare_module(guest.get_module(), &limits)?,
-        )
+        anyhow::Ok(Runtime::new(RuntimeConfig::default())?.prepare_module(source, &limits)?)
     })?;
-    let deployment =
-        client.deploy_module(guest.get_app_name(), module.bytes, module.source_hash, limits, None);
+    let deployment = client.deploy_module(app_name, module.bytes, module.source_hash, limits, None);
     Ok(deployment.await.context("cannot deploy the guest")?.0)
 }
 

@@ -20,6 +20,11 @@ pub enum Promise {
     BoundedStall,
     /// A past state equals the live state at that point.
     ExactReplay,
+    /// A request is refused, and a record is trimmed, only outside the audit horizon. A request
+    /// outside it is not answered.
+    AuditHorizon,
+    /// A deployment governs exactly the inputs that are appended after it.
+    OrderedUpgrades,
     /// A retried append is saved once.
     SavedOnce,
     /// An operation observes every operation that returned before it started.

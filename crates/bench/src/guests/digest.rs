@@ -32,15 +32,37 @@ pub fn encode_input(operation: Operation, output_count: u8, id: u64) -> [u8; HEA
     input
 }
 
+/// Returns a module whose hash function depends on `version`. [`MODULE`] is version 0.
+pub fn build_module(version: u32) -> String {
+    let build_global = |version| format!("(global $version i64 (i64.const {version}))");
+    String::from_utf8_lossy(MODULE).replace(&build_global(0), &build_global(version))
+}
+
 #[derive(Default)]
 pub struct DigestFold {
+    version: u32,
     hash: u64,
     table: Vec<u64>,
 }
 
 impl DigestFold {
+    pub fn new(version: u32) -> Self {
+        Self { version, ..Self::default() }
+    }
+
+    /// Moves the state to `version`, unless that version's `import_state` traps. Returns whether
+    /// the state moved.
+    pub fn migrate_state(&mut self, version: u32) -> bool {
+        let mut migrated = Self::new(version);
+        let is_accepted = migrated.mix(self.hash) >> 62 != 0;
+        if is_accepted {
+            *self = migrated;
+        }
+        is_accepted
+    }
+
     fn mix(&mut self, word: u64) -> u64 {
-        let sum = (self.hash.rotate_left(29) ^ word).wrapping_add(1);
+        let sum = (self.hash.rotate_left(29) ^ word).wrapping_add(u64::from(self.version) + 1);
         self.hash = sum.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.hash
     }

@@ -7,6 +7,7 @@
   ;; 0: output buffer. 32: hexadecimal digits. 1024: input buffer. 131072: table.
   (memory (export "memory") 2)
   (data (i32.const 32) "0123456789abcdef")
+  (global $version i64 (i64.const 0))
   (global $hash (mut i64) (i64.const 0))
   (global $table_length (mut i32) (i32.const 0))
 
@@ -14,7 +15,7 @@
     (global.set $hash
       (i64.mul
         (i64.add (i64.xor (i64.rotl (global.get $hash) (i64.const 29)) (local.get $word))
-                 (i64.const 1))
+                 (i64.add (global.get $version) (i64.const 1)))
         (i64.const 0x9e3779b97f4a7c15))))
 
   (func $get_slot_address (param $slot i32) (result i32)
@@ -65,6 +66,17 @@
     ;; Poison inputs fail last, so a missing rollback changes later outputs.
     (if (i32.eq (local.get $operation) (i32.const 2)) (then unreachable))
     (if (i32.eq (local.get $operation) (i32.const 3)) (then (loop $forever (br $forever)))))
+
+  ;; A migration keeps the hash and drops the table.
+  (func (export "export_state")
+    (i64.store (i32.const 0) (global.get $hash))
+    (call $emit (i32.const 0) (i32.const 8)))
+
+  ;; Fails for a quarter of all states.
+  (func (export "import_state") (param $length i32)
+    (call $read (i32.const 0))
+    (call $mix (i64.load (i32.const 0)))
+    (if (i64.eqz (i64.shr_u (global.get $hash) (i64.const 62))) (then unreachable)))
 
   ;; Emits the hash as a JSON string of 16 hexadecimal digits.
   (func (export "query") (param $length i32) (local $index i32) (local $digits i64)

@@ -8,30 +8,36 @@ use std::{
     collections::{BTreeMap, HashMap},
     fmt,
     ops::Range,
+    time::Duration,
 };
 
 use serde::Serialize;
 use serde_json::Value;
-use tailfold_protocol::{InputOffset, Timestamp, records::InputRecord};
+use tailfold_protocol::Timestamp;
 
 use super::{
-    event::{AppendResult, Event, Input, Observation, Output, StatePoint},
+    event::{AppendResult, Event, FinalLogs, Input, Observation, Output, StatePoint, StateRefusal},
+    horizon::HorizonCheck,
     linearizability::check_linearizability,
+    reference::{Reference, fold_inputs},
+    upgrades::check_upgrades,
 };
 use crate::{
     clock::to_ms,
     gateway_client::StateBody,
-    guests::{ReferenceFold, digest::DigestFold},
     violation::{Promise, Violations},
 };
 
 /// The largest accepted difference between a timestamp and the recorder's wall clock.
-const MAX_CLOCK_ERROR_US: i64 = 30_000_000;
+const MAX_CLOCK_ERROR_US: i64 = 5_000_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// The recorder's wall clock when its monotonic clock read 0.
     pub start_time: Timestamp,
+    pub audit_horizon: Duration,
+    /// The request of each deployment, from deployment 1.
+    pub deployments_us: Vec<Range<u64>>,
     /// Events of one client and key are in the order of their occurrence.
     pub events: Vec<Event>,
     /// The clients that must receive every output.
@@ -50,6 +56,11 @@ pub struct HistoryReport {
     pub read_count: u64,
     pub delivery_count: u64,
     pub state_query_count: u64,
+    pub horizon_refusal_count: u64,
+    pub trimmed_input_count: u64,
+    pub migration_count: u64,
+    /// The guest makes a quarter of the migrations fail.
+    pub failed_migration_count: u64,
     /// From an input's first attempt, or the previous output, to its output's first delivery.
     pub max_stall_ms: f64,
     #[serde(flatten)]
@@ -61,11 +72,15 @@ impl fmt::Display for HistoryReport {
         let Self { saved_input_count, refused_append_count, unknown_append_count, .. } = self;
         let Self { repeated_acknowledgement_count, read_count, state_query_count, .. } = self;
         let Self { delivery_count, max_stall_ms, violations, .. } = self;
+        let Self { horizon_refusal_count, trimmed_input_count, .. } = self;
+        let Self { migration_count, failed_migration_count, .. } = self;
         write!(
             formatter,
             "appends     {saved_input_count} saved, {refused_append_count} refused, \
              {unknown_append_count} unknown, {repeated_acknowledgement_count} repeated\n\
              reads       {read_count}, of which {state_query_count} returned states\n\
+             horizon     {horizon_refusal_count} queries refused, {trimmed_input_count} inputs trimmed\n\
+             migrations  {migration_count}, of which the guest refused {failed_migration_count}\n\
              deliveries  {delivery_count}, longest stall {max_stall_ms:.0} ms\n\
              result      {violations}"
         )
@@ -80,38 +95,27 @@ pub fn check_history(history: &History, max_stall_us: u64) -> HistoryReport {
     let mut report = HistoryReport::default();
     for (key, events) in &events_by_key {
         let final_logs = events.iter().find_map(|event| match &event.observation {
-            Observation::FinalLogs { inputs, outputs } => Some((inputs, outputs)),
+            Observation::FinalLogs(logs) => Some((logs, event.returned_us)),
             _ => None,
         });
-        let Some((inputs, final_outputs)) = final_logs else {
+        let Some((logs, end_us)) = final_logs else {
             report.violations.add(Promise::DurableInputs, key, "the final logs are missing".into());
             continue;
         };
-        let (outputs, states) = fold_inputs(inputs);
+        let (inputs, Reference { outputs, states, migration_results }) =
+            (&logs.inputs, fold_inputs(logs));
         let mut check =
             WorkloadCheck { history, key, events, inputs, outputs, states, report: &mut report };
-        let first_attempts_us = check.check_appends();
-        check.check_final_outputs(final_outputs);
+        let appends_us = check.check_appends();
+        check.check_final_outputs(&logs.outputs);
         check.check_reads();
+        check.check_horizon(logs, &appends_us, end_us);
+        check.check_migrations(logs, &migration_results, &appends_us);
         let first_deliveries_us = check.check_deliveries();
-        check.check_stalls(&first_attempts_us, &first_deliveries_us, max_stall_us);
-        check_linearizability(key, events, &first_attempts_us, &mut report.violations);
+        check.check_stalls(&appends_us, &first_deliveries_us, max_stall_us);
+        check_linearizability(key, events, &appends_us, &mut report.violations);
     }
     report
-}
-
-/// Returns the outputs of one uninterrupted run, and the state at each offset.
-pub(super) fn fold_inputs(inputs: &[Input]) -> (Vec<Output>, Vec<Value>) {
-    let mut fold = DigestFold::default();
-    let (mut outputs, mut states) = (Vec::new(), vec![fold.query_state()]);
-    for (offset, Input { timestamp, data, .. }) in (0..).zip(inputs) {
-        let record = InputRecord { offset: InputOffset(offset), timestamp: *timestamp, data };
-        fold.apply(&record, &mut |body| {
-            outputs.push(Output::new(outputs.len() as u64, offset, body))
-        });
-        states.push(fold.query_state());
-    }
-    (outputs, states)
 }
 
 struct WorkloadCheck<'a> {
@@ -140,13 +144,33 @@ impl WorkloadCheck<'_> {
         }
     }
 
+    fn check_horizon(&mut self, logs: &FinalLogs, appends_us: &[Range<u64>], end_us: u64) {
+        self.report.trimmed_input_count += logs.trimmed_input_count as u64;
+        let end_time = Timestamp(self.history.start_time.0 + end_us as i64 + MAX_CLOCK_ERROR_US);
+        let check = HorizonCheck::new(logs, appends_us, self.history.audit_horizon, end_time);
+        for description in self.events.iter().filter_map(|event| check.check_event(event).err()) {
+            self.add_violation(Promise::AuditHorizon, description);
+        }
+    }
+
+    fn check_migrations(&mut self, logs: &FinalLogs, results: &[bool], appends_us: &[Range<u64>]) {
+        self.report.migration_count += results.len() as u64;
+        self.report.failed_migration_count += results.iter().filter(|it| !**it).count() as u64;
+        if let Err(description) =
+            check_upgrades(logs, results, &self.history.deployments_us, appends_us)
+        {
+            self.add_violation(Promise::OrderedUpgrades, description);
+        }
+    }
+
     fn has_outputs(&self, from: u64, outputs: &[Output]) -> bool {
         outputs.is_empty()
             || self.outputs.get(from as usize..).is_some_and(|rest| rest.starts_with(outputs))
     }
 
-    /// Returns, for each saved input, the start of the first attempt that can have saved it.
-    fn check_appends(&mut self) -> Vec<u64> {
+    /// Returns, for each saved input, the interval from the first attempt that can have saved it
+    /// to its first acknowledgement.
+    fn check_appends(&mut self) -> Vec<Range<u64>> {
         let mut first_attempts_us = HashMap::<&[u8], u64>::new();
         let mut acknowledgements_us = HashMap::<&[u8], u64>::new();
         for event in self.events {
@@ -201,8 +225,11 @@ impl WorkloadCheck<'_> {
             previous_timestamp = input.timestamp;
         }
         self.report.saved_input_count += self.inputs.len() as u64;
-        let find_attempt_us = |input: &Input| first_attempts_us.get(input.data.as_slice()).copied();
-        self.inputs.iter().map(|input| find_attempt_us(input).unwrap_or(0)).collect()
+        let find_interval_us = |data: &[u8]| {
+            *first_attempts_us.get(data).unwrap_or(&0)
+                ..*acknowledgements_us.get(data).unwrap_or(&u64::MAX)
+        };
+        self.inputs.iter().map(|input| find_interval_us(&input.data)).collect()
     }
 
     fn check_reads(&mut self) {
@@ -224,7 +251,7 @@ impl WorkloadCheck<'_> {
                         next_input_offset <= input_tail && *output_tail == output_count as u64;
                     (Promise::ExactOutputs, is_consistent)
                 }
-                Observation::State { point, answer: Some(answer) } => {
+                Observation::State { point, answer: Ok(answer) } => {
                     self.report.state_query_count += 1;
                     let digest = *digests_by_offset.entry(answer.offset).or_insert(&answer.digest);
                     (
@@ -232,10 +259,17 @@ impl WorkloadCheck<'_> {
                         *digest == answer.digest && self.has_state(*point, answer),
                     )
                 }
-                // The linearizability check covers the refusal of an offset.
-                Observation::State { point: StatePoint::Time(time), answer: None } => {
+                Observation::State {
+                    point: StatePoint::Time(time),
+                    answer: Err(StateRefusal::AfterEnd),
+                } => {
                     let invoked_at = self.history.start_time.0 + event.invoked_us as i64;
                     (Promise::ExactReplay, time.0 > invoked_at - MAX_CLOCK_ERROR_US)
+                }
+                Observation::State { answer: Err(refusal), .. } => {
+                    self.report.horizon_refusal_count +=
+                        u64::from(*refusal == StateRefusal::BeforeHorizon);
+                    (Promise::ExactReplay, !matches!(refusal, StateRefusal::Unexpected(_)))
                 }
                 _ => continue,
             };
@@ -292,7 +326,7 @@ impl WorkloadCheck<'_> {
 
     fn check_stalls(
         &mut self,
-        first_attempts_us: &[u64],
+        appends_us: &[Range<u64>],
         first_deliveries_us: &[u64],
         limit_us: u64,
     ) {
@@ -304,7 +338,7 @@ impl WorkloadCheck<'_> {
             let outages =
                 self.history.outages_us.iter().filter(|outage| outage.start <= delivered_us);
             let start_us = (outages.map(|outage| outage.end))
-                .chain([first_attempts_us[output.input_offset as usize], previous_delivery_us])
+                .chain([appends_us[output.input_offset as usize].start, previous_delivery_us])
                 .max();
             max_stall =
                 max_stall.max((delivered_us.saturating_sub(start_us.unwrap_or(0)), delivered_us));

@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 use tailfold_protocol::{
-    Timestamp,
+    DeploymentId, Timestamp,
+    deployment::Boundary,
     records::{InputRecord, OutputBody, OutputRecord},
 };
 
@@ -45,16 +46,33 @@ pub enum Observation {
     Delivery {
         output: Output,
     },
-    /// `answer` is `None` if the query was refused as out of range.
     State {
         point: StatePoint,
-        answer: Option<StateBody>,
+        answer: Result<StateBody, StateRefusal>,
     },
-    /// The complete logs, read after all other operations.
-    FinalLogs {
-        inputs: Vec<Input>,
-        outputs: Vec<Output>,
-    },
+    FinalLogs(FinalLogs),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StateRefusal {
+    BeforeHorizon,
+    /// In the future, or past the last processed input.
+    AfterEnd,
+    /// Any other error that is not transient, such as a mismatch during the replay.
+    Unexpected(String),
+}
+
+/// A workload's complete logs, read after all other operations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct FinalLogs {
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    /// The length of the prefix of `inputs` that comes from earlier reads because it was trimmed.
+    pub trimmed_input_count: usize,
+    pub trimmed_output_count: usize,
+    pub initial_deployment: DeploymentId,
+    pub boundaries: Vec<Boundary>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

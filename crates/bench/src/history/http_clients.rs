@@ -8,9 +8,9 @@ use serde::Deserialize;
 use tailfold_protocol::Timestamp;
 
 use super::{
-    event::{AppendResult, Input, Observation, Output, StatePoint},
+    event::{AppendResult, Input, Observation, Output, StatePoint, StateRefusal},
     native_clients::SUBSCRIBER,
-    recorder::Session,
+    recorder::{KEY_PREFIX, Session},
 };
 use crate::gateway_client::{
     Acknowledgement, AppendLine, Base64Data, GatewayClient, HttpError, decode_line,
@@ -161,18 +161,22 @@ async fn read_workload(
     })
 }
 
-/// Asks for the latest state, and for states at and around acknowledged offsets and timestamps.
+/// Asks for the latest state, and for states around acknowledged inputs and the horizon's start.
 pub async fn query_states(mut session: Session, gateways: Vec<GatewayClient>) {
     while session.wait_for_turn(INTERVAL).await {
         let key = session.select_key();
         let Some((offset, timestamp)) = session.find_latest_input(&key) else { continue };
-        let point = match session.random.random_range(0..6) {
+        let point = match session.random.random_range(0..7) {
             0 => StatePoint::Latest,
             1 => StatePoint::Offset(session.random.random_range(0..=offset)),
             2 => StatePoint::Offset(session.select_offset(offset + 3)),
             3 => StatePoint::Time(Timestamp(timestamp.0 - session.random.random_range(0..=1))),
             4 => {
                 StatePoint::Time(Timestamp(timestamp.0 - session.random.random_range(0..2_000_000)))
+            }
+            5 => {
+                let start = timestamp.saturating_sub(session.shared.audit_horizon);
+                StatePoint::Time(Timestamp(start.0 + session.random.random_range(-50_000..200_000)))
             }
             _ => StatePoint::Time(Timestamp(jiff::Timestamp::now().as_microsecond())),
         };
@@ -184,8 +188,12 @@ pub async fn query_states(mut session: Session, gateways: Vec<GatewayClient>) {
         let gateway = select_gateway(&mut session, &gateways);
         let invoked_us = session.shared.clock.read_us();
         let answer = match gateway.get_json(&format!("workloads/{key}/state{query}")).await {
-            Ok(answer) => Some(answer),
-            Err(HttpError::Refused { status: 410 | 416, .. }) => None,
+            Ok(answer) => Ok(answer),
+            Err(HttpError::Refused { status: 410, .. }) => Err(StateRefusal::BeforeHorizon),
+            Err(HttpError::Refused { status: 416, .. }) => Err(StateRefusal::AfterEnd),
+            Err(error @ HttpError::Refused { .. }) if !error.is_transient() => {
+                Err(StateRefusal::Unexpected(error.to_string()))
+            }
             Err(_) => continue,
         };
         session.record_event(&key, invoked_us, Observation::State { point, answer });
@@ -209,7 +217,7 @@ async fn read_stream(
     gateway: &GatewayClient,
     start: &mut String,
 ) -> Result<(), HttpError> {
-    let path = format!("outputs?follow=true&key_prefix={}&{start}", session.shared.key_prefix);
+    let path = format!("outputs?follow=true&key_prefix={KEY_PREFIX}&{start}");
     let mut response = gateway.open_stream(&path).await?;
     let (mut buffer, mut uncommitted) = (Vec::new(), Vec::new());
     while let Some(chunk) = response.chunk().await? {

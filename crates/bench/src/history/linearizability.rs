@@ -5,7 +5,9 @@
 //! at most some value when it started. The history is linearizable only if no upper bound is below
 //! a lower bound that was proven earlier.
 
-use super::event::{AppendResult, Event, Observation, StatePoint};
+use std::ops::Range;
+
+use super::event::{AppendResult, Event, Observation, StatePoint, StateRefusal};
 use crate::violation::{Promise, Violations};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,29 +50,34 @@ fn list_bounds(event: &Event) -> Vec<(Bound, Counter, u64)> {
             (AtLeast, NextInputOffset, output.input_offset + 1),
             (AtLeast, OutputTail, output.offset + 1),
         ],
-        Observation::State { point: StatePoint::Latest, answer: Some(answer) } => {
+        Observation::State { point: StatePoint::Latest, answer: Ok(answer) } => {
             list_exact(NextInputOffset, answer.offset)
         }
-        Observation::State { answer: Some(answer), .. } => {
+        Observation::State { answer: Ok(answer), .. } => {
             vec![(AtLeast, NextInputOffset, answer.offset)]
         }
-        Observation::State { point: StatePoint::Offset(offset), answer: None } => {
+        Observation::State {
+            point: StatePoint::Offset(offset),
+            answer: Err(StateRefusal::AfterEnd),
+        } => {
             vec![(AtMost, NextInputOffset, offset.saturating_sub(1))]
         }
         _ => Vec::new(),
     }
 }
 
-/// `first_attempts_us` holds the start of the first attempt of each input in the final log.
+/// `appends_us` has the interval in which each input of the final log was saved.
 pub(super) fn check_linearizability(
     key: &str,
     events: &[&Event],
-    first_attempts_us: &[u64],
+    appends_us: &[Range<u64>],
     violations: &mut Violations,
 ) {
     // An input is not in the log before its first attempt.
-    let mut bounds: Vec<_> = (first_attempts_us.iter().zip(0..))
-        .map(|(time_us, offset)| (*time_us, Bound::AtMost, Counter::InputTail, offset, None))
+    let mut bounds: Vec<_> = (appends_us.iter().zip(0..))
+        .map(|(append_us, offset)| {
+            (append_us.start, Bound::AtMost, Counter::InputTail, offset, None)
+        })
         .collect();
     for (index, event) in events.iter().enumerate() {
         bounds.extend(list_bounds(event).into_iter().map(|(bound, counter, value)| {

@@ -2,11 +2,15 @@
 
 pub mod check;
 pub mod event;
+mod final_logs;
+mod horizon;
 mod http_clients;
 mod linearizability;
 mod native_clients;
 mod recorder;
+mod reference;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 
 pub use recorder::{Recorder, RecorderOptions};

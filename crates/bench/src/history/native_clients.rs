@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
 use tailfold_client::{AppendError, Client, Receipt, Start, SubscribeOptions, core::Recipient};
 use tailfold_protocol::{
-    AppId, Error, InputOffset, NodeId, OutputOffset,
+    Error, InputOffset, NodeId, OutputOffset,
     codec::DecodeError,
     message::{Request, Response},
     records::AppendRecord,
@@ -14,9 +14,10 @@ use tailfold_protocol::{
 };
 
 use super::{
-    event::{AppendResult, Input, Observation, Output},
-    recorder::Session,
+    event::{AppendResult, Observation, Output},
+    recorder::{KEY_PREFIX, Session},
 };
+use crate::{cluster::deploy_module, guests::digest::build_module};
 
 pub const SUBSCRIBER: &str = "rust-subscriber";
 const INTERVAL: Duration = Duration::from_millis(10);
@@ -93,7 +94,7 @@ pub async fn append_records(mut session: Session, client: Client) {
     }
 }
 
-fn decode_records<T: Into<U>, U>(
+pub fn decode_records<T: Into<U>, U>(
     records: impl Iterator<Item = Result<T, DecodeError>>,
 ) -> Result<Vec<U>, Error> {
     records.map(|record| Ok(record?.into())).collect()
@@ -163,8 +164,7 @@ pub async fn describe_on_replica(mut session: Session, client: Client, node: Nod
 
 /// Runs until it is cancelled.
 pub async fn follow_outputs(mut session: Session, client: Client) {
-    let key_prefix = session.shared.key_prefix.clone();
-    let mut options = SubscribeOptions { key_prefix, ..Default::default() };
+    let mut options = SubscribeOptions { key_prefix: KEY_PREFIX.into(), ..Default::default() };
     loop {
         let Ok(mut subscription) = client.subscribe(session.shared.app, options.clone()).await
         else {
@@ -185,31 +185,15 @@ pub async fn follow_outputs(mut session: Session, client: Client) {
     }
 }
 
-#[derive(PartialEq)]
-pub struct FinalLogs {
-    pub inputs: Vec<Input>,
-    pub outputs: Vec<Output>,
-    /// Whether every input was processed before the logs were read.
-    pub is_processed: bool,
-}
-
-pub async fn read_final_logs(client: &Client, app: AppId, key: &str) -> Result<FinalLogs, Error> {
-    let info = client.describe_workload(app, key).await?;
-    let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
-    while let page =
-        client.read_inputs(app, key, InputOffset(inputs.len() as u64), u32::MAX).await?
-        && !page.is_empty()
-    {
-        inputs.extend(decode_records::<_, Input>(page.iter())?);
+/// Deploys a new version of the guest after each `interval`. A failed request is repeated.
+pub async fn deploy_upgrades(session: Session, client: Client, interval: Duration) {
+    let mut version = 2;
+    while session.wait_for_turn(interval).await {
+        session.record_deployment(version, false);
+        let module = build_module(version);
+        if deploy_module(&client, &session.shared.app_name, module.as_bytes()).await.is_ok() {
+            session.record_deployment(version, true);
+            version += 1;
+        }
     }
-    while let page = client
-        .read_outputs(app, key, OutputOffset(outputs.len() as u64), u32::MAX, Duration::ZERO)
-        .await?
-        && !page.is_empty()
-    {
-        outputs.extend(decode_records::<_, Output>(page.iter())?);
-    }
-    let is_processed =
-        info.map_or(0, |info| info.position.next_input_offset.0) == inputs.len() as u64;
-    Ok(FinalLogs { inputs, outputs, is_processed })
 }

@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -16,26 +16,26 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_client::Client;
-use tailfold_protocol::{AppId, Role, Timestamp};
+use tailfold_protocol::{AppId, Role, Timestamp, text::parse_duration};
 use tokio::{
+    sync::SetOnce,
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
     check::History,
     event::{AppendResult, Event, Observation},
+    final_logs::{LogCopy, WorkloadReader, copy_logs},
     http_clients, native_clients,
 };
 use crate::{
     clock::RunClock,
-    cluster::{CLIENT_TIMEOUT, ClusterAccess, deploy_guest},
-    guests::{
-        Guest,
-        digest::{Operation, encode_input},
-    },
+    cluster::{CLIENT_TIMEOUT, ClusterAccess, deploy_module},
+    guests::digest::{Operation, build_module, encode_input},
 };
 
+pub(super) const KEY_PREFIX: &str = "key-";
 /// Short enough to expire during a failover, which exercises unknown outcomes.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(250);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +52,9 @@ pub struct RecorderOptions {
     /// Inputs per second of the main producer; the other clients add a few hundred
     #[arg(long, value_name = "N", default_value_t = 2000, value_parser = clap::value_parser!(u32).range(100..=1_000_000))]
     pub rate: u32,
+    /// The time between two upgrades of the guest
+    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
+    pub upgrade_interval: Duration,
 }
 
 #[derive(Default)]
@@ -61,15 +64,17 @@ struct Record {
     latest_inputs: HashMap<String, (u64, Timestamp)>,
     /// By subscriber and key.
     delivery_counts: HashMap<(String, String), u64>,
+    deployments_us: Vec<Range<u64>>,
 }
 
 pub(super) struct Shared {
     pub app: AppId,
-    pub key_prefix: String,
+    pub app_name: String,
+    pub audit_horizon: Duration,
     pub keys: Vec<String>,
     pub clock: RunClock,
     next_input_id: AtomicU64,
-    is_stopping: AtomicBool,
+    stop_signal: SetOnce<()>,
     record: Mutex<Record>,
 }
 
@@ -83,8 +88,7 @@ pub(super) struct Session {
 impl Session {
     /// Sleeps for `interval` and returns whether the client should continue.
     pub async fn wait_for_turn(&self, interval: Duration) -> bool {
-        sleep(interval).await;
-        !self.shared.is_stopping.load(Ordering::Relaxed)
+        timeout(interval, self.shared.stop_signal.wait()).await.is_err()
     }
 
     /// Selects the first keys more often, so that operations on them overlap.
@@ -113,6 +117,16 @@ impl Session {
     pub fn count_deliveries(&self, subscriber: &str, key: &str) -> u64 {
         let counts = &self.shared.record.lock().delivery_counts;
         counts.get(&(subscriber.to_owned(), key.to_owned())).copied().unwrap_or(0)
+    }
+
+    /// Records the start of an attempt to deploy `version`, or its successful end.
+    pub fn record_deployment(&self, version: u32, is_complete: bool) {
+        let (requests_us, now_us) =
+            (&mut self.shared.record.lock().deployments_us, self.shared.clock.read_us());
+        requests_us.resize(version as usize, now_us..u64::MAX);
+        if is_complete {
+            requests_us[version as usize - 1].end = now_us;
+        }
     }
 
     /// Records an operation that has just returned.
@@ -146,33 +160,43 @@ pub struct Recorder {
     shared: Arc<Shared>,
     start_time: Timestamp,
     subscribers: Vec<String>,
-    /// They end when `is_stopping` is set.
+    /// They end when `stop_signal` is set.
     clients: JoinSet<()>,
+    copier: JoinSet<HashMap<String, LogCopy>>,
     subscriptions: JoinSet<()>,
 }
 
 impl Recorder {
-    /// Deploys the guest and starts the clients. HTTP clients need a gateway in `access`.
+    /// Creates an application and starts the clients. HTTP clients need a gateway in `access`.
     pub async fn start(access: &ClusterAccess, options: RecorderOptions) -> anyhow::Result<Self> {
         let client = access.connect_client(1, CLIENT_TIMEOUT).await?;
         let short_timeout_client = Client::start(tailfold_client::ClientConfig {
             timeout: SHORT_TIMEOUT,
             ..access.client_config.clone()
         })?;
-        let key_prefix = format!("h{:08x}-", rand::random::<u32>());
+        let app_name = format!("check-{:08x}", rand::random::<u32>());
         let shared = Arc::new(Shared {
-            app: deploy_guest(&client, Guest::Digest).await?,
-            keys: (0..options.workloads).map(|index| format!("{key_prefix}{index}")).collect(),
-            key_prefix,
+            app: deploy_module(&client, &app_name, build_module(1).as_bytes()).await?,
+            app_name,
+            audit_horizon: client.get_cluster_map().retention.audit_horizon,
+            keys: (0..options.workloads).map(|index| format!("{KEY_PREFIX}{index}")).collect(),
             clock: RunClock::start(),
             next_input_id: 0.into(),
-            is_stopping: false.into(),
+            stop_signal: SetOnce::new(),
             record: Mutex::default(),
         });
         let start_time = Timestamp(jiff::Timestamp::now().as_microsecond());
         let (mut clients, mut subscriptions) = (JoinSet::new(), JoinSet::new());
         let open = |name: &str| shared.create_session(name);
 
+        let deployer = open("rust-deployer");
+        deployer.record_deployment(1, true);
+        clients.spawn(native_clients::deploy_upgrades(
+            deployer,
+            client.clone(),
+            options.upgrade_interval,
+        ));
+        let copier = JoinSet::from_iter([copy_logs(open("rust-copier"), client.clone())]);
         let mut subscribers = vec![native_clients::SUBSCRIBER.to_owned()];
         subscriptions.spawn(native_clients::follow_outputs(open(&subscribers[0]), client.clone()));
         clients.spawn(native_clients::produce_batches(
@@ -191,7 +215,7 @@ impl Recorder {
         }
         let connect_gateways = |timeout| -> anyhow::Result<Vec<_>> {
             let indexes = 0..access.gateway_urls.len();
-            indexes.map(|index| access.connect_gateway(index, Guest::Digest, timeout)).collect()
+            indexes.map(|index| access.connect_gateway(index, &shared.app_name, timeout)).collect()
         };
         let gateways = connect_gateways(HTTP_TIMEOUT)?;
         if !gateways.is_empty() {
@@ -207,7 +231,7 @@ impl Recorder {
             clients.spawn(http_clients::read_logs(open("http-reader"), gateways.clone()));
             clients.spawn(http_clients::query_states(open("http-auditor"), gateways));
         }
-        Ok(Self { client, shared, start_time, subscribers, clients, subscriptions })
+        Ok(Self { client, shared, start_time, subscribers, clients, copier, subscriptions })
     }
 
     pub fn get_app(&self) -> AppId {
@@ -231,31 +255,32 @@ impl Recorder {
     /// Stops the clients, waits for the last outputs and reads the final logs. The cluster must
     /// be available.
     pub async fn finish(mut self, outages_us: Vec<Range<u64>>) -> anyhow::Result<History> {
-        self.shared.is_stopping.store(true, Ordering::Relaxed);
-        let stop_clients = std::mem::take(&mut self.clients).join_all();
-        tokio::time::timeout(SETTLE_TIMEOUT, stop_clients)
-            .await
-            .context("requests are still unanswered")?;
+        self.shared.stop_signal.set(())?;
+        let stop_clients =
+            async { tokio::join!(self.clients.join_all(), self.copier.join_next()).1 };
+        let copies = timeout(SETTLE_TIMEOUT, stop_clients).await;
+        let copies =
+            copies.context("requests are still unanswered")?.expect("the copier was spawned")?;
         let session = self.shared.create_session("final-reader");
         let client = self.client.with_timeout(SETTLE_TIMEOUT);
         let deadline = Instant::now() + SETTLE_TIMEOUT;
         // An append with an unknown outcome can still be saved, so the logs must stop changing.
         let mut previous_logs = Vec::new();
         let logs = loop {
-            let reads = self
-                .shared
-                .keys
-                .iter()
-                .map(|key| native_clients::read_final_logs(&client, self.shared.app, key));
+            let reads = self.shared.keys.iter().map(|key| {
+                WorkloadReader { client: &client, app: self.shared.app, key }
+                    .read_final_logs(&copies[key])
+            });
             let logs = futures_util::future::try_join_all(reads)
                 .await
                 .context("cannot read the final logs")?;
-            let is_settled = self.shared.keys.iter().zip(&logs).all(|(key, logs)| {
-                let has_all_outputs = |name: &String| {
-                    session.count_deliveries(name, key) >= logs.outputs.len() as u64
-                };
-                logs.is_processed && self.subscribers.iter().all(has_all_outputs)
-            });
+            let is_settled =
+                self.shared.keys.iter().zip(&logs).all(|(key, (logs, is_processed))| {
+                    let has_all_outputs = |name: &String| {
+                        session.count_deliveries(name, key) >= logs.outputs.len() as u64
+                    };
+                    *is_processed && self.subscribers.iter().all(has_all_outputs)
+                });
             if (is_settled && logs == previous_logs) || Instant::now() >= deadline {
                 break logs;
             }
@@ -263,19 +288,15 @@ impl Recorder {
             sleep(Duration::from_millis(300)).await;
         };
         self.subscriptions.shutdown().await;
-        for (key, native_clients::FinalLogs { inputs, outputs, .. }) in
-            self.shared.keys.iter().zip(logs)
-        {
-            session.record_event(
-                key,
-                self.read_time_us(),
-                Observation::FinalLogs { inputs, outputs },
-            );
+        for (key, (logs, _)) in self.shared.keys.iter().zip(logs) {
+            session.record_event(key, self.shared.clock.read_us(), Observation::FinalLogs(logs));
         }
-        let events = std::mem::take(&mut self.shared.record.lock().events);
+        let Record { events, deployments_us, .. } = std::mem::take(&mut *self.shared.record.lock());
         Ok(History {
             start_time: self.start_time,
+            audit_horizon: self.shared.audit_horizon,
             events,
+            deployments_us,
             subscribers: self.subscribers,
             outages_us,
         })

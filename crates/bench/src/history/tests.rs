@@ -1,10 +1,16 @@
 //! Shows that the history check accepts a correct history and detects each broken promise.
 
-use tailfold_protocol::Timestamp;
+use std::time::Duration;
+
+use tailfold_protocol::{
+    DeploymentId, InputOffset, Timestamp,
+    deployment::{Boundary, MigrationVerdict},
+};
 
 use super::{
-    check::{History, check_history, fold_inputs},
+    check::{History, check_history},
     event::*,
+    reference::fold_inputs,
 };
 use crate::{
     gateway_client::StateBody,
@@ -19,26 +25,33 @@ fn create_event(time_us: u64, observation: Observation) -> Event {
     Event { client, key, invoked_us: time_us, returned_us: time_us + 1, observation }
 }
 
-fn create_inputs(ids: &[u64]) -> Vec<Input> {
+fn create_logs(ids: &[u64]) -> FinalLogs {
     let create_input = |(offset, id): (u64, &u64)| Input {
         offset,
         timestamp: Timestamp(100 * offset as i64),
         data: encode_input(Operation::Mix, 1, *id).to_vec(),
     };
-    (0..).zip(ids).map(create_input).collect()
+    FinalLogs { inputs: (0..).zip(ids).map(create_input).collect(), ..FinalLogs::default() }
 }
 
 /// Input `n` is appended at `100 * n`, and its output is delivered 10 us later.
-fn create_history(inputs: Vec<Input>) -> History {
-    let (outputs, _) = fold_inputs(&inputs);
+fn create_history(mut logs: FinalLogs) -> History {
+    logs.outputs = fold_inputs(&logs).outputs;
     let mut events = Vec::new();
-    for (Input { offset, timestamp, data }, output) in inputs.iter().cloned().zip(outputs.clone()) {
+    for (Input { offset, timestamp, data }, output) in
+        logs.inputs.iter().cloned().zip(logs.outputs.clone())
+    {
         let result = AppendResult::Saved { offset, timestamp };
         events.push(create_event(100 * offset, Observation::Append { data, result }));
         events.push(create_event(100 * offset + 10, Observation::Delivery { output }));
     }
-    events.push(create_event(1000, Observation::FinalLogs { inputs, outputs }));
-    History { events, subscribers: vec!["client".into()], ..History::default() }
+    events.push(create_event(1000, Observation::FinalLogs(logs)));
+    History {
+        events,
+        audit_horizon: Duration::from_secs(60),
+        subscribers: vec!["client".into()],
+        ..History::default()
+    }
 }
 
 fn list_broken_promises(history: &History) -> Vec<Promise> {
@@ -49,7 +62,7 @@ fn list_broken_promises(history: &History) -> Vec<Promise> {
 }
 
 fn check_changed_history(change: impl FnOnce(&mut History)) -> Vec<Promise> {
-    let mut history = create_history(create_inputs(&[0, 1, 2]));
+    let mut history = create_history(create_logs(&[0, 1, 2]));
     change(&mut history);
     list_broken_promises(&history)
 }
@@ -59,8 +72,8 @@ fn check_added_event(time_us: u64, observation: Observation) -> Vec<Promise> {
 }
 
 fn create_state(point: StatePoint, offset: u64, state_offset: usize) -> Observation {
-    let state = fold_inputs(&create_inputs(&[0, 1, 2])).1[state_offset].clone();
-    Observation::State { point, answer: Some(StateBody { offset, digest: String::new(), state }) }
+    let state = fold_inputs(&create_logs(&[0, 1, 2])).states[state_offset].clone();
+    Observation::State { point, answer: Ok(StateBody { offset, digest: String::new(), state }) }
 }
 
 #[test]
@@ -72,7 +85,7 @@ fn accepts_correct_history() {
 
 #[test]
 fn detects_lost_acknowledged_input() {
-    let Input { offset, timestamp, data } = create_inputs(&[0, 1, 2, 3]).remove(3);
+    let Input { offset, timestamp, data } = create_logs(&[0, 1, 2, 3]).inputs.remove(3);
     let append = Observation::Append { data, result: AppendResult::Saved { offset, timestamp } };
     assert_eq!(check_added_event(300, append), [Promise::DurableInputs]);
 }
@@ -96,7 +109,7 @@ fn detects_unknown_outcome_reported_as_failure() {
 #[test]
 fn detects_retry_saved_twice() {
     assert!(
-        list_broken_promises(&create_history(create_inputs(&[0, 1, 1])))
+        list_broken_promises(&create_history(create_logs(&[0, 1, 1])))
             .contains(&Promise::SavedOnce)
     );
 }
@@ -108,8 +121,8 @@ fn detects_lost_repeated_and_altered_outputs() {
         |history| drop(history.events.remove(5)),
         |history| history.events.insert(3, history.events[3].clone()),
         |history| {
-            if let Observation::FinalLogs { outputs, .. } = &mut history.events[6].observation {
-                outputs[1].data = None;
+            if let Observation::FinalLogs(logs) = &mut history.events[6].observation {
+                logs.outputs[1].data = None;
             }
         },
     ];
@@ -120,7 +133,7 @@ fn detects_lost_repeated_and_altered_outputs() {
 
 #[test]
 fn detects_stall_outside_outage() {
-    let mut history = create_history(create_inputs(&[0, 1, 2]));
+    let mut history = create_history(create_logs(&[0, 1, 2]));
     history.events[5].returned_us = 20_000_000;
     assert_eq!(list_broken_promises(&history), [Promise::BoundedStall]);
     history.outages_us.push(1_000_000..6_000_000);
@@ -144,8 +157,14 @@ fn detects_stale_and_premature_reads() {
         (105, describe),
         (500, Observation::ReadOutputs { from: 2, outputs: Vec::new() }),
         (500, create_state(StatePoint::Latest, 2, 2)),
-        (500, Observation::State { point: StatePoint::Offset(3), answer: None }),
-        (50, Observation::ReadInputs { from: 0, inputs: create_inputs(&[0, 1]) }),
+        (
+            500,
+            Observation::State {
+                point: StatePoint::Offset(3),
+                answer: Err(StateRefusal::AfterEnd),
+            },
+        ),
+        (50, Observation::ReadInputs { from: 0, inputs: create_logs(&[0, 1]).inputs }),
     ] {
         assert_eq!(check_added_event(time_us, observation), [Promise::Linearizability]);
     }
@@ -153,7 +172,80 @@ fn detects_stale_and_premature_reads() {
 
 #[test]
 fn detects_timestamp_from_wrong_clock() {
-    let mut inputs = create_inputs(&[0, 1, 2]);
-    inputs[2].timestamp = Timestamp(3_600_000_000);
-    assert_eq!(list_broken_promises(&create_history(inputs)), [Promise::ValidTimestamps]);
+    for timestamp_us in [-6_000_000, 6_000_000] {
+        let mut logs = create_logs(&[0]);
+        logs.inputs[0].timestamp = Timestamp(timestamp_us);
+        assert_eq!(list_broken_promises(&create_history(logs)), [Promise::ValidTimestamps]);
+    }
+}
+
+#[test]
+fn detects_failed_replay() {
+    let answer = Err(StateRefusal::Unexpected("mismatch".into()));
+    let observation = Observation::State { point: StatePoint::Latest, answer };
+    assert_eq!(check_added_event(500, observation), [Promise::ExactReplay]);
+}
+
+/// The query runs between the inputs at 100 and 200 us, so the horizon starts between 10 and 110 us.
+#[test]
+fn detects_refusal_inside_horizon_and_answer_outside_it() {
+    let create_time = |time_us| StatePoint::Time(Timestamp(time_us));
+    let create_refusal = |point, refusal| Observation::State { point, answer: Err(refusal) };
+    for (observation, is_correct) in [
+        (create_state(create_time(10), 1, 1), true),
+        (create_state(create_time(9), 1, 1), false),
+        (create_state(StatePoint::Offset(1), 1, 1), true),
+        (create_state(StatePoint::Offset(0), 0, 0), false),
+        (create_refusal(create_time(109), StateRefusal::BeforeHorizon), true),
+        (create_refusal(create_time(110), StateRefusal::BeforeHorizon), false),
+        (create_refusal(StatePoint::Offset(1), StateRefusal::BeforeHorizon), true),
+        (create_refusal(StatePoint::Offset(2), StateRefusal::BeforeHorizon), false),
+        (create_refusal(create_time(101), StateRefusal::AfterEnd), true),
+        (create_refusal(create_time(100), StateRefusal::AfterEnd), false),
+    ] {
+        let promises = check_changed_history(|history| {
+            history.audit_horizon = Duration::from_micros(90);
+            history.events.push(create_event(150, observation.clone()));
+        });
+        let expected = Vec::from_iter((!is_correct).then_some(Promise::AuditHorizon));
+        assert_eq!(promises, expected, "{observation:?}");
+    }
+}
+
+#[test]
+fn detects_trimming_inside_horizon() {
+    for (trimmed_input_count, trimmed_output_count) in [(1, 0), (0, 1)] {
+        let logs =
+            FinalLogs { trimmed_input_count, trimmed_output_count, ..create_logs(&[0, 1, 2]) };
+        let mut history = create_history(logs);
+        assert_eq!(list_broken_promises(&history), [Promise::AuditHorizon]);
+        history.audit_horizon = Duration::from_micros(90);
+        assert_eq!(list_broken_promises(&history), []);
+    }
+}
+
+#[test]
+fn detects_early_and_late_upgrade_and_wrong_verdict() {
+    // The boundary is before the input at 100 us.
+    for (request_us, has_true_verdict, is_correct) in [
+        (50..60, true, true),
+        (50..150, true, true),
+        (150..160, true, false),
+        (50..60, false, false),
+    ] {
+        let mut logs = create_logs(&[0, 1, 2]);
+        let (deployment, input_offset) = (DeploymentId(1), InputOffset(1));
+        logs.boundaries.push(Boundary { deployment, input_offset, verdict: None });
+        logs.boundaries[0].verdict =
+            Some(if fold_inputs(&logs).migration_results[0] == has_true_verdict {
+                MigrationVerdict::Migrated
+            } else {
+                MigrationVerdict::Failed { reason: String::new() }
+            });
+        let history = History { deployments_us: vec![request_us], ..create_history(logs) };
+        let expected = Vec::from_iter((!is_correct).then_some(Promise::OrderedUpgrades));
+        assert_eq!(list_broken_promises(&history), expected, "{:?}", history.deployments_us);
+    }
+    let promises = check_changed_history(|history| history.deployments_us.push(50..60));
+    assert_eq!(promises, [Promise::OrderedUpgrades]);
 }

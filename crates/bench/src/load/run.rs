@@ -94,7 +94,8 @@ fn create_sources(
         };
         ranks_by_partition.entry(partition).or_default().push(rank);
     }
-    let connect_gateway = || access.connect_gateway(0, options.guest, CLIENT_TIMEOUT);
+    let connect_gateway =
+        || access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT);
     let create_source = |(partition, ranks)| {
         let destination = match options.protocol {
             AppendProtocol::Native => Destination::Shard {
@@ -217,7 +218,7 @@ impl Run<'_> {
             (self.report_progress)(Progress::Second { second: &second, duration_s });
         };
         let gateway = (options.audit_rate > 0)
-            .then(|| self.access.connect_gateway(0, options.guest, CLIENT_TIMEOUT))
+            .then(|| self.access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT))
             .transpose()?;
         let audit = gateway.as_ref().map(|gateway| {
             self.readers.query_states(gateway, options.audit_rate, measured_us.end, self.seed)

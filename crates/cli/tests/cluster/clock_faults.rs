@@ -1,5 +1,7 @@
 //! Nodes whose wall clock is wrong.
 
+use std::time::Duration;
+
 use tailfold_protocol::Role;
 
 use crate::scenario::run_scenario;
@@ -22,9 +24,11 @@ async fn run_with_clock_offset(offset_s: i64) -> anyhow::Result<()> {
         scenario.wait_for_replicas().await?;
         scenario.wait_until_leading(wrong_node).await?;
         scenario.wait_for_progress().await?;
-        // The wrong clock is now half of the reachable majority.
+        // The wrong clock is now half of the reachable majority. The fault lasts long enough
+        // that a stopped shard time would exceed the bound.
         cluster.kill_nodes(&[peer])?;
-        scenario.hold_fault().await?;
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        scenario.wait_for_progress().await?;
         cluster.start_nodes(&[peer])?;
         scenario.wait_for_replicas().await
     })

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use tailfold_cluster::Signal;
-use tailfold_protocol::{NodeId, Role};
+use tailfold_protocol::{Error, InputOffset, NodeId, Role};
 
 use crate::{
     disk_faults::{SMALL_SEGMENTS, replace_disk},
-    scenario::{Scenario, run_scenario},
+    scenario::{Scenario, run_scenario_with_report},
+    support::wait_until,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -76,9 +77,27 @@ async fn run_random_faults(seed: u64, round_count: u32) -> anyhow::Result<()> {
             scenario.heal_network();
             scenario.wait_for_replicas().await?;
         }
-        Ok(())
+        let (recorder, key) = (scenario.recorder, &scenario.recorder.list_keys()[0]);
+        wait_until("the first input is trimmed", async || {
+            let read = recorder.client.read_inputs(recorder.get_app(), key, InputOffset(0), 1);
+            matches!(read.await, Err(Error::Trimmed { .. }))
+        })
+        .await?;
+        // Each workload must be restored from what trimming has left.
+        let agents = scenario.cluster.list_nodes(Role::Agent);
+        scenario.cluster.kill_nodes(&agents)?;
+        scenario.cluster.start_nodes(&agents)
     };
-    run_scenario(SMALL_SEGMENTS, inject_faults).await.with_context(|| format!("seed={seed}"))
+    // The horizon exceeds the longest permitted stall, so no subscriber's cursor expires.
+    let options = format!("{SMALL_SEGMENTS} --audit-horizon 20s");
+    let report = run_scenario_with_report(&options, inject_faults).await;
+    let report = report.with_context(|| format!("seed={seed}"))?;
+    ensure!(report.horizon_refusal_count > 0, "no query was refused as before the horizon");
+    ensure!(
+        (1..report.migration_count).contains(&report.failed_migration_count),
+        "expected both successful and failed migrations"
+    );
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@ use tailfold_bench::{
     cluster::ManagedCluster,
     history::{
         Recorder, RecorderOptions,
-        check::check_history,
+        check::{HistoryReport, check_history},
         event::{AppendResult, Event, Observation},
     },
     violation::MAX_STALL,
@@ -36,10 +36,21 @@ pub async fn run_scenario(
     options: &str,
     inject_faults: impl AsyncFnOnce(&Scenario<'_>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    run_scenario_with_report(options, inject_faults).await.map(drop)
+}
+
+pub async fn run_scenario_with_report(
+    options: &str,
+    inject_faults: impl AsyncFnOnce(&Scenario<'_>) -> anyhow::Result<()>,
+) -> anyhow::Result<HistoryReport> {
     let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(&format!("--gateways 2 {options}")).await?;
     let record_history = async {
-        let options = RecorderOptions { workloads: 48, rate: 1000 };
+        let options = RecorderOptions {
+            workloads: 48,
+            rate: 1000,
+            upgrade_interval: Duration::from_millis(700),
+        };
         let recorder = Recorder::start(&cluster.get_access(), options).await?;
         let scenario =
             Scenario { cluster: &cluster, recorder: &recorder, outages_us: RefCell::default() };
@@ -51,7 +62,7 @@ pub async fn run_scenario(
         println!("{report}");
         ensure!(report.violations.count == 0, "{}", report.violations);
         ensure!(report.state_query_count > 0, "no state query was answered");
-        Ok(())
+        Ok(report)
     };
     let result = cluster.supervise_nodes(record_history).await;
     if result.is_err() {
