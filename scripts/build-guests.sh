@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Rebuilds the modules in examples/modules. With --check, fails if they differ from their source.
+# Rebuilds the modules in examples/modules. With --check, lints their wasm32 build and fails if
+# they differ from their source.
 #
 # The pinned compilers are installed once with micromamba, under TAILFOLD_GUEST_TOOLCHAIN.
 set -euo pipefail
@@ -31,6 +32,12 @@ rust_flags=$'-Clink-arg=-zstack-size=65536\x1f'"--remap-path-prefix=$toolchain=/
 for registry in "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*; do
     rust_flags+=$'\x1f'"--remap-path-prefix=$registry=/registry"
 done
+if [[ "${1:-}" == --check ]]; then
+    # A native build omits the SDK's ABI module.
+    PATH="$toolchain/bin:$PATH" "$toolchain/bin/cargo-clippy" clippy --locked --quiet \
+        --package tailfold-ledger --package tailfold-fraud-scorer \
+        --target wasm32-unknown-unknown --target-dir "$build_directory" -- --deny warnings
+fi
 for name in ledger fraud-scorer; do
     RUSTC="$toolchain/bin/rustc" CARGO_ENCODED_RUSTFLAGS="$rust_flags" "$toolchain/bin/cargo" rustc \
         --locked --quiet --package "tailfold-$name" --lib --crate-type cdylib --profile guest \

@@ -14,6 +14,7 @@ import time
 import urllib.parse
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 
 def main() -> None:
@@ -25,9 +26,9 @@ def main() -> None:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     opener.addheaders = [("Authorization", f"Bearer {cluster['token']}")]
 
-    def fetch_json(suffix: str) -> dict:
+    def fetch_json(suffix: str) -> dict[str, Any]:
         with opener.open(f"{cluster['url']}/v1/apps/{app}/workloads/{key}{suffix}") as response:
-            return json.load(response)
+            return dict(json.load(response))
 
     first, last = fetch_json("/state?offset=earliest")["offset"], fetch_json("/state")["offset"]
     latencies_ms = []

@@ -12,15 +12,30 @@ import math
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
 
 PEAK = "--rate 250000 --agents 12"
 FLEET = "--rate 250000 --agents 100"
 LOAD_RATES = [1, 10, 50, 100, 250, 500, 750, 1000, 1250, 1500, 2000]
-FAULTS = """
-    freeze-agent kill-agent drain-agent restart-log-node freeze-log-follower slow-log-follower-disk
-    freeze-log-leader kill-log-leader freeze-agent-and-log-leader kill-third-of-agents
-    kill-all-agents-but-one slow-agent flapping-agent slow-log-leader-disk one-way-partition
-""".split()
+FAULTS = [
+    "freeze-agent",
+    "kill-agent",
+    "drain-agent",
+    "restart-log-node",
+    "freeze-log-follower",
+    "slow-log-follower-disk",
+    "freeze-log-leader",
+    "kill-log-leader",
+    "freeze-agent-and-log-leader",
+    "kill-third-of-agents",
+    "kill-all-agents-but-one",
+    "slow-agent",
+    "flapping-agent",
+    "slow-log-leader-disk",
+    "one-way-partition",
+]
 CASES = {
     **{f"load/{rate}k": f"--rate {rate * 1000} --agents 12" for rate in LOAD_RATES},
     "peak/zipf": "--rate 250000 --agents 300",
@@ -49,7 +64,7 @@ CASES = {
 }
 
 
-def run_case(binary: str, name: str, duration: str) -> dict:
+def run_case(binary: str, name: str, duration: str) -> Report:
     """Returns the report of one run, also if it has violations."""
     options = CASES[name].split()
     if "--duration" not in options:
@@ -61,14 +76,14 @@ def run_case(binary: str, name: str, duration: str) -> dict:
     return {"case": name, "options": options, **json.loads(result.stdout)}
 
 
-def format_range(values: list, precision: int) -> str:
+def format_range(values: list[float | None], precision: int) -> str:
     """Formats the lowest and the highest of `values`, ignoring `None`."""
     known = [value for value in values if value is not None]
     bounds = [f"{select(known):,.{precision}f}" for select in (min, max) if known]
     return " to ".join(dict.fromkeys(bounds))
 
 
-def format_table(reports_by_case: dict) -> str:
+def format_table(reports_by_case: dict[str, list[Report]]) -> str:
     columns = [
         ("Inputs/s", 0, lambda report: report["inputs_per_s"]),
         ("p50 ms", 2, lambda report: report["latency_ms"]["p50"]),
@@ -87,14 +102,16 @@ def format_table(reports_by_case: dict) -> str:
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
-def draw_plot(reports: list) -> str:
+def draw_plot(reports: list[Report]) -> str:
     """Returns an SVG plot of latency, on a logarithmic axis, against the scheduled rate."""
     left, right, top, bottom = 70, 690, 40, 360
     series = [("p50", "p50", "#0072b2"), ("p99", "p99", "#d55e00"), ("p999", "p99.9", "#7a7a7a")]
     latencies = [report["latency_ms"][key] for report in reports for key, _, _ in series]
     min_exponent = math.floor(math.log10(min(latencies)))
     max_exponent = math.floor(math.log10(max(latencies))) + 1
-    max_rate = math.ceil(max(report["settings"]["rate"] for report in reports) / 250e3) * 250_000
+    max_rate: int = (
+        math.ceil(max(report["settings"]["rate"] for report in reports) / 250e3) * 250_000
+    )
 
     def scale_rate(rate: float) -> float:
         return round(left + (right - left) * rate / max_rate, 1)
@@ -124,7 +141,9 @@ def draw_plot(reports: list) -> str:
             for report in reports
         ]
         path = " ".join(f"{x},{y}" for x, y in points)
-        elements.append(f'<polyline points="{path}" fill="none" stroke="{color}" stroke-width="2"/>')
+        elements.append(
+            f'<polyline points="{path}" fill="none" stroke="{color}" stroke-width="2"/>'
+        )
         elements += [f'<circle cx="{x}" cy="{y}" r="3" fill="{color}"/>' for x, y in points]
         elements.append(draw_text(right - 60 * (2 - index), 22, label, "end", color))
     header = '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 730 420" font-size="13"'
@@ -144,7 +163,7 @@ def main() -> None:
             parser.error(f"no case matches pattern={pattern!r}")
     if arguments.repeats < 1:
         parser.error("--repeats must be at least 1")
-    reports_by_case = {
+    reports_by_case: dict[str, list[Report]] = {
         name: []
         for name in CASES
         if any(fnmatch.fnmatch(name, pattern) for pattern in arguments.patterns)

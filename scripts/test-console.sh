@@ -6,11 +6,11 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 CHROMIUM="${CHROMIUM:-$(command -v chromium)}" || { echo "install chromium, or set CHROMIUM" >&2 && exit 1; }
 target_directory="$(realpath -m "${CARGO_TARGET_DIR:-target}")"
-if [[ -z "${TAILFOLD:-}" ]]; then
+if [[ -z "${TAILFOLD_BINARY:-}" ]]; then
     cargo build --locked --quiet
-    TAILFOLD="$target_directory/debug/tailfold"
+    TAILFOLD_BINARY="$target_directory/debug/tailfold"
 fi
-export CHROMIUM TAILFOLD SCREENSHOT_DIRECTORY="$target_directory/console-screenshots"
+export CHROMIUM TAILFOLD_BINARY SCREENSHOT_DIRECTORY="$target_directory/console-screenshots"
 
 cd crates/gateway/console-test
 npm ci --silent --no-audit --no-fund

@@ -6,6 +6,7 @@ import socket
 import subprocess
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import wait_until
@@ -14,7 +15,7 @@ from tailfold import BatchError, Client, Receipt, Record, TailfoldError
 
 
 @pytest.mark.parametrize("key", ["4711", 'a/b ?#%"\\ü\n'])
-def test_appends_reads_and_queries(client, app, key):
+def test_appends_reads_and_queries(client: Client, app: str, key: str) -> None:
     payloads = [b"\x00\xff\n", b"", bytes(1 << 20)]
     receipts = [client.append(app, key, data) for data in payloads]
     assert [receipt.offset for receipt in receipts] == [0, 1, 2]
@@ -33,7 +34,7 @@ def test_appends_reads_and_queries(client, app, key):
     )
 
 
-def test_an_idempotency_key_saves_one_payload(client, app):
+def test_an_idempotency_key_saves_one_payload(client: Client, app: str) -> None:
     receipt = client.append(app, "m", b"a", "payment-1")
     assert client.append(app, "m", b"a", "payment-1") == receipt
     with pytest.raises(BatchError) as failure:
@@ -44,13 +45,13 @@ def test_an_idempotency_key_saves_one_payload(client, app):
     assert [record.data for record in client.read_inputs(app, "m")] == [b"a", b"b"]
 
 
-def test_splits_a_batch_that_exceeds_one_request(client, app):
+def test_splits_a_batch_that_exceeds_one_request(client: Client, app: str) -> None:
     records = [Record("m", bytes([index]) * 500_000) for index in range(40)]
     assert [receipt.offset for receipt in client.append_many(app, records)] == list(range(40))
     assert [record.data for record in client.read_inputs(app, "m")] == [r.data for r in records]
 
 
-def test_names_the_cause_of_a_refusal(client, cluster, app):
+def test_names_the_cause_of_a_refusal(client: Client, cluster: dict[str, Any], app: str) -> None:
     for code, append in [
         ("unknown_application", lambda: client.append("missing", "m", b"a")),
         ("too_large", lambda: client.append(app, "m", bytes((1 << 20) + 1))),
@@ -66,12 +67,12 @@ def test_names_the_cause_of_a_refusal(client, cluster, app):
         next(client.subscribe(app, "damaged"))
 
 
-def test_refuses_plain_http_to_another_host():
+def test_refuses_plain_http_to_another_host() -> None:
     with pytest.raises(ValueError, match="unencrypted"):
         Client("http://gateway.invalid:7400", "token")
 
 
-def test_a_producer_keeps_order_and_stops_at_a_failure(client, app):
+def test_a_producer_keeps_order_and_stops_at_a_failure(client: Client, app: str) -> None:
     with client.create_producer(app) as producer:
         pending = [producer.send(f"m{index % 7}", b"%d" % index) for index in range(7000)]
     assert [append.wait_for_receipt().offset for append in pending] == [i // 7 for i in range(7000)]
@@ -84,7 +85,7 @@ def test_a_producer_keeps_order_and_stops_at_a_failure(client, app):
         producer.send("m", b"b")
 
 
-def test_a_cursor_resumes_exactly(client, app):
+def test_a_cursor_resumes_exactly(client: Client, app: str) -> None:
     cursor = next(client.subscribe(app, start="latest")).cursor
     for offset in range(3):
         keys = [f"m{index}" for index in range(20)]
@@ -100,7 +101,7 @@ def test_a_cursor_resumes_exactly(client, app):
     assert [output.offset for batch in batches for output in batch.outputs] == [0, 1, 2]
 
 
-def test_verifies_an_https_gateway(cluster, data_dir, app):
+def test_verifies_an_https_gateway(cluster: dict[str, Any], data_dir: Path, app: str) -> None:
     binary = os.environ["TAILFOLD_BINARY"]
     with socket.create_server(("127.0.0.1", 0)) as reserved:
         address = f"127.0.0.1:{reserved.getsockname()[1]}"

@@ -8,15 +8,17 @@ import sqlite3
 import subprocess
 import sys
 import time
+from pathlib import Path
+from typing import Any
 
 from conftest import REPOSITORY, wait_until
 
-from tailfold import Record
+from tailfold import Client, Record
 
 CONSUMER = REPOSITORY / "examples/consumer/consumer.py"
 
 
-def read_totals(database):
+def read_totals(database: Path) -> dict[str, tuple[int, int]]:
     with contextlib.closing(sqlite3.connect(database, timeout=60)) as connection:
         try:
             rows = connection.execute("SELECT merchant, approved_count, fee_total FROM totals")
@@ -25,7 +27,9 @@ def read_totals(database):
         return {merchant: (count, fee_total) for merchant, count, fee_total in rows}
 
 
-def test_counts_each_output_once_across_kills(client, cluster, tmp_path):
+def test_counts_each_output_once_across_kills(
+    client: Client, cluster: dict[str, Any], tmp_path: Path
+) -> None:
     client.deploy("ledger", (REPOSITORY / "examples/modules/ledger.wasm").read_bytes())
     database = tmp_path / "totals.sqlite"
     command = [sys.executable, CONSUMER, cluster["url"], "ledger", database]
@@ -33,7 +37,7 @@ def test_counts_each_output_once_across_kills(client, cluster, tmp_path):
     merchants = [f"m{index}" for index in range(20)]
     round_count, payments_per_round = 8, 250
 
-    def append_payments(round_index):
+    def append_payments(round_index: int) -> None:
         first_id = round_index * payments_per_round
         payments = [
             json.dumps({"type": kind, "payment_id": payment_id, "amount": 1000}).encode()

@@ -5,6 +5,8 @@ import select
 import socket
 import socketserver
 import threading
+from collections.abc import Iterator
+from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
@@ -17,7 +19,7 @@ class BreakingProxy(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self, upstream_url):
+    def __init__(self, upstream_url: str) -> None:
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.upstream_port = urlsplit(upstream_url).port
         self.url = f"http://127.0.0.1:{self.server_address[1]}"
@@ -25,7 +27,7 @@ class BreakingProxy(socketserver.ThreadingTCPServer):
 
 
 class ProxyHandler(socketserver.BaseRequestHandler):
-    def handle(self):
+    def handle(self) -> None:
         limits = self.server.response_limits
         remaining_bytes = limits.pop(0) if limits else 1 << 60
         upstream = socket.create_connection(("127.0.0.1", self.server.upstream_port))
@@ -44,7 +46,7 @@ class ProxyHandler(socketserver.BaseRequestHandler):
 
 
 @pytest.fixture
-def proxy(cluster):
+def proxy(cluster: dict[str, Any]) -> Iterator[BreakingProxy]:
     with BreakingProxy(cluster["url"]) as proxy:
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         yield proxy
@@ -52,13 +54,15 @@ def proxy(cluster):
 
 
 @pytest.fixture
-def refusing_url():
+def refusing_url() -> Iterator[str]:
     with socket.socket() as reserved:
         reserved.bind(("127.0.0.1", 0))
         yield f"http://127.0.0.1:{reserved.getsockname()[1]}"
 
 
-def test_saves_once_when_responses_are_lost(client, cluster, app, proxy):
+def test_saves_once_when_responses_are_lost(
+    client: Client, cluster: dict[str, Any], app: str, proxy: BreakingProxy
+) -> None:
     proxy.response_limits += [0, 20, 1000]
     payloads = [b"%d" % index for index in range(500)]
     receipts = Client(proxy.url, cluster["token"]).append_many(
@@ -69,7 +73,9 @@ def test_saves_once_when_responses_are_lost(client, cluster, app, proxy):
     assert [record.data for record in client.read_inputs(app, "m")] == payloads
 
 
-def test_distinguishes_not_saved_from_unknown(cluster, app, proxy, refusing_url):
+def test_distinguishes_not_saved_from_unknown(
+    cluster: dict[str, Any], app: str, proxy: BreakingProxy, refusing_url: str
+) -> None:
     with pytest.raises(TailfoldError) as failure:
         Client(refusing_url, cluster["token"], timeout_s=0.2).append(app, "m", b"a")
     assert failure.value.outcome == "not_saved"
@@ -80,12 +86,14 @@ def test_distinguishes_not_saved_from_unknown(cluster, app, proxy, refusing_url)
     assert failure.value.outcome == "unknown"
 
 
-def test_uses_the_next_gateway(cluster, app, refusing_url):
+def test_uses_the_next_gateway(cluster: dict[str, Any], app: str, refusing_url: str) -> None:
     client = Client([refusing_url, cluster["url"]], cluster["token"])
     assert client.append(app, "m", b"a").offset == 0
 
 
-def test_a_subscription_survives_broken_connections(client, cluster, app, proxy):
+def test_a_subscription_survives_broken_connections(
+    client: Client, cluster: dict[str, Any], app: str, proxy: BreakingProxy
+) -> None:
     client.append_many(app, [Record(f"m{index % 10}", b"a") for index in range(20_000)])
     proxy.response_limits += [0, 150, 5000, 400_000, 777]
     offsets = {f"m{index}": [] for index in range(10)}

@@ -36,9 +36,8 @@ function signalNodes(role, count, signal) {
 }
 
 before(async () => {
-  const basePort = process.env.BASE_PORT ?? String(20_000 + (process.pid % 100) * 100);
-  const options = ["--data-dir", directory, "--agents", "4", "--base-port", basePort];
-  dev = spawn(process.env.TAILFOLD, ["dev", ...options], { stdio: ["ignore", "ignore", "inherit"] });
+  const options = ["--data-dir", directory, "--agents", "4"];
+  dev = spawn(process.env.TAILFOLD_BINARY, ["dev", ...options], { stdio: ["ignore", "ignore", "inherit"] });
   while (!existsSync(join(directory, "cluster.json"))) {
     assert.equal(dev.exitCode, null, "tailfold dev exited");
     await sleep(100);
