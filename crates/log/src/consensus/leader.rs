@@ -25,9 +25,12 @@ const ACTIVITY_TICKS: usize = 4;
 const TRANSFER_TIMEOUT_TICKS: usize = 4;
 /// Unacknowledged appends are presumed lost after this many ticks without progress.
 const RETRANSMISSION_TICKS: usize = 10;
-/// The window of a follower that is more than this many full appends behind. It bounds the bytes
-/// queued for a frozen follower, and the delay of heartbeats behind a catch-up.
-const MAX_INFLIGHT_CATCH_UP_APPENDS: usize = 4;
+/// A follower that lacks more committed bytes than this is catching up.
+const CATCH_UP_LAG_BYTES: u64 = 1 << 20;
+/// Its window holds what the group commits in this many ticks, within `CATCH_UP_WINDOW_RANGE`
+/// appends. That bounds the lane's time and memory for a node that catches up on all its groups.
+const CATCH_UP_WINDOW_TICKS: u64 = 4;
+pub(super) const CATCH_UP_WINDOW_RANGE: (usize, usize) = (2, 32);
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -35,6 +38,8 @@ pub(super) struct Follower {
     silent_ticks: usize,
     stalled_ticks: usize,
     previous_matched_index: u64,
+    /// The preceding index of the last probe in the current tick.
+    probed_index: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,19 +87,37 @@ impl RaftNode {
         self.membership.has_member(message.from)
     }
 
+    /// Records a probe, and returns whether `message` repeats one of the current tick.
+    ///
+    /// The crate sends a probe of up to `MAX_APPEND_BYTES` for each heartbeat response, and a
+    /// follower that resumes answers all the heartbeats of its pause at once.
+    pub(super) fn detect_repeated_probe(&mut self, message: &Message) -> bool {
+        let progress = self.raft.prs().get(message.to);
+        let is_probe = message.msg_type == MessageType::MsgAppend
+            && progress.is_some_and(|progress| progress.state == ProgressState::Probe);
+        is_probe
+            && (self.followers.get_mut(&wire::decode_replica_id(message.to)))
+                .is_some_and(|it| it.probed_index.replace(message.index) == Some(message.index))
+    }
+
     fn resize_window(&mut self, replica: ReplicaId) {
         let id = encode_replica_id(replica);
         let Some(progress) = self.raft.prs().get(id) else { return };
-        let lag_bytes = self.get_log().count_bytes_after(LogIndex(progress.matched));
-        let is_behind = lag_bytes > MAX_INFLIGHT_CATCH_UP_APPENDS as u64 * MAX_APPEND_BYTES;
-        let window = if is_behind { MAX_INFLIGHT_CATCH_UP_APPENDS } else { MAX_INFLIGHT_APPENDS };
+        let is_behind = self.count_committed_bytes_after(progress.matched) > CATCH_UP_LAG_BYTES;
+        let window = if is_behind { self.catch_up_window } else { MAX_INFLIGHT_APPENDS };
         self.raft.adjust_max_inflight_msgs(id, window);
+    }
+
+    fn count_committed_bytes_after(&self, index: u64) -> u64 {
+        let uncommitted_bytes = self.get_log().count_bytes_after(self.get_commit_index());
+        self.get_log().count_bytes_after(LogIndex(index)).saturating_sub(uncommitted_bytes)
     }
 
     pub(super) fn tick_leader(&mut self) {
         let last_index = self.raft.raft_log.last_index();
         for (replica, follower) in &mut self.followers {
             follower.silent_ticks += 1;
+            follower.probed_index = None;
             let Some(progress) = self.raft.mut_prs().get_mut(encode_replica_id(*replica)) else {
                 continue;
             };
@@ -119,6 +142,9 @@ impl RaftNode {
         if self.transfer_ticks > TRANSFER_TIMEOUT_TICKS {
             self.raft.abort_leader_transfer();
         }
+        let tick_bytes = self.count_committed_bytes_after(self.previous_tick_commit_index);
+        let append_count = (CATCH_UP_WINDOW_TICKS * tick_bytes / MAX_APPEND_BYTES) as usize;
+        self.catch_up_window = append_count.clamp(CATCH_UP_WINDOW_RANGE.0, CATCH_UP_WINDOW_RANGE.1);
         self.previous_tick_commit_index = self.raft.raft_log.committed;
         self.raft.bcast_heartbeat();
     }

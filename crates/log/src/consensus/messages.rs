@@ -61,7 +61,9 @@ impl RaftNode {
         }
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            if message.msg_type == MessageType::MsgSnapshot {
+            if self.detect_repeated_probe(&message) {
+                continue;
+            } else if message.msg_type == MessageType::MsgSnapshot {
                 // Return to probing, so that the notice is repeated with each heartbeat.
                 self.step_local_message(MessageType::MsgSnapStatus, message.to);
             }

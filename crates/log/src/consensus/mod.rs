@@ -17,6 +17,8 @@ mod follower;
 mod leader;
 mod log_tail;
 mod messages;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -41,7 +43,7 @@ use self::{
 
 /// A follower refuses votes for this many ticks after a message from its leader.
 const LEASE_TICKS: usize = 6;
-const MAX_APPEND_BYTES: u64 = 1 << 20;
+const MAX_APPEND_BYTES: u64 = 256 << 10;
 const MAX_INFLIGHT_APPENDS: usize = 256;
 
 /// The Raft state that must survive a restart, apart from the entries.
@@ -67,6 +69,8 @@ pub struct RaftNode {
     has_unsent_proposals: bool,
     transfer_ticks: usize,
     previous_tick_commit_index: u64,
+    /// The unacknowledged appends that a follower may have while it catches up.
+    catch_up_window: usize,
     /// Confirmed read barriers and the indexes that they wait for.
     read_barriers: VecDeque<(u64, u64)>,
 }
@@ -115,6 +119,7 @@ impl RaftNode {
             has_unsent_proposals: false,
             transfer_ticks: 0,
             previous_tick_commit_index: 0,
+            catch_up_window: leader::CATCH_UP_WINDOW_RANGE.0,
             read_barriers: VecDeque::new(),
         };
         node.set_membership(membership);
