@@ -151,6 +151,22 @@ impl Slot {
         Need::Run
     }
 
+    /// Takes the buffered inputs from `offset` for a replay that ends before the next boundary.
+    pub(super) fn plan_replay(&mut self, offset: InputOffset) -> Option<FoldTask> {
+        let boundaries = self.boundaries.iter().map(|boundary| boundary.input_offset);
+        let limit = boundaries.filter(|next| *next >= offset).fold(self.get_fold_limit(), Ord::min);
+        if offset >= limit {
+            return None;
+        }
+        Some(FoldTask {
+            run: self.inputs.take_run(offset)?,
+            migrations: Vec::new(),
+            limit,
+            budget_ns: JOB_QUANTUM_NS,
+            max_input_ns: u64::MAX,
+        })
+    }
+
     /// Runs `job`, which owns the instance and the inputs below `end` until it returns.
     pub(super) fn spawn_job(
         &mut self,

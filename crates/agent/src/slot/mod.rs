@@ -311,6 +311,11 @@ impl Slot {
         (self.accounted_journal_bytes, self.accounted_input_bytes) = (journal_bytes, input_bytes);
     }
 
+    /// Returns the number of known inputs that the instance has not folded.
+    pub fn count_unfolded_inputs(&self) -> u64 {
+        self.input_tail.0.saturating_sub(self.get_needed_offset().unwrap_or(self.input_tail).0)
+    }
+
     /// Returns whether every known input is committed, so that eviction loses no work.
     pub fn is_idle(&self) -> bool {
         self.committed_offset >= self.input_tail && !self.owes_ready_notice

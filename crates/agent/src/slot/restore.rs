@@ -15,11 +15,8 @@ use crate::{
     shard::Scope,
 };
 
-/// A larger snapshot is restored in a job.
-const MAX_INLINE_RESTORE_BYTES: u64 = 64 << 10;
-const MAX_INLINE_RESTORE_CHUNKS: usize = 4;
-/// The time that a restore on the event loop is charged.
-const INLINE_RESTORE_NS: u64 = 100_000;
+/// The time that the event loop is charged for the instance of a new workload.
+const INSTANTIATION_NS: u64 = 100_000;
 /// The next inputs are read while fewer bytes than this precede them in the queue.
 const READ_AHEAD_BYTES: usize = 2 << 20;
 /// Buffer space beyond `max_buffered_input_bytes`, for inputs that can be folded next.
@@ -61,9 +58,6 @@ impl Slot {
         if restore.chunks.iter().any(Option::is_none) {
             return Need::Event;
         }
-        let is_small = snapshot
-            .is_none_or(|snapshot| snapshot.size_bytes <= MAX_INLINE_RESTORE_BYTES)
-            && restore.chunks.len() <= MAX_INLINE_RESTORE_CHUNKS;
         if !is_new {
             scope.host.metrics.restores.increment(1);
             metrics::histogram!("tailfold_agent_restore_seconds")
@@ -78,12 +72,19 @@ impl Slot {
             };
             Ok::<_, tailfold_runtime::RuntimeError>(Box::new(Replica::new(instance)))
         };
-        if !is_small {
-            let job = move || Ok((create_replica()?, FoldCost::default(), None));
-            self.spawn_job(scope, JobClass::Foreground, offset, job);
+        // A takeover uses all cores, and leaves the event loop to the workloads that are running.
+        if !is_new {
+            let task = self.plan_replay(offset);
+            let end = task.as_ref().map_or(offset, |task| task.run.get_end());
+            self.spawn_job(scope, JobClass::Foreground, end, move || {
+                let mut replica = create_replica()?;
+                let Some(mut task) = task else { return Ok((replica, FoldCost::default(), None)) };
+                let cost = replica.run_task(&mut task)?;
+                Ok((replica, cost, Some(task.run)))
+            });
             return Need::Event;
         }
-        scope.host.fold_ns += INLINE_RESTORE_NS;
+        scope.host.fold_ns += INSTANTIATION_NS;
         match create_replica() {
             Ok(replica) => self.instance = Instance::Present(replica),
             Err(error) => {
@@ -114,7 +115,7 @@ impl Slot {
     }
 
     /// Returns the offset of the first input that the instance will need from the queue.
-    fn get_needed_offset(&self) -> Option<InputOffset> {
+    pub(super) fn get_needed_offset(&self) -> Option<InputOffset> {
         match &self.instance {
             Instance::Absent => None,
             Instance::Restoring(restore) => Some(restore.get_offset()),
