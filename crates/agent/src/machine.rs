@@ -24,7 +24,8 @@ const RUN_BUDGET_NS: u64 = 2_000_000;
 /// The estimated time for which inputs are folded on arrival between two polls. Queuing the rest
 /// lets an overloaded agent keep reporting, so that its leaders do not take it for frozen.
 const INLINE_BUDGET_NS: u64 = 4_000_000;
-/// The agent is saturated after it has had queued work for this long.
+/// The agent is saturated after more than one workload has lagged for this long. A single hot
+/// workload therefore never delays the appends of its neighbours.
 const SATURATION_DELAY: Duration = Duration::from_millis(50);
 /// The interval of load reports and of eviction.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -40,7 +41,7 @@ pub struct Agent {
     last_upkeep_at: MonotonicTime,
     /// Idle instances that were last used before this time are evicted to free memory.
     eviction_cutoff: MonotonicTime,
-    /// The first of the consecutive polls that left queued work.
+    /// The first of the consecutive polls that left more than one workload lagging.
     busy_since: Option<MonotonicTime>,
     stop_deadline: Option<MonotonicTime>,
 }
@@ -242,7 +243,8 @@ impl StateMachine for Agent {
             shard.port.report.is_saturated = is_saturated;
             deadline = select_earliest(deadline, shard.poll(environment, budget_ns));
         }
-        self.busy_since = (deadline == Some(now)).then(|| self.busy_since.unwrap_or(now));
+        let lagging_count: usize = self.shards.values_mut().map(Shard::count_lagging).sum();
+        self.busy_since = (lagging_count > 1).then(|| self.busy_since.unwrap_or(now));
         self.host.inline_limit_ns = self.host.fold_ns + INLINE_BUDGET_NS;
         deadline
     }

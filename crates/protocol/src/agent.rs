@@ -123,7 +123,7 @@ pub struct History {
 pub struct Report {
     /// The total size of the feed batches that the agent has handled on this connection.
     pub acknowledged_bytes: u64,
-    /// Whether the agent has had queued work without a pause for some time.
+    /// Whether the agent has lagged on more than one workload for some time.
     pub is_saturated: bool,
     pub steps: StepBatch,
     pub notices: Vec<Notice>,

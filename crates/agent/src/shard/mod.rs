@@ -205,6 +205,10 @@ impl Shard {
         )
     }
 
+    pub fn count_lagging(&mut self) -> usize {
+        if self.has_leader { self.slots.count_lagging(&self.queues) } else { 0 }
+    }
+
     /// Renews the lease, and resets transfers that have stopped.
     pub fn handle_tick(&mut self, environment: &mut Environment<'_>) {
         let now = environment.now;

@@ -7,6 +7,9 @@ use tailfold_protocol::{MonotonicTime, WorkloadIndex, agent::Assignment};
 use super::Scope;
 use crate::slot::{Need, Slot};
 
+/// A workload lags if it has more unfolded inputs, or if the run queue is longer.
+const LAGGING_INPUT_COUNT: u64 = 256;
+const LAGGING_QUEUE_LENGTH: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -77,6 +80,18 @@ impl Slots {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
         self.0.iter_mut().filter_map(Option::as_deref_mut)
+    }
+
+    /// Returns the number of workloads that lag for lack of time on the event loop.
+    pub fn count_lagging(&mut self, queues: &Queues) -> usize {
+        if queues.runnable.len() > LAGGING_QUEUE_LENGTH {
+            return queues.runnable.len();
+        }
+        let mut is_lagging = |index| {
+            self.find_slot(index)
+                .is_some_and(|slot| slot.count_unfolded_inputs() > LAGGING_INPUT_COUNT)
+        };
+        queues.runnable.iter().filter(|index| is_lagging(**index)).count()
     }
 
     /// Sends the steps of the inputs that were folded on arrival.

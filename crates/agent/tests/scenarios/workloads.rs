@@ -204,7 +204,7 @@ fn moves_two_hot_workloads_apart_and_keeps_them_apart_under_a_new_leader() {
 
 #[test]
 fn a_saturated_agent_delays_appends_unless_one_workload_is_the_cause() {
-    for (workload_count, expects_delay) in [(40, true), (1, false)] {
+    for (workload_count, expects_delay) in [(40, true), (2, true), (1, false)] {
         let mut cluster = start_with_agents(1, AgentConfig::default());
         // A trap is estimated at 20 microseconds, so each round brings several rounds of work.
         for _ in 0..200 {

@@ -45,7 +45,7 @@ use crate::{
     shard::{
         apply::ApplyObserver,
         command::Command,
-        proposals::Proposals,
+        proposals::{Admission, Proposals},
         state::ShardState,
         workload::{SnapshotRefusal, Workload},
     },
@@ -53,7 +53,7 @@ use crate::{
 
 /// Appends wait while more inputs than this wait for the agents.
 const MAX_BACKLOG_COUNT: u64 = 32_768;
-/// The limit while an agent is saturated. Two lagging workloads alone do not exceed it.
+/// The limit while an agent is saturated, for which every waiting input counts.
 const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
 /// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
 const MAX_QUEUED_AGENT_BYTES: usize = 256 << 20;
@@ -100,7 +100,7 @@ pub struct Dispatcher {
     /// The first check at which inputs waited and no agent responded.
     outage_since: Option<MonotonicTime>,
     deployment_count: usize,
-    is_backlogged: bool,
+    admission: Admission,
 }
 
 impl Dispatcher {
@@ -127,7 +127,7 @@ impl Dispatcher {
             next_check_at: now,
             outage_since: None,
             deployment_count: 0,
-            is_backlogged: false,
+            admission: Admission::Open,
         }
     }
 
@@ -243,12 +243,16 @@ impl Dispatcher {
         if is_new_map || is_deployed || self.next_check_at <= context.now.monotonic {
             self.check_agents(context, shard);
         }
-        let flush_deadline = self.flush_links(context);
+        let flush_deadline = self.flush_links(context, state);
         select_earliest(flush_deadline, Some(self.next_check_at))
     }
 
     /// Sends the outboxes that are due, and returns the time of the next one.
-    fn flush_links(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+    fn flush_links(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+    ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let roster = &mut self.router.roster;
         let (hedge_timeout, limit_bytes) =
@@ -273,15 +277,21 @@ impl Dispatcher {
             let first_stage = hedge_timeout - get_confirmation_delay(&roster.config);
             self.next_check_at = self.next_check_at.min(now + first_stage);
         }
-        let max_count = if is_saturated { MAX_SATURATED_BACKLOG_COUNT } else { MAX_BACKLOG_COUNT };
-        self.is_backlogged =
-            has_agent && (has_full_window || self.router.backlog_count > max_count);
+        let waiting_count = state.counters.input_count - state.counters.processed_input_count;
+        let is_backlogged = has_full_window
+            || self.router.backlog_count > MAX_BACKLOG_COUNT
+            || (is_saturated && waiting_count > MAX_SATURATED_BACKLOG_COUNT);
+        self.admission = match (has_agent && is_backlogged, is_saturated) {
+            (true, _) => Admission::Closed,
+            (false, true) => Admission::Serial,
+            (false, false) => Admission::Open,
+        };
         deadline
     }
 
-    /// Returns whether appends should wait for the agents. False while no agent holds a lease.
-    pub fn is_backlogged(&self) -> bool {
-        self.is_backlogged
+    /// Returns how many appends the agents can take. No limit applies while none holds a lease.
+    pub fn get_admission(&self) -> Admission {
+        self.admission
     }
 
     /// Returns the workload's owner and standby.

@@ -19,7 +19,7 @@ use super::{
     command::Command,
     configuration::ConfigurationSync,
     latency::LatencyRecorder,
-    proposals::{Proposals, Waiter},
+    proposals::{Admission, Proposals, Waiter},
     reads::{PendingRead, Reads},
     state::ShardState,
     status::Describer,
@@ -178,14 +178,15 @@ impl Leader {
                 requester.send_error(context, error);
             }
         }
-        let admits_appends = !store.is_backlogged() && !self.dispatcher.is_backlogged();
+        let admission =
+            if store.is_backlogged() { Admission::Closed } else { self.dispatcher.get_admission() };
         let deadlines = [
             self.reads.poll_queries(context, store).then_some(now),
             self.reads.get_next_deadline(),
             self.subscriptions.poll(context, state, store),
             self.configuration.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
-            self.proposals.propose_entries(context, admits_appends),
+            self.proposals.propose_entries(context, admission),
         ];
         deadlines.into_iter().fold(dispatch_deadline, select_earliest)
     }

@@ -13,6 +13,7 @@ use crate::{request::Requester, service::Context};
 /// Each queue contributes up to its budget to an entry, plus one command.
 const STEP_BUDGET_BYTES: usize = 1 << 20;
 const APPEND_BUDGET_BYTES: usize = 1 << 20;
+const SERIAL_APPEND_BUDGET_BYTES: usize = 256 << 10;
 const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
 /// A client's request is refused while its queue is this large.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -22,6 +23,16 @@ const MAX_UNAPPLIED_ENTRIES: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// The accounted size of a command without its payload.
 const COMMAND_OVERHEAD_BYTES: usize = 128;
+
+/// How many of the queued appends a leader proposes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Open,
+    /// One entry, after the previous one is applied. The backlog counts only applied inputs, so a
+    /// full pipeline would exceed its limit by `MAX_UNAPPLIED_BYTES`.
+    Serial,
+    Closed,
+}
 
 /// What waits for the result of a command.
 pub(super) enum Waiter {
@@ -137,14 +148,19 @@ impl Proposals {
     pub(super) fn propose_entries(
         &mut self,
         context: &mut Context<'_>,
-        admits_appends: bool,
+        admission: Admission,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let interval = context.consensus.get_proposal_interval();
         let is_due = interval.is_zero() || now >= self.due_at;
         self.due_at = now.get_next_multiple(interval);
         loop {
-            let append_bytes = if admits_appends { self.appends.size_bytes } else { 0 };
+            let append_budget_bytes = match admission {
+                Admission::Open => APPEND_BUDGET_BYTES,
+                Admission::Serial if !self.has_unapplied_append() => SERIAL_APPEND_BUDGET_BYTES,
+                Admission::Serial | Admission::Closed => 0,
+            };
+            let append_bytes = self.appends.size_bytes.min(append_budget_bytes);
             let due_bytes = self.get_queued_agent_bytes() + append_bytes;
             let unapplied = &self.unapplied_entry_sizes;
             if due_bytes == 0
@@ -161,20 +177,22 @@ impl Proposals {
             let Some(time) = time.filter(|_| context.consensus.can_propose()) else {
                 return Some(now + RETRY_INTERVAL);
             };
-            let entry = self.build_entry(time, admits_appends);
+            let entry = self.build_entry(time, append_budget_bytes);
             self.unapplied_entry_sizes.push_back(entry.len());
             context.consensus.propose_entry(entry.into());
         }
     }
 
-    fn build_entry(&mut self, time: Timestamp, include_appends: bool) -> Vec<u8> {
+    fn has_unapplied_append(&self) -> bool {
+        self.proposed_waiters.iter().any(|waiter| matches!(waiter, Waiter::Request(_)))
+    }
+
+    fn build_entry(&mut self, time: Timestamp, append_budget_bytes: usize) -> Vec<u8> {
         let mut entry = Vec::new();
         let waiters = &mut self.proposed_waiters;
         encode_into(&time, &mut entry);
         self.steps.drain_into(&mut entry, STEP_BUDGET_BYTES, waiters);
-        if include_appends {
-            self.appends.drain_into(&mut entry, APPEND_BUDGET_BYTES, waiters);
-        }
+        self.appends.drain_into(&mut entry, append_budget_bytes, waiters);
         if self.steps.commands.is_empty() {
             self.snapshots.drain_into(&mut entry, SNAPSHOT_BUDGET_BYTES, waiters);
         }
