@@ -3,6 +3,7 @@
 use tailfold_protocol::{Error, InputOffset};
 use tailfold_runtime::{ModuleError, RuntimeError};
 
+/// Why an audit request has no answer.
 #[derive(Debug, thiserror::Error)]
 pub enum AuditError {
     /// Includes `BeforeHorizon` and `InFuture`, which refuse a time.

@@ -43,6 +43,7 @@ impl Period {
     /// Every processed input inside the audit horizon.
     pub const HORIZON: Self = Self { from: StatePoint::Earliest, to: StatePoint::Latest };
 
+    /// Returns the period that holds only the input at `offset`.
     pub fn from_input(offset: InputOffset) -> Self {
         let end = InputOffset(offset.0.saturating_add(1));
         Self { from: StatePoint::Offset(offset), to: StatePoint::Offset(end) }
@@ -91,6 +92,7 @@ impl From<OutputBody<'_>> for Output {
     }
 }
 
+/// A workload's state after `offset` inputs.
 #[derive(Clone, Debug, Serialize)]
 pub struct StateReport {
     pub offset: InputOffset,
@@ -104,6 +106,7 @@ pub struct StateReport {
     pub module_hash: Digest,
 }
 
+/// The inputs of a period, each with its outputs and its effect on the state.
 #[derive(Clone, Debug, Serialize)]
 pub struct Explanation {
     pub from_offset: InputOffset,
@@ -113,6 +116,7 @@ pub struct Explanation {
     pub inputs: Vec<ExplainedInput>,
 }
 
+/// One input and what the replay of it produced.
 #[derive(Clone, Debug, Serialize)]
 pub struct ExplainedInput {
     pub offset: InputOffset,
@@ -134,6 +138,7 @@ pub struct ExplainedInput {
     pub changes: Option<Vec<StateChange>>,
 }
 
+/// One workload's migration to a deployment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct MigrationReport {
     pub deployment: DeploymentId,
@@ -166,6 +171,7 @@ pub struct WorkloadVerification {
     pub state_digest: Digest,
 }
 
+/// The totals of a verification over all selected workloads.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verification {
     pub workload_count: u64,
@@ -176,6 +182,7 @@ pub struct Verification {
     pub mismatches: Vec<Mismatch>,
 }
 
+/// The first input at which a workload's replay differs from its stored history.
 #[derive(Clone, Debug, Serialize)]
 pub struct Mismatch {
     pub key: String,
@@ -183,6 +190,7 @@ pub struct Mismatch {
     pub description: String,
 }
 
+/// One entry of an application's deployment history.
 #[derive(Clone, Debug, Serialize)]
 pub struct DeploymentReport {
     pub id: DeploymentId,
@@ -199,6 +207,7 @@ pub struct DeploymentReport {
     pub migration_failure: Option<String>,
 }
 
+/// Selects the inputs that [`crate::Auditor::run_candidate`] replays, and the candidate's limits.
 #[derive(Clone, Debug)]
 pub struct DryRunOptions {
     pub limits: GuestLimits,
@@ -220,6 +229,7 @@ impl Default for DryRunOptions {
     }
 }
 
+/// What would change if a candidate module were deployed.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct DryRunReport {
     pub workload_count: u64,
@@ -231,6 +241,7 @@ pub struct DryRunReport {
     pub failed_migrations: Vec<FailedMigration>,
 }
 
+/// An input whose outputs on the candidate module differ from the committed ones.
 #[derive(Clone, Debug, Serialize)]
 pub struct OutputDifference {
     pub key: String,
@@ -240,6 +251,7 @@ pub struct OutputDifference {
     pub candidate: Vec<Output>,
 }
 
+/// A workload whose state cannot move to the candidate module.
 #[derive(Clone, Debug, Serialize)]
 pub struct FailedMigration {
     pub key: String,

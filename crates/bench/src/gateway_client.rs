@@ -7,6 +7,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use tailfold_protocol::{Timestamp, access::Token};
 
+/// The failure of one HTTP request, or of one line of a bulk append.
 #[derive(Debug, thiserror::Error)]
 pub enum HttpError {
     #[error("the gateway answered with status={status}: {}", .detail.message)]
@@ -32,6 +33,7 @@ impl HttpError {
         }
     }
 
+    /// Returns whether the failure proves that the append had no effect.
     pub fn is_definitely_not_saved(&self) -> bool {
         match self {
             Self::Refused { detail, .. } => detail.outcome.as_deref() == Some("not_saved"),
@@ -41,6 +43,7 @@ impl HttpError {
     }
 }
 
+/// The `error` object of a response.
 #[derive(Debug, Deserialize)]
 pub struct ErrorDetail {
     pub code: String,
@@ -53,6 +56,7 @@ struct ErrorBody {
     error: ErrorDetail,
 }
 
+/// The response to a saved append.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Acknowledgement {
     pub offset: u64,
@@ -60,6 +64,7 @@ pub struct Acknowledgement {
     pub timestamp: Timestamp,
 }
 
+/// One record of a bulk append. `data` is base64.
 #[derive(Serialize)]
 pub struct AppendLine<'a> {
     pub key: &'a str,
@@ -74,6 +79,7 @@ impl AppendLine<'_> {
     }
 }
 
+/// The response to a state query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StateBody {
     pub offset: u64,
@@ -81,6 +87,7 @@ pub struct StateBody {
     pub state: serde_json::Value,
 }
 
+/// Deserializes an RFC 3339 time.
 pub fn decode_timestamp<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Timestamp, D::Error> {
     Ok(Timestamp(jiff::Timestamp::deserialize(deserializer)?.as_microsecond()))
 }
@@ -168,6 +175,7 @@ async fn send_request(request: RequestBuilder) -> Result<Response, HttpError> {
     Err(HttpError::Refused { status, detail: body.error })
 }
 
+/// Returns the non-empty lines of `body`.
 pub fn split_lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     body.split(|byte| *byte == b'\n').filter(|line| !line.is_empty())
 }

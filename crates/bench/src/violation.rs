@@ -9,6 +9,7 @@ pub const MAX_STALL: Duration = Duration::from_secs(15);
 /// The number of violations that a report describes. All of them are counted.
 const MAX_EXAMPLE_COUNT: usize = 20;
 
+/// A guarantee that the checkers verify.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -33,6 +34,7 @@ pub enum Promise {
     ValidTimestamps,
 }
 
+/// One broken promise in the workload `key`.
 #[derive(Clone, Debug, Serialize)]
 pub struct Violation {
     pub promise: Promise,
@@ -46,6 +48,7 @@ impl fmt::Display for Violation {
     }
 }
 
+/// The number of violations and the first few of them.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Violations {
     #[serde(rename = "violation_count")]

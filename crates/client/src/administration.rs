@@ -25,6 +25,7 @@ use crate::{Client, core::Recipient};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const DEPLOYMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The answer or the error of every shard leader and log node.
 #[derive(Clone, Debug)]
 pub struct ClusterStatus {
     pub cluster_map: Arc<ClusterMap>,
@@ -46,6 +47,7 @@ impl ClusterStatus {
     }
 }
 
+/// One log node's view of its own replicas.
 #[derive(Clone, Debug)]
 pub struct LogNodeStatus {
     /// By lane id. The last lane is the metadata group's.
@@ -134,6 +136,7 @@ impl Client {
         self.apply_change(Change::RegisterNode { node, info }, None).await
     }
 
+    /// Returns at most `limit` administrative actions from the offset `from`, and none at the tail.
     pub async fn read_admin_log(
         &self,
         from: u64,

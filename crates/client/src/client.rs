@@ -113,6 +113,7 @@ impl Client {
         }
     }
 
+    /// Returns the shard of a workload. The result never changes for one cluster.
     #[inline]
     pub fn locate_shard(&self, app: AppId, key: &str) -> GroupId {
         self.shared.layout.locate_shard(app, key)
@@ -160,6 +161,7 @@ impl Client {
         async move { expect_variant!(response.await?, Response::Shard) }
     }
 
+    /// Sends `request` to the leader of the metadata group.
     pub async fn request_metadata(
         &self,
         request: MetadataRequest,

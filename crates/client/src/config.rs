@@ -8,6 +8,7 @@ use tailfold_transport::{NodeConfig, TransportError};
 /// The administrator's client directory, relative to a cluster directory.
 pub const ADMIN_CLIENT_DIRECTORY: &str = "nodes/client-0";
 
+/// The identity, the first addresses and the limits of a client.
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
     /// Names the certificates.

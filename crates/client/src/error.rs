@@ -3,6 +3,7 @@
 use tailfold_protocol::{Error, InputOffset};
 use tailfold_transport::TransportError;
 
+/// Why [`crate::Client::connect`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {
     #[error(transparent)]
@@ -11,6 +12,7 @@ pub enum ConnectError {
     Cluster(#[from] Error),
 }
 
+/// Why a record has no receipt, and whether it can still be saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppendError {
     /// The record is not in the log and never will be. Appending it again is safe.
@@ -26,6 +28,7 @@ pub enum AppendError {
 }
 
 impl AppendError {
+    /// Returns whether the record may be in the log despite the error.
     pub fn is_outcome_unknown(&self) -> bool {
         matches!(self, Self::OutcomeUnknown(_))
     }

@@ -61,10 +61,12 @@ impl Client {
         self.create_producer().submit_batch(batch).await.wait_for_results().await
     }
 
+    /// Returns an empty batch for [`Self::append_batch`] or [`Producer::submit_batch`].
     pub fn create_batch(&self) -> RecordBatch {
         RecordBatch::new(self.shared.layout.clone())
     }
 
+    /// Returns a handle for pipelined appends that keep their order.
     pub fn create_producer(&self) -> Producer {
         Producer { client: self.clone(), failure_flag: FailureFlag::default() }
     }
@@ -138,6 +140,7 @@ impl Producer {
         Ok(pending)
     }
 
+    /// Returns whether an append has failed, after which this producer saves nothing more.
     pub fn has_failed(&self) -> bool {
         self.failure_flag.is_set()
     }

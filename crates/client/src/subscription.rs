@@ -13,6 +13,7 @@ use crate::{
     core::{ShardSubscription, SubscriptionId},
 };
 
+/// The first output of a subscription.
 #[derive(Clone, Debug, Default)]
 pub enum Start {
     /// The oldest retained output.
@@ -24,6 +25,7 @@ pub enum Start {
     Cursor(Cursor),
 }
 
+/// The options of [`Client::subscribe`]. The default selects every retained output.
 #[derive(Clone, Debug)]
 pub struct SubscribeOptions {
     pub start: Start,

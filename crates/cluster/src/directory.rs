@@ -34,6 +34,7 @@ const ADMIN_CLIENT: NodeId = NodeId::new(Role::Client, 0);
 const MAX_SHARD_COUNT: u32 = 4096;
 const MAX_LANE_COUNT: u16 = 64;
 
+/// The settings with which a cluster is created.
 #[derive(Clone, Debug)]
 pub struct ClusterSettings {
     pub shard_count: u32,
@@ -51,6 +52,7 @@ impl Default for ClusterSettings {
     }
 }
 
+/// The identity and the addresses of a node to create.
 #[derive(Clone, Debug)]
 pub struct NodeSpec {
     pub id: NodeId,
@@ -61,12 +63,14 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
+    /// Returns the specification of a client, which has no address or zone.
     pub fn new_client(id: NodeId) -> Self {
         let (zone, listen_address, advertised_address, metrics_address) = Default::default();
         Self { id, zone, listen_address, advertised_address, metrics_address }
     }
 }
 
+/// An existing cluster directory, with its certificate authorities loaded.
 pub struct ClusterDirectory {
     path: PathBuf,
     pub(crate) authorities: Authorities,

@@ -5,6 +5,7 @@ use std::{path::PathBuf, process::ExitStatus};
 use tailfold_protocol::NodeId;
 use tailfold_transport::TransportError;
 
+/// Why a cluster could not be created, started or changed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterError {
     #[error(transparent)]

@@ -10,6 +10,7 @@ use crate::{ClusterError, ClusterSettings, NodeSpec, PortAllocator};
 /// Only this many nodes of each role serve metrics, since each needs a port and a thread.
 const METRICS_NODES_PER_ROLE: u32 = 12;
 
+/// The size and the settings of a [`crate::LocalCluster`].
 #[derive(Clone, Debug)]
 pub struct LocalOptions {
     /// The `tailfold` executable.

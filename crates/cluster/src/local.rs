@@ -42,6 +42,7 @@ pub struct ClusterFile {
     pub nodes: Vec<NodeEntry>,
 }
 
+/// One node in `cluster.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeEntry {
     pub id: NodeId,
@@ -279,6 +280,7 @@ impl LocalCluster {
         }
     }
 
+    /// Describes the nodes that were started at least once.
     pub fn describe_cluster(&self) -> ClusterFile {
         let describe_node = |node: &NodeProcess| NodeEntry {
             id: node.config.id,
@@ -298,6 +300,7 @@ impl LocalCluster {
         ClusterFile { url: self.get_url(), token: self.get_token(), nodes: nodes.collect() }
     }
 
+    /// Writes `cluster.json`, whose presence means that the cluster is ready.
     pub fn write_cluster_file(&self) -> Result<(), ClusterError> {
         let path = self.directory.get_path().join(CLUSTER_FILE);
         Ok(files::write_json(&path, &self.describe_cluster())?)

@@ -16,6 +16,7 @@ use crate::{ClusterDirectory, ClusterError};
 const AUTHORITY_FILE: &str = "authority.json";
 const FORMAT_VERSION: u32 = 1;
 
+/// The step that [`ClusterDirectory::rotate_authority`] has completed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RotationStep {

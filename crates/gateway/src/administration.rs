@@ -12,6 +12,7 @@ use tailfold_protocol::{
     text::format_duration,
 };
 
+/// For how long history and idempotency keys are kept.
 #[derive(Debug, Serialize, utoipa::ToSchema)]
 pub struct RetentionReport {
     #[schema(example = "400d")]
@@ -88,6 +89,7 @@ pub fn list_grants(map: &ClusterMap) -> Vec<Grant> {
     grants
 }
 
+/// One administrative action.
 #[derive(Debug, Serialize, utoipa::ToSchema)]
 pub struct AdminLogEntry {
     pub offset: u64,

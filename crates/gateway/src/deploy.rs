@@ -20,6 +20,7 @@ pub struct LimitOverrides {
 }
 
 impl LimitOverrides {
+    /// Applies the overrides to the limits of the latest deployment of `app`, or to the defaults.
     pub async fn resolve_limits(self, client: &Client, app: &str) -> Result<GuestLimits, Error> {
         let list_deployments = async {
             client.list_deployments(GroupId(0), client.find_application(app).await?).await
@@ -46,6 +47,7 @@ impl LimitOverrides {
     }
 }
 
+/// A deployment that every shard has installed.
 #[derive(Debug, Serialize, utoipa::ToSchema)]
 pub struct DeployReport {
     pub app: String,

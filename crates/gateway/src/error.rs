@@ -14,6 +14,7 @@ use tailfold_protocol::{Error, codec::DecodeError};
 use tailfold_runtime::{ModuleError, RuntimeError};
 use tailfold_transport::TransportError;
 
+/// Why a gateway or a metrics exporter cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
     #[error(

@@ -55,6 +55,7 @@ pub trait Consensus {
     fn find_full_disk(&self) -> Option<NodeId>;
 }
 
+/// What a lane lends to a [`Service`] for one call.
 pub struct Context<'a> {
     pub now: Now,
     pub node: NodeId,

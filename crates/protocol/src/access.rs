@@ -11,6 +11,7 @@ use crate::{Digest, Error};
 pub struct Token(pub String);
 
 impl Token {
+    /// Returns the hash under which the cluster stores the token's [`Grant`].
     pub fn compute_hash(&self) -> Digest {
         Digest::from_content(self.0.as_bytes())
     }
@@ -22,6 +23,7 @@ impl fmt::Debug for Token {
     }
 }
 
+/// A named set of [`Action`]s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenRole {
@@ -31,6 +33,7 @@ pub enum TokenRole {
     Auditor,
 }
 
+/// What a request does, for authorization.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Append,
@@ -64,6 +67,7 @@ pub enum Scope<'a> {
     },
 }
 
+/// The role and the scope of one token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// Identifies the token in the administration log and for revocation.
@@ -80,10 +84,12 @@ impl Grant {
         Self { name: name.into(), role: TokenRole::Admin, app: None, key_prefix: String::new() }
     }
 
+    /// Returns whether the grant covers every application and key.
     pub fn is_unscoped(&self) -> bool {
         self.app.is_none() && self.key_prefix.is_empty()
     }
 
+    /// Returns `PermissionDenied` unless the role permits `action` and the grant covers `scope`.
     pub fn authorize_action(&self, action: Action, scope: Scope<'_>) -> Result<(), Error> {
         let role_permits = matches!(
             (self.role, action),

@@ -21,6 +21,7 @@ use crate::{
 /// The longest time between two reports of an agent to a leader.
 pub const LEASE_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
 
+/// A message about one shard, in either direction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AgentMessage {
     /// From the leader, first on its connection. Ends every earlier assignment in the shard.
@@ -46,6 +47,7 @@ pub enum AgentMessage {
     Upload { workload: WorkloadIndex, part: SnapshotPart },
 }
 
+/// One event that a leader pushes to an agent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedItem<'a> {
     /// A committed input of an assigned workload.
@@ -94,6 +96,7 @@ pub struct Duty {
     pub takes_snapshots: bool,
 }
 
+/// What an agent needs to start folding a workload.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     pub workload: WorkloadIndex,
@@ -119,6 +122,7 @@ pub struct History {
     pub inputs: InputBatch,
 }
 
+/// An agent's steps and flow control state for one shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// The total size of the feed batches that the agent has handled on this connection.
@@ -129,6 +133,7 @@ pub struct Report {
     pub notices: Vec<Notice>,
 }
 
+/// An event that an agent reports to a leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     /// The agent has folded the workload up to its committed position.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// The age at which a segment moves to the archive, unless another is configured.
 pub const DEFAULT_ARCHIVE_AFTER: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// S3 credentials come from `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY` only.

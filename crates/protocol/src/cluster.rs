@@ -12,6 +12,7 @@ use crate::{
     machine::Target,
 };
 
+/// The nodes, placements, applications and token hashes of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// 1 for the map that `init` writes; increases with each change.
@@ -33,6 +34,7 @@ pub struct ClusterMap {
     pub tokens: BTreeMap<Digest, Grant>,
 }
 
+/// For how long history and idempotency keys are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     pub audit_horizon: Duration,
@@ -46,6 +48,7 @@ impl Default for Retention {
     }
 }
 
+/// The location and the state of a registered node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     /// `host:port` of the native protocol.
@@ -64,6 +67,7 @@ pub struct GroupPlacement {
     pub replicas: Vec<NodeId>,
 }
 
+/// A named sequence of deployments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
     pub name: String,
@@ -94,6 +98,7 @@ impl ClusterMap {
         GroupId(((u128::from(hash) * self.shards.len() as u128) >> 64) as u32)
     }
 
+    /// Returns the lane that hosts `group` on every log node.
     pub fn get_lane(&self, group: GroupId) -> LaneId {
         match group {
             GroupId::METADATA => LaneId(self.lane_count),

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Why bytes are not the encoding of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("malformed encoding: {0}")]
@@ -42,6 +43,7 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
         .expect("encoding into a Vec is infallible for types with known lengths");
 }
 
+/// Returns the encoding of `value`.
 pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::new();
     encode_into(value, &mut buffer);
@@ -77,8 +79,8 @@ pub fn decode_sequence<'a, T: Deserialize<'a>>(
 /// costs one allocation whatever its item count.
 #[macro_export]
 macro_rules! define_batch {
-    ($(#[$attribute:meta])* $name:ident of $item:ident) => {
-        $(#[$attribute])*
+    ($name:ident of $item:ident) => {
+        #[doc = concat!("Concatenated encodings of [`", stringify!($item), "`].")]
         #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
         pub struct $name(#[serde(with = "serde_bytes")] pub Vec<u8>);
 

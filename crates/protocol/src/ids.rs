@@ -88,6 +88,7 @@ define_integer_id!(
 );
 
 impl GroupId {
+    /// The group that replicates the cluster map.
     pub const METADATA: Self = Self(u32::MAX);
 }
 

@@ -19,6 +19,7 @@ pub struct Target {
     pub lane: LaneId,
 }
 
+/// What a driver reports about a connection.
 #[derive(Debug)]
 pub enum Event {
     /// An inbound or outbound connection completed its handshake. Precedes its messages.
@@ -30,6 +31,7 @@ pub enum Event {
     Disconnected { connection: ConnectionId, reason: String },
 }
 
+/// The connections of one event loop. No method blocks.
 pub trait Network {
     /// Starts a connection. Messages sent before it is established are queued.
     fn connect(&mut self, target: &Target) -> ConnectionId;
@@ -48,6 +50,7 @@ pub trait Network {
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
 }
 
+/// The logic of one event loop. A driver passes it a batch of events and then polls it.
 pub trait StateMachine {
     fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network);
 
@@ -82,6 +85,7 @@ pub enum JobClass {
     Archive,
 }
 
+/// Blocking work for an [`Executor`].
 pub type Job = Box<dyn FnOnce() + Send>;
 
 /// Runs blocking work outside the event loop. A job returns its result through a channel that the

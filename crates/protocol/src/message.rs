@@ -15,6 +15,7 @@ use crate::{
 /// The version of the wire protocol, sent once at the start of each connection.
 pub const WIRE_VERSION: u16 = 1;
 
+/// The content of one frame.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// The first message on a connection with a client certificate.
@@ -46,6 +47,7 @@ pub enum Message {
     Replication(ReplicationMessage),
 }
 
+/// A request to one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Shard(ShardRequest),
@@ -58,6 +60,7 @@ pub enum Request {
     ForceSoleVoter,
 }
 
+/// The result of a successful [`Request`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
     Shard(ShardResponse),

@@ -10,6 +10,7 @@ use crate::{
     deployment::{Deployment, GuestLimits},
 };
 
+/// Each variant names the [`MetadataResponse`] that it returns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataRequest {
     /// Returns `ClusterMap`, linearizably.
@@ -28,6 +29,7 @@ pub enum MetadataRequest {
     ReadAdminLog { from: u64, limit: u32 },
 }
 
+/// An administrative action, which changes the cluster map.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// Creates the application if necessary. `module` is already instrumented. Has no effect if
@@ -68,6 +70,7 @@ pub enum Change {
     },
 }
 
+/// The result of a [`MetadataRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataResponse {
     ClusterMap(std::sync::Arc<ClusterMap>),
@@ -82,6 +85,7 @@ pub enum MetadataResponse {
     AdminLog(Vec<AdminLogRecord>),
 }
 
+/// The record of a [`Change`] that had an effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdminLogRecord {
     pub offset: u64,

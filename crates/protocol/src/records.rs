@@ -6,6 +6,7 @@ use crate::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, define_batch, limits,
 };
 
+/// An input for the workload `(app, key)`, before it has an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendRecord<'a> {
     pub app: AppId,
@@ -18,6 +19,7 @@ pub struct AppendRecord<'a> {
 }
 
 impl AppendRecord<'_> {
+    /// Refuses an empty workload key and any field above its size limit.
     #[inline]
     pub fn check_limits(&self) -> Result<(), Error> {
         if self.key.is_empty() {
@@ -43,6 +45,7 @@ pub enum AppendOutcome {
     KeyConflict { offset: InputOffset },
 }
 
+/// A committed input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputRecord<'a> {
     pub offset: InputOffset,
@@ -53,6 +56,7 @@ pub struct InputRecord<'a> {
 
 define_batch!(InputBatch of InputRecord);
 
+/// The content of an output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutputBody<'a> {
     Data(#[serde(with = "serde_bytes")] &'a [u8]),
@@ -62,6 +66,7 @@ pub enum OutputBody<'a> {
     },
 }
 
+/// A committed output of the input at `input_offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputRecord<'a> {
     pub offset: OutputOffset,

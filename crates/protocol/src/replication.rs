@@ -46,6 +46,7 @@ pub struct MembershipVersion {
     pub index: LogIndex,
 }
 
+/// The Raft configuration of a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     pub version: MembershipVersion,
@@ -67,6 +68,7 @@ impl Membership {
     }
 }
 
+/// A message between two log nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicationMessage {
     /// Everything that one lane has for the same lane of one peer.
@@ -80,6 +82,7 @@ pub enum ReplicationMessage {
     Transfer(TransferMessage),
 }
 
+/// The sender's condition, which every batch carries.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NodeHealth {
     pub wall_time: Timestamp,
@@ -94,6 +97,7 @@ pub struct NodeHealth {
     pub is_cut_off_from_agents: bool,
 }
 
+/// A message between two replicas of one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft {
@@ -129,6 +133,7 @@ pub struct ReplicaSummary {
     pub voters: Vec<NodeId>,
 }
 
+/// What the placement controller learns from a group's leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupReport {
     pub voters: Vec<NodeId>,
@@ -136,6 +141,7 @@ pub struct GroupReport {
     pub bytes_per_second: u64,
 }
 
+/// A Raft message in the wire protocol's own types.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
     pub from: ReplicaId,
@@ -144,6 +150,7 @@ pub struct RaftMessage {
     pub body: RaftBody,
 }
 
+/// The type and the fields of a [`RaftMessage`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RaftBody {
     Append {
@@ -182,6 +189,7 @@ pub enum RaftBody {
     TimeoutNow,
 }
 
+/// The kind of election that a vote request belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VoteKind {
     PreVote,
@@ -190,6 +198,7 @@ pub enum VoteKind {
     Transfer,
 }
 
+/// What a follower adds to its heartbeat responses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowerStatus {
     /// The follower could serve requests at once if it became the leader.
@@ -198,6 +207,7 @@ pub struct FollowerStatus {
     pub is_backlogged: bool,
 }
 
+/// An entry of a Raft log. Its position in a sequence gives its index.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     pub term: Term,
@@ -237,12 +247,14 @@ pub enum TransferMessage {
     },
 }
 
+/// One lane's view of its own replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LaneStatus {
     pub available_disk_bytes: u64,
     pub replicas: Vec<ReplicaStatus>,
 }
 
+/// One replica's view of its group, which can be out of date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,

@@ -14,6 +14,7 @@ use crate::{
     step::{Position, SnapshotRecord},
 };
 
+/// Each variant names the [`ShardResponse`] that it returns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardRequest {
     /// Returns `Producer`.
@@ -51,6 +52,7 @@ pub struct Append {
     pub records: AppendBatch,
 }
 
+/// The result of an [`Append`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendResult {
     pub timestamp: Timestamp,
@@ -58,6 +60,7 @@ pub struct AppendResult {
     pub outcomes: Vec<AppendOutcome>,
 }
 
+/// Names a workload in a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkloadRef {
     Key {
@@ -90,6 +93,7 @@ pub enum WorkloadQuery {
     Chunk { offset: ChunkOffset },
 }
 
+/// The first output of a subscription to one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SubscriptionStart {
     /// The oldest retained output.
@@ -99,6 +103,7 @@ pub enum SubscriptionStart {
     At(OutputSequence),
 }
 
+/// The result of a [`ShardRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardResponse {
     Producer(ProducerId),
@@ -119,6 +124,7 @@ pub enum ShardResponse {
     },
 }
 
+/// A workload's committed position and the nodes that serve it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkloadInfo {
     pub app: AppId,
@@ -140,6 +146,7 @@ pub struct WorkloadInfo {
     pub log_replicas: Vec<NodeId>,
 }
 
+/// A shard's replicated counters and its leader's measurements.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardStatus {
     pub shard_time: Timestamp,
@@ -175,6 +182,7 @@ pub struct ShardStatus {
     pub lagging_workloads: Vec<WorkloadInfo>,
 }
 
+/// The length of [`ShardStatus::latency_counts`].
 pub const LATENCY_BUCKET_COUNT: usize = 40;
 const FIRST_LATENCY_BOUND_US: u64 = 100;
 

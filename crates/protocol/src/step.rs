@@ -39,6 +39,7 @@ impl Position {
     }
 }
 
+/// The result of folding consecutive inputs of one workload from the position `expected`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step<'a> {
     pub workload: WorkloadIndex,
@@ -64,6 +65,7 @@ impl<'a> Step<'a> {
     }
 }
 
+/// One output of a [`Step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepOutput<'a> {
     /// The input's index within the step, in `0..input_count`.
@@ -74,6 +76,7 @@ pub struct StepOutput<'a> {
 
 define_batch!(StepBatch of Step);
 
+/// Whether a shard applied a [`Step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StepVerdict {
     Committed,

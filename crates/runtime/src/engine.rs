@@ -29,6 +29,7 @@ use crate::{
 
 const MEMORY_CACHE_MODULE_COUNT: usize = 32;
 
+/// The settings of a [`Runtime`]. None of them affects a guest's results.
 #[derive(Clone, Debug)]
 pub struct RuntimeConfig {
     /// Holds compiled modules for all processes of one user. `None` disables the disk cache.

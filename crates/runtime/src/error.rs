@@ -65,6 +65,7 @@ impl From<wasmtime::Error> for RuntimeError {
     }
 }
 
+/// Why [`crate::Workload::run_query`] has no result.
 #[derive(Debug, thiserror::Error)]
 pub enum QueryError {
     #[error("the module does not export `query`")]

@@ -26,6 +26,7 @@ use crate::{
     snapshot::{Capture, restore_instance},
 };
 
+/// The result of [`Workload::apply_input`], apart from the outputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InputOutcome {
     /// 1 for a rejected input.

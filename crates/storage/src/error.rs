@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+/// Why an operation of a group store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     /// The record is no longer retained. `requested` and `first` are offsets or sequences.

@@ -14,6 +14,7 @@ use crate::{
     segment::{Access, Segment, SegmentReader, Stage},
 };
 
+/// The result of [`inspect_store`].
 #[derive(Debug, Serialize)]
 pub struct StoreReport {
     pub checkpoint_index: LogIndex,
@@ -25,6 +26,7 @@ pub struct StoreReport {
     pub unreferenced_files: Vec<String>,
 }
 
+/// One file that a manifest references.
 #[derive(Debug, Default, Serialize)]
 pub struct FileReport {
     pub name: String,

@@ -21,6 +21,7 @@ impl Wake for WakeFlag {
     }
 }
 
+/// Queues jobs until the caller takes or runs them.
 #[derive(Default)]
 pub struct ManualExecutor {
     jobs: Mutex<VecDeque<(JobClass, Job)>>,

@@ -38,6 +38,7 @@ pub enum Query {
     OutputsBySequence { from: OutputSequence, limit: u32 },
 }
 
+/// The result of a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReadResult {
     Inputs(InputBatch),
@@ -48,6 +49,7 @@ pub enum ReadResult {
     SequencedOutputs(SequencedOutputBatch),
 }
 
+/// An output with its position among all outputs of the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequencedOutput<'a> {
     pub sequence: OutputSequence,

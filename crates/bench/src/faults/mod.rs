@@ -18,6 +18,7 @@ const FLAPPING_CYCLE: [Duration; 2] = [Duration::from_secs(1), Duration::from_se
 /// The measured time that a fault without a duration adds before the recovery time.
 const INSTANT_FAULT_DURATION: Duration = Duration::from_secs(5);
 
+/// The values of `--fault`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
@@ -147,6 +148,7 @@ impl FaultPlan {
         Ok(Self { action, targets })
     }
 
+    /// Returns whether the fault hits the owner or the log leader of `workload`.
     pub fn is_affected(&self, workload: &WorkloadInfo) -> bool {
         self.targets
             .iter()

@@ -8,13 +8,16 @@ use tailfold_protocol::records::{InputRecord, OutputBody};
 
 use super::ReferenceFold;
 
+/// The guest in the WebAssembly text format.
 pub const MODULE: &[u8] = include_bytes!("digest.wat");
+/// The size of the smallest input.
 pub const HEADER_BYTES: usize = 16;
 /// The size of the module's input buffer.
 pub const MAX_INPUT_BYTES: usize = 127 << 10;
 /// The state that one [`Operation::ExtendTable`] adds.
 pub const EXTENSION_BYTES: usize = 64 << 10;
 
+/// The first byte of an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
     Mix = 0,
@@ -25,6 +28,7 @@ pub enum Operation {
     Spin = 3,
 }
 
+/// Returns an input that emits `output_count` outputs. `id` makes it unique.
 pub fn encode_input(operation: Operation, output_count: u8, id: u64) -> [u8; HEADER_BYTES] {
     let mut input = [0; HEADER_BYTES];
     input[..2].copy_from_slice(&[operation as u8, output_count]);
@@ -38,6 +42,7 @@ pub fn build_module(version: u32) -> String {
     String::from_utf8_lossy(MODULE).replace(&build_global(0), &build_global(version))
 }
 
+/// The native reference implementation of [`MODULE`].
 #[derive(Default)]
 pub struct DigestFold {
     version: u32,

@@ -51,6 +51,7 @@ impl<W: Workload + Send + Sync> ReferenceFold for NativeFold<W> {
     }
 }
 
+/// The values of `--guest`: a module and the encoding of its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Guest {

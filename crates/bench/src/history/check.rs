@@ -31,6 +31,7 @@ use crate::{
 /// The largest accepted difference between a timestamp and the recorder's wall clock.
 const MAX_CLOCK_ERROR_US: i64 = 5_000_000;
 
+/// Every operation that a [`super::Recorder`] observed.
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// The recorder's wall clock when its monotonic clock read 0.
@@ -46,6 +47,7 @@ pub struct History {
     pub outages_us: Vec<Range<u64>>,
 }
 
+/// The counts of checked operations and the violations among them.
 #[derive(Debug, Default, Serialize)]
 pub struct HistoryReport {
     pub saved_input_count: u64,
@@ -87,6 +89,7 @@ impl fmt::Display for HistoryReport {
     }
 }
 
+/// Checks each workload of `history`. A stall longer than `max_stall_us` is a violation.
 pub fn check_history(history: &History, max_stall_us: u64) -> HistoryReport {
     let mut events_by_key = BTreeMap::<&str, Vec<&Event>>::new();
     for event in &history.events {

@@ -21,6 +21,7 @@ pub struct Event {
     pub observation: Observation,
 }
 
+/// An operation and its result.
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "operation", rename_all = "snake_case")]
 pub enum Observation {
@@ -75,6 +76,7 @@ pub struct FinalLogs {
     pub boundaries: Vec<Boundary>,
 }
 
+/// The outcome of one attempt, as the client was told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AppendResult {
@@ -91,6 +93,7 @@ pub enum AppendResult {
     },
 }
 
+/// An owned copy of an input record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Input {
     pub offset: u64,
@@ -104,6 +107,7 @@ impl From<InputRecord<'_>> for Input {
     }
 }
 
+/// An owned copy of an output record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Output {
     pub offset: u64,
@@ -128,6 +132,7 @@ impl From<OutputRecord<'_>> for Output {
     }
 }
 
+/// The state that a query asked for.
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StatePoint {

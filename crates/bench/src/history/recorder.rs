@@ -155,6 +155,7 @@ impl Shared {
     }
 }
 
+/// The running clients and the events that they have recorded.
 pub struct Recorder {
     pub client: Client,
     shared: Arc<Shared>,

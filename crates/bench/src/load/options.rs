@@ -13,6 +13,7 @@ use crate::{
     guests::{Guest, digest},
 };
 
+/// How the input rate is divided among workloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Distribution {
@@ -33,6 +34,7 @@ impl Distribution {
     }
 }
 
+/// The values of `--protocol`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AppendProtocol {
@@ -194,6 +196,7 @@ pub struct ClusterOptions {
     pub data_dir: Option<PathBuf>,
 }
 
+/// One `--tuning` option: a value for `[tuning.SECTION]` in every node's configuration.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     pub section: String,

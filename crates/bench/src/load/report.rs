@@ -45,6 +45,7 @@ pub struct BenchReport {
     pub timeline: Vec<Second>,
 }
 
+/// The options and the cluster size that a run used.
 #[derive(Debug, Serialize)]
 pub struct Settings {
     pub workloads: u32,
@@ -66,6 +67,7 @@ pub struct Settings {
     pub lanes: u16,
 }
 
+/// The resources that the cluster's processes used.
 #[derive(Debug, Serialize)]
 pub struct ServerUsage {
     #[serde(flatten)]
@@ -77,6 +79,7 @@ pub struct ServerUsage {
     pub by_role: BTreeMap<Role, RoleUsage>,
 }
 
+/// The mean CPU use and the peak memory of a set of processes.
 #[derive(Debug, Serialize)]
 pub struct RoleUsage {
     pub cores: f64,
@@ -95,6 +98,7 @@ pub struct ClusterActivity {
     pub backlog_input_count: u64,
 }
 
+/// The effect of a fault or a burst on latency and stalls.
 #[derive(Debug, Serialize)]
 pub struct Disturbance {
     pub description: String,
@@ -115,6 +119,7 @@ pub struct Disturbance {
     pub max_stall_after_end_ms: f64,
 }
 
+/// One second of the timeline.
 #[derive(Debug, Serialize)]
 pub struct Second {
     pub time_s: u64,

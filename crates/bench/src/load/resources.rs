@@ -22,6 +22,7 @@ impl std::iter::Sum for Usage {
     }
 }
 
+/// Keeps the last sample of each process, so that its CPU time counts after it exits.
 #[derive(Default)]
 pub struct UsageSampler {
     latest_by_process: BTreeMap<(Role, u32), Usage>,

@@ -38,6 +38,7 @@ impl RateProfile {
     }
 }
 
+/// The arrival times and workloads of one partition's inputs.
 pub struct Schedule {
     profile: RateProfile,
     /// This partition's fraction of the total rate.

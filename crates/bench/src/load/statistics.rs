@@ -64,6 +64,7 @@ impl std::fmt::Display for Percentiles {
     }
 }
 
+/// The measurements of one interval of the measured time.
 #[derive(Clone, Default)]
 pub struct Window {
     pub latencies: Latencies,
@@ -74,6 +75,7 @@ pub struct Window {
     pub received_count: u64,
 }
 
+/// The measured time of a run, as consecutive [`Window`]s.
 #[derive(Default)]
 pub struct Statistics {
     /// Excludes the warm-up.

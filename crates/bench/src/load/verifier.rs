@@ -58,6 +58,7 @@ pub struct SentInput {
     pub scheduled_us: u64,
 }
 
+/// The merged findings of all checkers.
 #[derive(Default)]
 pub struct Totals {
     pub statistics: Statistics,
@@ -65,6 +66,7 @@ pub struct Totals {
     pub checked_output_count: u64,
 }
 
+/// Routes acknowledgements and outputs to the checker of their workload.
 pub struct Verifier {
     pub key_prefix: String,
     pub workloads: Vec<WorkloadSpec>,
@@ -94,6 +96,7 @@ impl Verifier {
         self.checkers[rank].lock()
     }
 
+    /// Returns the popularity rank that `key` encodes.
     pub fn find_rank(&self, key: &str) -> anyhow::Result<usize> {
         let rank = key.strip_prefix(&self.key_prefix).and_then(|rank| rank.parse().ok());
         rank.filter(|rank| *rank < self.checkers.len())

@@ -10,6 +10,7 @@ use tailfold_protocol::{
     records::{InputRecord, KeyedOutput, OutputBody, OutputRecord},
 };
 
+/// How a line represents its payload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Encoding {
@@ -20,6 +21,7 @@ pub enum Encoding {
     Text,
 }
 
+/// A buffer of JSON Lines. Each public `write_*` method appends one line.
 #[derive(Default)]
 pub struct LineEncoder {
     buffer: Vec<u8>,

@@ -18,6 +18,7 @@ use super::{
 
 const MAX_LAGGING_WORKLOAD_COUNT: usize = 10;
 
+/// The health of a cluster, its nodes and its shards.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct ClusterReport {
     /// When the report was requested, by the reporter's clock.
@@ -36,6 +37,7 @@ pub struct ClusterReport {
     pub latency_bounds_ms: Vec<f64>,
 }
 
+/// The counters of one shard, or their sums.
 #[derive(Clone, Copy, Debug, Default, Serialize, ToSchema)]
 pub struct Counts {
     pub workload_count: u64,
@@ -62,6 +64,7 @@ impl Counts {
     }
 }
 
+/// An application and its latest deployment.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct ApplicationReport {
     pub name: String,
@@ -69,6 +72,7 @@ pub struct ApplicationReport {
     pub deployment: u32,
 }
 
+/// Whether a node serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
@@ -80,6 +84,7 @@ pub enum NodeState {
     NoLease,
 }
 
+/// One log node.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct LogNodeReport {
     #[schema(value_type = String)]
@@ -93,6 +98,7 @@ pub struct LogNodeReport {
     pub available_disk_bytes: Option<u64>,
 }
 
+/// One agent, as the shard leaders see it.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct AgentReport {
     #[schema(value_type = String)]
@@ -103,6 +109,7 @@ pub struct AgentReport {
     pub leased_shard_count: usize,
 }
 
+/// One shard, as its leader reports it.
 #[derive(Debug, Default, Serialize, ToSchema)]
 pub struct ShardReport {
     pub id: u32,

@@ -20,6 +20,7 @@ const MAX_LISTED_ITEM_COUNT: usize = 8;
 const START_AGENT_ACTION: &str = "Start an agent, or check that the log nodes can connect to the \
      agents' addresses. Saved inputs are processed as soon as one agent answers.";
 
+/// A fault and what an operator should do about it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, utoipa::ToSchema)]
 pub struct Problem {
     pub cause: String,

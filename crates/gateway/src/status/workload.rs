@@ -20,6 +20,7 @@ use super::{
 /// Longer than an election, and short enough that a user soon learns why a shard is down.
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A workload's nodes, its offsets and its problems.
 #[derive(Debug, Default, Serialize, utoipa::ToSchema)]
 pub struct WorkloadReport {
     pub app: String,

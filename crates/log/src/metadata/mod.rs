@@ -53,6 +53,7 @@ struct ReplicatedState {
     time: Timestamp,
 }
 
+/// The [`Service`] of the metadata group.
 pub struct Metadata {
     state: ReplicatedState,
     store: GroupStore,

@@ -10,6 +10,7 @@ use tailfold_storage::{Storage, fs::FileSystem, wal::WalConfig};
 
 use crate::dispatch::DispatchConfig;
 
+/// What [`crate::open_lanes`] needs to know about a node.
 #[derive(Clone, Debug)]
 pub struct LogConfig {
     pub node: NodeId,

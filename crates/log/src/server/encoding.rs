@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::NodeError;
 
+/// The first byte of every value that this module encodes.
 pub const REPLICATION_FORMAT_VERSION: u8 = 1;
 
 pub fn encode_versioned<T: Serialize>(value: &T) -> Vec<u8> {

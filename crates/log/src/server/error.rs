@@ -11,6 +11,7 @@ use tailfold_transport::TransportError;
 
 use super::REPLICATION_FORMAT_VERSION;
 
+/// Why a log node stops or cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error(transparent)]

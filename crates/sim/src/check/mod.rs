@@ -30,6 +30,7 @@ pub enum Check {
     NodeExit,
 }
 
+/// A broken promise or invariant, which ends a simulation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{check:?}: {detail}")]
 pub struct Violation {

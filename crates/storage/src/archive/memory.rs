@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::Archive;
 
+/// Fails every request while `is_down`, and flips a bit of each upload while `is_corrupting`.
 #[derive(Default)]
 pub struct MemoryArchive {
     pub objects: Mutex<BTreeMap<String, Bytes>>,

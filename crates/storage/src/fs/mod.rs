@@ -17,6 +17,7 @@ pub use os::OsFileSystem;
 /// The alignment of offsets, lengths and buffer addresses for [`WriteMode::Direct`].
 pub const BLOCK_SIZE_BYTES: usize = 4096;
 
+/// How an open file uses the page cache, and when its writes are durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteMode {
     /// Writes are durable after [`File::sync`].
@@ -28,6 +29,7 @@ pub enum WriteMode {
     DirectSynchronous,
 }
 
+/// Files and directories. Every method blocks.
 pub trait FileSystem: Send + Sync {
     /// Creates or truncates a file. Its name is durable after [`Self::sync_directory`].
     fn create_file(&self, path: &Path, mode: WriteMode) -> io::Result<Arc<dyn File>>;
@@ -43,6 +45,7 @@ pub trait FileSystem: Send + Sync {
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
 }
 
+/// An open file with positional reads and writes. Every method blocks.
 pub trait File: Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;

@@ -50,6 +50,7 @@ const MAX_SEALED_COUNT: usize = 3;
 /// The advance of the shard time after which time-based jobs are considered again.
 const TIME_RESOLUTION: Duration = Duration::from_millis(250);
 
+/// One replica's applied history. Only its lane calls it.
 pub struct GroupStore {
     directory: Arc<Directory>,
     active: Memtable,

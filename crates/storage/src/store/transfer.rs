@@ -26,6 +26,7 @@ use crate::{
 /// Names the sender in errors about what it sent.
 const PEER_PATH: &str = "the peer's checkpoint";
 
+/// One piece of a file of a checkpoint. `file_index` is the file's position in the manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PieceId {
     pub file_index: u32,
