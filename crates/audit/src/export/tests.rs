@@ -1,3 +1,5 @@
+//! Checks that the verification of an export detects every alteration.
+
 use std::sync::LazyLock;
 
 use tailfold_protocol::{

@@ -59,14 +59,14 @@ impl DigestFold {
     /// the state moved.
     pub fn migrate_state(&mut self, version: u32) -> bool {
         let mut migrated = Self::new(version);
-        let is_accepted = migrated.mix(self.hash) >> 62 != 0;
+        let is_accepted = migrated.mix_word(self.hash) >> 62 != 0;
         if is_accepted {
             *self = migrated;
         }
         is_accepted
     }
 
-    fn mix(&mut self, word: u64) -> u64 {
+    fn mix_word(&mut self, word: u64) -> u64 {
         let sum = (self.hash.rotate_left(29) ^ word).wrapping_add(u64::from(self.version) + 1);
         self.hash = sum.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.hash
@@ -79,23 +79,23 @@ impl ReferenceFold for DigestFold {
         if operation == Operation::Trap as u8 || operation == Operation::Spin as u8 {
             return emit(OutputBody::Rejected { reason: "poison input" });
         }
-        self.mix(input.offset.0);
-        self.mix(input.timestamp.0 as u64);
+        self.mix_word(input.offset.0);
+        self.mix_word(input.timestamp.0 as u64);
         for word in input.data.as_chunks().0 {
-            self.mix(u64::from_le_bytes(*word));
+            self.mix_word(u64::from_le_bytes(*word));
         }
         if operation == Operation::ExtendTable as u8 {
             for _ in 0..EXTENSION_BYTES / 8 {
-                let word = self.mix(0);
+                let word = self.mix_word(0);
                 self.table.push(word);
             }
         }
         if !self.table.is_empty() {
             let slot = (self.hash >> 32) as usize % self.table.len();
-            self.table[slot] = self.mix(self.table[slot]);
+            self.table[slot] = self.mix_word(self.table[slot]);
         }
         for index in (1..=output_count).rev() {
-            emit(OutputBody::Data(&self.mix(index.into()).to_le_bytes()));
+            emit(OutputBody::Data(&self.mix_word(index.into()).to_le_bytes()));
         }
     }
 

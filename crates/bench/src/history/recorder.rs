@@ -42,7 +42,7 @@ const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the interval of an idle subscription's checkpoints.
 const HTTP_STREAM_TIMEOUT: Duration = Duration::from_secs(7);
 /// The time that the cluster has at the end to process and deliver every input.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct RecorderOptions {
@@ -259,12 +259,12 @@ impl Recorder {
         self.shared.stop_signal.set(())?;
         let stop_clients =
             async { tokio::join!(self.clients.join_all(), self.copier.join_next()).1 };
-        let copies = timeout(SETTLE_TIMEOUT, stop_clients).await;
+        let copies = timeout(DRAIN_TIMEOUT, stop_clients).await;
         let copies =
             copies.context("requests are still unanswered")?.expect("the copier was spawned")?;
         let session = self.shared.create_session("final-reader");
-        let client = self.client.with_timeout(SETTLE_TIMEOUT);
-        let deadline = Instant::now() + SETTLE_TIMEOUT;
+        let client = self.client.with_timeout(DRAIN_TIMEOUT);
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
         // An append with an unknown outcome can still be saved, so the logs must stop changing.
         let mut previous_logs = Vec::new();
         let logs = loop {
@@ -275,14 +275,14 @@ impl Recorder {
             let logs = futures_util::future::try_join_all(reads)
                 .await
                 .context("cannot read the final logs")?;
-            let is_settled =
+            let is_drained =
                 self.shared.keys.iter().zip(&logs).all(|(key, (logs, is_processed))| {
                     let has_all_outputs = |name: &String| {
                         session.count_deliveries(name, key) >= logs.outputs.len() as u64
                     };
                     *is_processed && self.subscribers.iter().all(has_all_outputs)
                 });
-            if (is_settled && logs == previous_logs) || Instant::now() >= deadline {
+            if (is_drained && logs == previous_logs) || Instant::now() >= deadline {
                 break logs;
             }
             previous_logs = logs;

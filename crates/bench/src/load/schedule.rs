@@ -61,7 +61,7 @@ impl Schedule {
             total_input_count: 0.0,
             next_time_us: None,
         };
-        schedule.advance();
+        schedule.draw_next_time();
         schedule
     }
 
@@ -74,7 +74,7 @@ impl Schedule {
     #[inline]
     pub fn pop_due_input(&mut self, now_us: u64) -> Option<(u64, usize)> {
         let scheduled_us = self.next_time_us.filter(|time_us| *time_us <= now_us)?;
-        self.advance();
+        self.draw_next_time();
         Some((scheduled_us, self.random.sample(&self.popularity)))
     }
 
@@ -85,7 +85,7 @@ impl Schedule {
         })
     }
 
-    fn advance(&mut self) {
+    fn draw_next_time(&mut self) {
         self.total_input_count += self.random.sample::<f64, _>(Exp1) / self.share;
         self.next_time_us = (self.profile.inputs_per_s > 0.0)
             .then(|| self.profile.find_time_us(self.total_input_count) as u64)

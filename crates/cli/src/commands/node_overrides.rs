@@ -30,7 +30,9 @@ impl OverrideArguments {
         ensure!(node.role == Role::Log, "{node} is not a log node");
         let status = client.fetch_log_node_status(node).await?;
         let groups: Vec<_> = (status.lanes.iter().flat_map(|lane| &lane.replicas))
-            .filter(|it| is_affected(it) && self.shard.is_none_or(|shard| shard == it.group.0))
+            .filter(|replica| {
+                is_affected(replica) && self.shard.is_none_or(|shard| shard == replica.group.0)
+            })
             .map(|replica| replica.group)
             .collect();
         ensure!(!groups.is_empty(), "{node} has no matching {condition} replica");
@@ -65,7 +67,8 @@ pub async fn force_sole_voter(
     arguments: OverrideArguments,
     output: OutputArguments,
 ) -> anyhow::Result<()> {
-    let groups = arguments.select_groups(client, "leaderless", |it| it.leader.is_none()).await?;
+    let groups =
+        arguments.select_groups(client, "leaderless", |replica| replica.leader.is_none()).await?;
     for group in &groups {
         let result = client.force_sole_voter(arguments.node, *group).await;
         result.with_context(|| format!("cannot override the membership of group {group}"))?;

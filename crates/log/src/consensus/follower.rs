@@ -18,7 +18,7 @@ const LEARNER_CAMPAIGN_TICKS: usize = 40;
 /// Whether a replica that is not the leader may start an election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Candidacy {
-    Barred,
+    Ineligible,
     Normal,
     /// The preferred leader campaigns without a timeout until it first sees a leader. Pre-vote
     /// makes that harmless if one exists.
@@ -46,7 +46,7 @@ impl RaftNode {
         }
         // A sole voter wins at once, and a new leader's log must be durable.
         let is_log_durable = self.raft.raft_log.persisted == self.raft.raft_log.last_index();
-        if candidacy != Candidacy::Barred && self.is_electable() && is_log_durable {
+        if candidacy != Candidacy::Ineligible && self.is_electable() && is_log_durable {
             self.raft.election_elapsed = 0;
             self.step_local_message(MessageType::MsgHup, self.raft.id);
         } else if !is_eager {
@@ -71,7 +71,7 @@ impl RaftNode {
     /// split vote in the first election; any further one uses random timeouts.
     fn find_succession_rank(&self, rotation: usize) -> Option<usize> {
         let leader = self.get_leader()?;
-        let followers = || self.membership.voters.iter().filter(|it| it.get_node() != leader);
+        let followers = || self.membership.voters.iter().filter(|voter| voter.get_node() != leader);
         let index = followers().position(|voter| *voter == self.get_replica_id())?;
         Some((index + rotation) % followers().count())
     }
@@ -83,7 +83,7 @@ impl RaftNode {
         let is_promotion = |entry: &LogEntry| {
             entry.kind == EntryKind::Membership
                 && decode_value::<Membership>(&entry.data)
-                    .is_ok_and(|it| it.voters.contains(&own_id))
+                    .is_ok_and(|membership| membership.voters.contains(&own_id))
         };
         self.is_voter()
             || (self.leaderless_ticks >= LEARNER_CAMPAIGN_TICKS

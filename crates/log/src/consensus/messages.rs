@@ -69,7 +69,7 @@ impl RaftNode {
             }
             let message = wire::encode_message(message, status);
             let is_backlogged = |follower: &Follower| follower.status.is_backlogged;
-            let vouches_for_log = match message.body {
+            let implies_durable_state = match message.body {
                 RaftBody::Append { .. }
                     if self.followers.get(&message.to).is_some_and(is_backlogged) =>
                 {
@@ -79,7 +79,7 @@ impl RaftNode {
                 RaftBody::VoteResponse { is_pre_vote, .. } => !is_pre_vote,
                 _ => false,
             };
-            let requires_durability = vouches_for_log || self.durable_term < self.get_term();
+            let requires_durability = implies_durable_state || self.durable_term < self.get_term();
             send(OutgoingMessage { message, requires_durability });
         }
         if self.raft.msgs.is_empty() {

@@ -54,7 +54,9 @@ impl Controller {
             let is_dead = now.duration_since(*last_contact) >= lane.get_config().dead_node_timeout;
             let condition = match health {
                 _ if is_dead || info.is_draining => NodeCondition::Leaving,
-                Some(it) if !it.is_disk_full && !it.is_stopping => NodeCondition::Healthy,
+                Some(health) if !health.is_disk_full && !health.is_stopping => {
+                    NodeCondition::Healthy
+                }
                 _ => NodeCondition::Impaired,
             };
             (node, condition)

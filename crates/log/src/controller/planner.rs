@@ -62,7 +62,7 @@ pub fn plan_placement(observation: &Observation<'_>) -> Option<(GroupId, GroupPl
     let planner = Planner::new(observation);
     let moving_count = planner.groups.iter().filter(|group| group.is_moving).count();
     let is_stable = observation.reports.len() > observation.map.shards.len()
-        && !observation.conditions.values().any(|it| *it == NodeCondition::Impaired);
+        && !observation.conditions.values().any(|condition| *condition == NodeCondition::Impaired);
     let can_balance = is_stable && moving_count < MAX_BALANCING_MOVES;
     let (group, replicas) = (planner.plan_repair(moving_count))
         .or_else(|| can_balance.then(|| planner.plan_replica_move())?)
@@ -83,10 +83,10 @@ impl<'a> Planner<'a> {
             (total_load as f64 / map.shards.len() as f64).max(MIN_MEAN_BYTES_PER_SECOND);
         let describe_group = |(id, report): (&GroupId, &&GroupReport)| {
             let replicas = &map.get_placement(*id)?.replicas;
-            let is_settled = replicas.len() == report.voters.len()
+            let matches_placement = replicas.len() == report.voters.len()
                 && replicas.iter().all(|node| report.voters.contains(node));
             let weight = 1.0 + report.bytes_per_second as f64 / mean_load;
-            Some(Group { id: *id, replicas, weight, is_moving: !is_settled })
+            Some(Group { id: *id, replicas, weight, is_moving: !matches_placement })
         };
         let groups: Vec<_> = reports.iter().filter_map(describe_group).collect();
         let mut replica_loads: BTreeMap<_, _> =
@@ -100,13 +100,17 @@ impl<'a> Planner<'a> {
                     if is_leader { group.weight } else { 0.0 };
             }
         }
-        let healthy = conditions.iter().filter(|(_, it)| **it == NodeCondition::Healthy);
+        let healthy =
+            conditions.iter().filter(|(_, condition)| **condition == NodeCondition::Healthy);
         let healthy_nodes = healthy.map(|(node, _)| *node).collect();
         Self { observation, groups, healthy_nodes, replica_loads, leader_loads }
     }
 
     fn is_leaving(&self, node: NodeId) -> bool {
-        self.observation.conditions.get(&node).is_none_or(|it| *it == NodeCondition::Leaving)
+        self.observation
+            .conditions
+            .get(&node)
+            .is_none_or(|condition| *condition == NodeCondition::Leaving)
     }
 
     /// Returns how many of `replicas`, other than `node` and `excluded`, share the zone of `node`.
@@ -143,7 +147,7 @@ impl<'a> Planner<'a> {
                 let worst = group.replicas.iter().max_by_key(rank)?;
                 replicas.retain(|node| node != worst);
             } else if let Some(target) =
-                self.select_target(&replicas, leaving.map(|it| replicas[it]))
+                self.select_target(&replicas, leaving.map(|index| replicas[index]))
             {
                 match leaving {
                     Some(index) => replicas[index] = target,
@@ -175,8 +179,8 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_replica_move(&self) -> Option<Move> {
-        let settled = self.groups.iter().filter(|group| !group.is_moving);
-        let moves = settled.flat_map(|group| {
+        let stable_groups = self.groups.iter().filter(|group| !group.is_moving);
+        let moves = stable_groups.flat_map(|group| {
             group.replicas.iter().enumerate().filter_map(move |(index, &source)| {
                 let target = self.select_target(group.replicas, Some(source))?;
                 let count_peers = |node| self.count_zone_peers(group.replicas, node, source);
@@ -214,5 +218,4 @@ impl<'a> Planner<'a> {
 }
 
 #[cfg(test)]
-#[path = "planner_tests.rs"]
 mod tests;

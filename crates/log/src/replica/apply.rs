@@ -84,7 +84,7 @@ impl Consensus for ConsensusView<'_> {
                 self.peers.get_health(*node).is_some_and(|health| health.is_disk_full == is_full)
             })
         };
-        // A leader applies only what it has written, so its own disk is indispensable.
+        // A leader applies only what it has written, so its own disk must have space.
         let leader = list_nodes(true).find(|node| Some(*node) == self.raft.get_leader());
         let has_majority = list_nodes(false).count() >= membership.get_majority_count();
         leader.or_else(|| list_nodes(true).next().filter(|_| !has_majority))

@@ -135,7 +135,9 @@ impl Replica {
         let deadline = store.poll(lane.now.monotonic)?;
         let durable_index = store.get_durable_index();
         let installing = &mut self.checkpoints.installing;
-        if let Some((position, membership)) = installing.take_if(|it| it.0.index <= durable_index) {
+        if let Some((position, membership)) =
+            installing.take_if(|(position, _)| position.index <= durable_index)
+        {
             tracing::info!(group = %self.group, index = %position.index, "installed a checkpoint");
             self.must_discard_entries |= !self.raft.install_checkpoint(position, membership);
             self.is_dirty = true;

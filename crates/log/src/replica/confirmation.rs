@@ -4,7 +4,7 @@
 //! acknowledgement or a vote can form a majority that loses committed entries. A starting replica
 //! is confirmed in one of three ways.
 //!
-//! 1. Its [`Mark`] shows that the disk holds the last write that it vouched for.
+//! 1. Its [`Mark`] shows that the disk holds the last write that it acknowledged.
 //! 2. It compares with every other voter. It then treats the highest term as already voted, and
 //!    the highest log position as a floor: it votes only for logs that reach the floor, and is
 //!    confirmed when its own does.
@@ -54,7 +54,7 @@ pub struct Comparison {
     required: BTreeSet<NodeId>,
     replied: BTreeSet<NodeId>,
     highest_term: Term,
-    /// The last position that the replica's own mark vouches for.
+    /// The last position that the replica's own mark records.
     marked_position: LogPosition,
     floor: LogPosition,
     start_tick: u64,
@@ -261,7 +261,9 @@ impl Replica {
             return self.learn_peer_generation(replica, generation);
         }
         let (is_superseded, marked_position) = match &self.confirmation {
-            Confirmation::Comparing(it) => (generation >= it.generation, it.marked_position),
+            Confirmation::Comparing(comparison) => {
+                (generation >= comparison.generation, comparison.marked_position)
+            }
             Confirmation::CatchingUp { comparison, .. } => {
                 (generation > self.generation, comparison.marked_position)
             }
@@ -278,7 +280,7 @@ impl Replica {
     /// voter's new generation, and that peer reports it ahead of its own vote.
     fn report_peer_generations(&self, lane: &mut LaneState, candidate: ReplicaId) {
         for &(replica, generation, _) in
-            self.peer_generations.0.iter().filter(|it| it.0 != candidate)
+            self.peer_generations.0.iter().filter(|(peer, ..)| *peer != candidate)
         {
             let message = GroupMessage::Fenced { replica, generation };
             lane.writes.defer_message(candidate.get_node(), self.group, message);
@@ -354,7 +356,7 @@ impl Replica {
         }
         match (&self.confirmation, &message.body) {
             // Only a leader that has added the new id sends to it.
-            (Confirmation::Comparing(it), _) if message.to == it.rejoin_id => {
+            (Confirmation::Comparing(comparison), _) if message.to == comparison.rejoin_id => {
                 self.rejoin_as(message.to);
                 true
             }
@@ -367,7 +369,7 @@ impl Replica {
         }
     }
 
-    /// Trusts the disk on an operator's word.
+    /// Trusts the disk because an operator has confirmed it.
     pub fn force_confirmation(&mut self) {
         if let Confirmation::Comparing(comparison) = &mut self.confirmation {
             comparison.required.clear();
@@ -386,7 +388,7 @@ impl Replica {
         match &self.confirmation {
             Confirmation::Comparing(comparison) => {
                 let nodes: Vec<_> =
-                    comparison.list_missing_nodes().map(|it| it.to_string()).collect();
+                    comparison.list_missing_nodes().map(|node| node.to_string()).collect();
                 Some(format!(
                     "nothing proves that the disk is current, and {} did not answer the \
                      comparison; start or reconnect them. If they are lost, {OVERRIDE}",

@@ -105,7 +105,8 @@ impl Replica {
             health.is_some_and(|health| !health.is_stopping && !health.is_disk_full)
         };
         let followers = self.raft.list_followers().filter(|follower| follower.can_lead);
-        let mut successors: Vec<_> = followers.map(|it| it.replica).filter(is_usable).collect();
+        let mut successors: Vec<_> =
+            followers.map(|follower| follower.replica).filter(is_usable).collect();
         let rotation = lane.get_rotation(self.group).checked_rem(successors.len()).unwrap_or(0);
         successors.rotate_left(rotation);
         successors.sort_by_key(|replica| {
@@ -117,7 +118,8 @@ impl Replica {
 
     fn select_successor(&mut self, lane: &LaneState) -> Option<(ReplicaId, &'static str)> {
         let successors = self.list_successors(lane);
-        let faster = successors.iter().find(|it| lane.peers.has_faster_disk(it.get_node()));
+        let faster =
+            successors.iter().find(|replica| lane.peers.has_faster_disk(replica.get_node()));
         let state = &mut self.leadership;
         state.slow_disk_ticks = if faster.is_some() { state.slow_disk_ticks + 1 } else { 0 };
         let first = *successors.first()?;

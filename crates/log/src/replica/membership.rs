@@ -35,9 +35,11 @@ fn plan_membership(
     followers: &[FollowerView],
 ) -> Option<Membership> {
     let is_placed = |replica: ReplicaId| placement.contains(&replica.get_node());
-    let find_follower = |replica: ReplicaId| followers.iter().find(|it| it.replica == replica);
+    let find_follower =
+        |replica: ReplicaId| followers.iter().find(|follower| follower.replica == replica);
     // The only member that is not a follower is the leader.
-    let is_caught_up = |replica: ReplicaId| find_follower(replica).is_none_or(|it| it.is_caught_up);
+    let is_caught_up =
+        |replica: ReplicaId| find_follower(replica).is_none_or(|follower| follower.is_caught_up);
     let remove_member = |replica: ReplicaId| {
         let mut next = current.clone();
         next.voters.retain(|voter| *voter != replica);
@@ -58,7 +60,7 @@ fn plan_membership(
             continue;
         }
         if let Some(predecessor) =
-            current.voters.iter().find(|it| it.node_index == replica.node_index)
+            current.voters.iter().find(|voter| voter.node_index == replica.node_index)
         {
             return remove_voter(*predecessor);
         }
@@ -66,7 +68,8 @@ fn plan_membership(
         next.voters.push(replica);
         return Some(next);
     }
-    let mut surplus: Vec<_> = current.voters.iter().copied().filter(|it| !is_placed(*it)).collect();
+    let mut surplus: Vec<_> =
+        current.voters.iter().copied().filter(|voter| !is_placed(*voter)).collect();
     surplus.sort_by_key(|voter| is_caught_up(*voter));
     surplus.into_iter().filter(|_| current.voters.len() > placement.len()).find_map(remove_voter)
 }
@@ -79,7 +82,10 @@ impl Replica {
 
     pub(super) fn is_leaderless(&self) -> bool {
         !self.raft.is_leader()
-            && self.raft.get_leaderless_ticks().is_none_or(|it| it >= JOIN_AFTER_LEADERLESS_TICKS)
+            && self
+                .raft
+                .get_leaderless_ticks()
+                .is_none_or(|ticks| ticks >= JOIN_AFTER_LEADERLESS_TICKS)
     }
 
     pub(super) fn tick_membership(&mut self, lane: &mut LaneState) {
@@ -164,7 +170,7 @@ impl Replica {
             && (!is_placed || is_abandoned(version, membership.version))
     }
 
-    /// Continues the group from this replica alone, on an operator's word that the majority is
+    /// Continues the group from this replica alone, after an operator has declared its majority
     /// lost. Returns why it cannot.
     pub fn force_sole_voter(&mut self) -> Result<(), &'static str> {
         if !self.is_leaderless() {
@@ -198,7 +204,12 @@ mod tests {
     }
 
     /// Plans for leader 11. Returns the next voters.
-    fn plan(voters: &[u32], learners: &[u32], nodes: &[u32], lagging: &[u32]) -> Option<Vec<u32>> {
+    fn plan_voters(
+        voters: &[u32],
+        learners: &[u32],
+        nodes: &[u32],
+        lagging: &[u32],
+    ) -> Option<Vec<u32>> {
         let current = Membership {
             version: MembershipVersion::default(),
             voters: voters.iter().map(parse_id).collect(),
@@ -219,20 +230,20 @@ mod tests {
 
     #[test]
     fn promotes_a_replacement_before_removing_a_voter() {
-        assert_eq!(plan(&[11, 21, 31], &[42], &[1, 2, 4], &[42]), None);
-        assert_eq!(plan(&[11, 21, 31], &[42], &[1, 2, 4], &[]), Some(vec![11, 21, 31, 42]));
-        assert_eq!(plan(&[11, 21, 31, 42], &[], &[1, 2, 4], &[]), Some(vec![11, 21, 42]));
+        assert_eq!(plan_voters(&[11, 21, 31], &[42], &[1, 2, 4], &[42]), None);
+        assert_eq!(plan_voters(&[11, 21, 31], &[42], &[1, 2, 4], &[]), Some(vec![11, 21, 31, 42]));
+        assert_eq!(plan_voters(&[11, 21, 31, 42], &[], &[1, 2, 4], &[]), Some(vec![11, 21, 42]));
     }
 
     #[test]
     fn removes_a_previous_incarnation_before_promoting_its_successor() {
-        assert_eq!(plan(&[11, 21, 31], &[32], &[1, 2, 3], &[31]), Some(vec![11, 21]));
-        assert_eq!(plan(&[11, 21], &[32], &[1, 2, 3], &[]), Some(vec![11, 21, 32]));
+        assert_eq!(plan_voters(&[11, 21, 31], &[32], &[1, 2, 3], &[31]), Some(vec![11, 21]));
+        assert_eq!(plan_voters(&[11, 21], &[32], &[1, 2, 3], &[]), Some(vec![11, 21, 32]));
     }
 
     #[test]
     fn keeps_the_leader_and_a_voter_that_the_majority_needs() {
-        assert_eq!(plan(&[11, 21, 31, 42], &[], &[2, 3, 4], &[]), None);
-        assert_eq!(plan(&[11, 21, 31, 42], &[], &[1, 2, 4], &[21, 42]), None);
+        assert_eq!(plan_voters(&[11, 21, 31, 42], &[], &[2, 3, 4], &[]), None);
+        assert_eq!(plan_voters(&[11, 21, 31, 42], &[], &[1, 2, 4], &[21, 42]), None);
     }
 }

@@ -167,7 +167,7 @@ impl Replica {
     /// a long time without a leader it campaigns, replicates that log and hands over.
     fn must_share_log(&self, lane: &LaneState) -> bool {
         let leaderless_ticks =
-            self.raft.get_leaderless_ticks().map_or(self.tick_count, |it| it as u64);
+            self.raft.get_leaderless_ticks().map_or(self.tick_count, |ticks| ticks as u64);
         self.is_confirmed() && !lane.is_stopping() && leaderless_ticks >= 2 * TICKS_PER_SECOND
     }
 
@@ -183,7 +183,7 @@ impl Replica {
         let preferred_leader = lane.get_placement(self.group).first();
         let candidacy = match self.can_campaign(lane) {
             false if self.must_share_log(lane) => Candidacy::Normal,
-            false => Candidacy::Barred,
+            false => Candidacy::Ineligible,
             true if preferred_leader == Some(&lane.get_node_id()) => Candidacy::Preferred,
             true => Candidacy::Normal,
         };
@@ -267,7 +267,7 @@ impl Replica {
     }
 }
 
-/// Returns a replica id that this node has not used before, with overwhelming probability.
+/// Returns a replica id that this node has not used before, barring a 32-bit collision.
 fn generate_replica_id(lane: &mut LaneState) -> ReplicaId {
     let incarnation = lane.random.random_range(ReplicaId::INITIAL_INCARNATION + 1..=u32::MAX);
     ReplicaId { node_index: lane.get_node_id().index, incarnation }

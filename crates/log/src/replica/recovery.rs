@@ -61,10 +61,11 @@ pub(super) fn restore_service(
     let state = checkpoint.map(|checkpoint| &checkpoint.service_state[..]);
     let service = if group == GroupId::METADATA {
         let initial_map = lane.node.config.initial_map.clone();
-        Metadata::restore(store, state, initial_map).map(|it| Box::new(it) as Box<dyn Service>)
+        Metadata::restore(store, state, initial_map)
+            .map(|service| Box::new(service) as Box<dyn Service>)
     } else {
         Shard::restore(store, state, lane.node.config.dispatch, lane.random.random())
-            .map(|it| Box::new(it) as Box<_>)
+            .map(|service| Box::new(service) as Box<_>)
     };
     let name = format!("the checkpoint of group {group}");
     service.map_err(|source| NodeError::Undecodable { name, source })
@@ -126,7 +127,10 @@ impl Replica {
         mark: Option<Mark>,
     ) -> Result<Self, NodeError> {
         let OpenedStore { store, checkpoint, is_damaged } = opened;
-        let start = checkpoint.as_ref().map(|it| decode_checkpoint(group, it)).transpose()?;
+        let start = checkpoint
+            .as_ref()
+            .map(|checkpoint| decode_checkpoint(group, checkpoint))
+            .transpose()?;
         let recovered = stored.filter(|_| !is_damaged).and_then(|(state, entries)| {
             // An initial replica that rejoined under a new id still has its initial log.
             let is_initial = state.voting.replica.incarnation == ReplicaId::INITIAL_INCARNATION
@@ -181,7 +185,11 @@ mod tests {
 
     const BASE: LogPosition = LogPosition { term: Term(2), index: LogIndex(5) };
 
-    fn recover(indexes: std::ops::Range<u64>, term: u64, last_index: u64) -> Option<(u64, bool)> {
+    fn recover_entries(
+        indexes: std::ops::Range<u64>,
+        term: u64,
+        last_index: u64,
+    ) -> Option<(u64, bool)> {
         let create_entry = |index| Entry {
             index: LogIndex(index),
             term: Term(term),
@@ -195,19 +203,19 @@ mod tests {
 
     #[test]
     fn continues_after_the_checkpoint() {
-        assert_eq!(recover(3..9, 2, 8), Some((8, false)));
-        assert_eq!(recover(6..9, 3, 8), Some((8, false)));
-        assert_eq!(recover(2..4, 1, 3), Some((5, false)));
+        assert_eq!(recover_entries(3..9, 2, 8), Some((8, false)));
+        assert_eq!(recover_entries(6..9, 3, 8), Some((8, false)));
+        assert_eq!(recover_entries(2..4, 1, 3), Some((5, false)));
     }
 
     #[test]
     fn discards_entries_that_conflict_with_the_checkpoint() {
-        assert_eq!(recover(3..9, 1, 8), Some((5, true)));
+        assert_eq!(recover_entries(3..9, 1, 8), Some((5, true)));
     }
 
     #[test]
     fn detects_a_checkpoint_that_is_older_than_the_wal() {
-        assert_eq!(recover(7..9, 2, 8), None);
-        assert_eq!(recover(0..0, 2, 8), None);
+        assert_eq!(recover_entries(7..9, 2, 8), None);
+        assert_eq!(recover_entries(0..0, 2, 8), None);
     }
 }

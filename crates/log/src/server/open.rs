@@ -24,7 +24,9 @@ fn open_wal(
         Err(error @ WalError::Corrupt { .. }) => {
             // With fewer than three replicas, the others cannot form a majority to rejoin.
             let mut placements = map.shards.iter().chain([&map.metadata_group]);
-            if placements.any(|it| it.replicas.len() < 3 && it.replicas.contains(&config.node)) {
+            if placements.any(|placement| {
+                placement.replicas.len() < 3 && placement.replicas.contains(&config.node)
+            }) {
                 return Err(NodeError::Irreparable(error));
             }
             tracing::error!(%error, "discarding the WAL; the replicas rejoin from their peers");
@@ -62,7 +64,7 @@ pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, 
     let (wal, recovery) = open_wal(&config, &resources, &directory, &map)?;
 
     let mut groups: BTreeMap<_, _> =
-        directory.list_groups()?.into_iter().map(|it| (it, None)).collect();
+        directory.list_groups()?.into_iter().map(|group| (group, None)).collect();
     let mut initial_records = Vec::new();
     if recovery.groups.is_empty() && directory.has_bootstrap_marker()? {
         for (group, stored) in list_initial_groups(&config) {
@@ -71,7 +73,8 @@ pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, 
         }
     }
     for (group, recovered) in recovery.groups {
-        let stored = recovered.hard_state.map(|it| StoredGroup::decode(group, &it)).transpose()?;
+        let stored =
+            recovered.hard_state.map(|bytes| StoredGroup::decode(group, &bytes)).transpose()?;
         groups.insert(group, stored.map(|stored| (stored, recovered.entries)));
     }
 

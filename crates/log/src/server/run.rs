@@ -62,7 +62,10 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         file_system: open_data_file_system(),
         mark_file_system: Arc::new(OsFileSystem),
         storage: create_storage(&config)?,
-        executors: event_loops.iter().map(|it| pools.create_executor(it.get_waker())).collect(),
+        executors: event_loops
+            .iter()
+            .map(|event_loop| pools.create_executor(event_loop.get_waker()))
+            .collect(),
         seed: rand::random(),
     };
     let lanes = open_lanes(log_config, resources)?;

@@ -1,3 +1,5 @@
+//! The compile cache on disk: reuse, damage and directory permissions.
+
 use std::{
     fs,
     os::unix::fs::{MetadataExt, PermissionsExt},

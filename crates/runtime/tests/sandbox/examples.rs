@@ -1,3 +1,5 @@
+//! The compiled example guests in the sandbox.
+
 use serde_json::Value;
 use tailfold_example_modules::{COUNTER, FRAUD_SCORER, LEDGER};
 use tailfold_guest::{Input, Outputs, Workload as _};

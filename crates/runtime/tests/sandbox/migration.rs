@@ -1,3 +1,5 @@
+//! Migrations between deployments, and the chain hash.
+
 use tailfold_example_modules::{COUNTER, LEDGER};
 use tailfold_protocol::deployment::MigrationVerdict;
 

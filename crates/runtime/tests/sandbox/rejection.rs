@@ -1,3 +1,5 @@
+//! Each kind of guest failure is rejected and rolled back.
+
 use crate::*;
 
 /// Changes memory, its size and a global and emits, then runs `failure` for a non-empty input.

@@ -1,3 +1,5 @@
+//! Capture and restore of snapshots.
+
 use bytes::Bytes;
 use proptest::prelude::*;
 use tailfold_protocol::{Digest, limits::MAX_CHUNK_BYTES};

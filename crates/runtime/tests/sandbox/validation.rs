@@ -1,3 +1,5 @@
+//! The modules and limits that a deployment accepts or refuses.
+
 use proptest::prelude::*;
 use tailfold_example_modules::COUNTER;
 

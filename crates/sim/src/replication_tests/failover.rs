@@ -129,7 +129,7 @@ fn a_group_without_a_majority_does_not_pin_the_shared_wal() {
     run_scenario(5, 3, |simulation, nodes| {
         let metadata_nodes = simulation.world.config.initial_map.metadata_group.replicas.clone();
         let (shared, others): (Vec<_>, Vec<_>) =
-            metadata_nodes.into_iter().partition(|it| nodes.contains(it));
+            metadata_nodes.into_iter().partition(|node| nodes.contains(node));
         assert_eq!(shared.len(), 1);
         // A small entry, which causes no seal.
         simulation.apply_change(Change::SetReplicaCount(3))?;

@@ -54,8 +54,10 @@ fn a_rebooted_node_waits_for_its_dead_peer_until_an_operator_confirms_it() {
         simulation.world.cut_power(nodes[1]);
         simulation.start_node(nodes[1])?;
         simulation.require_no_commit()?;
-        let reason =
-            simulation.fetch_status(nodes[1])?.and_then(|it| it.unconfirmed_reason).unwrap();
+        let reason = simulation
+            .fetch_status(nodes[1])?
+            .and_then(|status| status.unconfirmed_reason)
+            .unwrap();
         assert!(reason.contains(&format!("{} did not answer", nodes[2])), "{reason}");
         simulation.send_to_all_replicas(nodes[1], Request::ForceConfirm)
     });

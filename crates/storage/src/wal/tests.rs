@@ -1,3 +1,5 @@
+//! The WAL on an in-memory disk, under crashes, power loss and damage.
+
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::MonotonicTime;

@@ -1,3 +1,5 @@
+//! Runs the planner until it proposes no change, and checks the resulting placements.
+
 use std::collections::BTreeSet;
 
 use tailfold_protocol::{Role, cluster::NodeInfo, placement::assign_initial_placements};
@@ -41,7 +43,8 @@ impl Cluster {
     fn complete_moves(&mut self) {
         for group in self.map.list_groups() {
             let voters = self.map.get_placement(group).unwrap().replicas.clone();
-            let bytes_per_second = self.reports.get(&group).map_or(0, |it| it.bytes_per_second);
+            let bytes_per_second =
+                self.reports.get(&group).map_or(0, |report| report.bytes_per_second);
             self.reports.insert(group, GroupReport { voters, bytes_per_second });
         }
     }
@@ -61,7 +64,7 @@ impl Cluster {
         panic!("the planner does not converge");
     }
 
-    fn converge(&mut self) {
+    fn plan_until_stable(&mut self) {
         let has_converged = (0..200).any(|_| {
             self.complete_moves();
             self.start_moves() == 0
@@ -70,17 +73,22 @@ impl Cluster {
     }
 
     fn count_replicas(&self, index: u32) -> usize {
-        self.map.shards.iter().filter(|it| it.replicas.contains(&create_node_id(index))).count()
+        self.map
+            .shards
+            .iter()
+            .filter(|shard| shard.replicas.contains(&create_node_id(index)))
+            .count()
     }
 
     fn count_leaders(&self, index: u32) -> usize {
-        self.map.shards.iter().filter(|it| it.replicas[0] == create_node_id(index)).count()
+        self.map.shards.iter().filter(|shard| shard.replicas[0] == create_node_id(index)).count()
     }
 
     fn assert_shape(&self, replica_count: usize, zone_count: usize) {
         for GroupPlacement { replicas } in self.map.shards.iter().chain([&self.map.metadata_group])
         {
-            let zones: BTreeSet<_> = replicas.iter().map(|it| &self.map.nodes[it].zone).collect();
+            let zones: BTreeSet<_> =
+                replicas.iter().map(|node| &self.map.nodes[node].zone).collect();
             let nodes: BTreeSet<_> = replicas.iter().collect();
             assert_eq!(
                 (replicas.len(), nodes.len(), zones.len()),
@@ -103,7 +111,8 @@ fn tolerates_the_load_of_a_zipf_distribution() {
     // The three busiest of 40,000 workloads carry 9%, 4.5% and 3% of the inputs, all on one leader.
     for (group, report) in &mut cluster.reports {
         let percent = [(0, 120), (3, 80), (6, 65)].into_iter().find(|(shard, _)| *shard == group.0);
-        report.bytes_per_second = BUSY_BYTES_PER_SECOND * percent.map_or(35, |it| it.1) / 35;
+        report.bytes_per_second =
+            BUSY_BYTES_PER_SECOND * percent.map_or(35, |(_, percent)| percent) / 35;
     }
     assert_eq!(cluster.start_moves(), 0);
 }
@@ -113,7 +122,7 @@ fn gives_new_nodes_their_share_at_a_bounded_rate() {
     let mut cluster = Cluster::new(3);
     (3..6).for_each(|index| cluster.add_node(index));
     assert_eq!(cluster.start_moves(), MAX_BALANCING_MOVES);
-    cluster.converge();
+    cluster.plan_until_stable();
     cluster.assert_shape(3, 3);
     for index in 0..6 {
         assert!(cluster.count_replicas(index).abs_diff(12) <= 1);
@@ -128,7 +137,7 @@ fn replaces_a_dead_node_but_not_a_silent_one() {
     assert_eq!(cluster.start_moves(), 0);
     cluster.set_condition(0, NodeCondition::Leaving);
     assert_eq!(cluster.start_moves(), MAX_REPAIR_MOVES);
-    cluster.converge();
+    cluster.plan_until_stable();
     assert_eq!(cluster.count_replicas(0), 0);
     cluster.assert_shape(3, 3);
 }
@@ -137,7 +146,7 @@ fn replaces_a_dead_node_but_not_a_silent_one() {
 fn moves_only_leaders_from_a_leaving_node_without_a_spare() {
     let mut cluster = Cluster::new(3);
     cluster.set_condition(0, NodeCondition::Leaving);
-    cluster.converge();
+    cluster.plan_until_stable();
     assert_eq!((cluster.count_replicas(0), cluster.count_leaders(0)), (24, 0));
 }
 
@@ -146,7 +155,7 @@ fn returns_to_three_zones_after_a_zone_outage() {
     let mut cluster = Cluster::new(6);
     for (condition, zone_count) in [(NodeCondition::Leaving, 2), (NodeCondition::Healthy, 3)] {
         [0, 3].into_iter().for_each(|index| cluster.set_condition(index, condition));
-        cluster.converge();
+        cluster.plan_until_stable();
         cluster.assert_shape(3, zone_count);
     }
 }
@@ -156,7 +165,7 @@ fn follows_the_replica_count() {
     let mut cluster = Cluster::new(6);
     for replica_count in [5, 3] {
         cluster.map.replica_count = replica_count;
-        cluster.converge();
+        cluster.plan_until_stable();
         cluster.assert_shape(replica_count.into(), 3);
     }
 }
@@ -169,6 +178,6 @@ fn separates_the_leaders_of_hot_shards() {
         cluster.reports.get_mut(&GroupId(shard)).unwrap().bytes_per_second =
             20 * BUSY_BYTES_PER_SECOND;
     }
-    cluster.converge();
+    cluster.plan_until_stable();
     assert_ne!(cluster.map.shards[0].replicas[0], cluster.map.shards[3].replicas[0]);
 }
