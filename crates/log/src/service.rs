@@ -4,8 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    ConnectionId, Digest, Error, GroupId, LogIndex, MonotonicTime, NodeId, Now, RequestId, Term,
-    Timestamp,
+    ConnectionId, Digest, GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     cluster::ClusterMap,
     machine::{Executor, Network},
     message::Message,
@@ -65,17 +64,6 @@ pub struct Context<'a> {
     pub executor: &'a Arc<dyn Executor>,
     /// The newest map that this node knows.
     pub cluster_map: &'a Arc<ClusterMap>,
-}
-
-impl Context<'_> {
-    pub fn send_response(
-        &mut self,
-        connection: ConnectionId,
-        id: RequestId,
-        result: Result<tailfold_protocol::message::Response, Error>,
-    ) {
-        self.network.send(connection, &Message::Response { id, result });
-    }
 }
 
 /// The replicated state of one group and the handling of its requests.

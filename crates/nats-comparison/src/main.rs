@@ -64,10 +64,12 @@ struct JetStreamReport {
     checked_input_count: u64,
 }
 
-async fn run_jetstream(arguments: &Arguments, seed: u64) -> anyhow::Result<JetStreamReport> {
-    let LoadOptions { rate, warmup, duration, workloads, .. } = arguments.bench.load;
-    ensure!(arguments.streams <= workloads, "--streams must not exceed --workloads");
-    let cluster = NatsCluster::start(&arguments.nats_server)?;
+/// Divides the workloads among new streams. Returns a publisher for each, and the server's version.
+async fn create_streams(
+    arguments: &Arguments,
+    cluster: &NatsCluster,
+    seed: u64,
+) -> anyhow::Result<(Vec<StreamPublisher>, String)> {
     let workloads: Vec<_> = create_workloads(&arguments.bench.load, "merchant-", seed)
         .into_iter()
         .map(Arc::new)
@@ -91,6 +93,14 @@ async fn run_jetstream(arguments: &Arguments, seed: u64) -> anyhow::Result<JetSt
         let workloads = workloads.iter().skip(index).step_by(stream_count).cloned().collect();
         publishers.push(StreamPublisher::new(name, context, workloads));
     }
+    Ok((publishers, version))
+}
+
+async fn run_jetstream(arguments: &Arguments, seed: u64) -> anyhow::Result<JetStreamReport> {
+    let LoadOptions { rate, warmup, duration, workloads, .. } = arguments.bench.load;
+    ensure!(arguments.streams <= workloads, "--streams must not exceed --workloads");
+    let cluster = NatsCluster::start(&arguments.nats_server)?;
+    let (publishers, version) = create_streams(arguments, &cluster, seed).await?;
 
     let clock = RunClock::start();
     let (start_us, end_us) = (to_us(warmup), to_us(warmup + duration));

@@ -17,7 +17,7 @@ use crate::{
     StorageError,
     file::{BlockHandle, Directory, FileKind, FileReader, FileWriter, StoredFile},
     fs::WriteMode,
-    node::Permit,
+    quota::Permit,
 };
 
 const KEYS_PER_BUCKET: usize = 16;

@@ -2,6 +2,7 @@
 //! replicated group. All I/O goes through [`fs::FileSystem`] and [`Archive`].
 
 mod archive;
+mod cache;
 mod config;
 mod error;
 mod file;
@@ -15,6 +16,7 @@ mod memtable;
 mod node;
 mod pool;
 mod query;
+mod quota;
 mod record;
 mod segment;
 mod store;

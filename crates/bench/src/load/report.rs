@@ -135,42 +135,82 @@ fn to_mib(bytes: u64) -> u64 {
     bytes >> 20
 }
 
-impl fmt::Display for BenchReport {
+fn write_row(formatter: &mut fmt::Formatter<'_>, name: &str, value: String) -> fmt::Result {
+    writeln!(formatter, "{name:<14}{value}")
+}
+
+impl fmt::Display for Settings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut write_row = |name: &str, value: String| writeln!(formatter, "{name:<14}{value}");
-        let Settings { workloads, rate, duration_s, warmup_s, seed, .. } = self.settings;
-        let Settings { log_nodes, agents, shards, replicas, .. } = self.settings;
+        let Settings { workloads, rate, duration_s, warmup_s, seed, .. } = self;
+        let Settings { log_nodes, agents, shards, replicas, .. } = self;
         write_row(
+            formatter,
             "load",
             format!(
                 "{rate} inputs/s over {workloads} workloads, {duration_s} s after a warm-up of {warmup_s} s, seed {seed}"
             ),
         )?;
         write_row(
+            formatter,
             "cluster",
             format!(
                 "{log_nodes} log nodes, {agents} agents, {shards} shards of {replicas} replicas"
             ),
+        )
+    }
+}
+
+impl fmt::Display for Disturbance {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Disturbance { description, start_s, normal_p99_ms, affected_workload_count, .. } = self;
+        write_row(formatter, "disturbance", format!("at {start_s:.1} s: {description}"))?;
+        let recovery = self.recovery_ms.map_or("never".into(), |ms| format!("after {ms:.0} ms"));
+        write_row(
+            formatter,
+            "  recovery",
+            format!("p99 within twice its normal {normal_p99_ms:.2} ms: {recovery}"),
         )?;
-        write_row("throughput", format!("{:.0} inputs/s", self.inputs_per_s))?;
+        write_row(
+            formatter,
+            "  unaffected",
+            format!(
+                "p99 {:.2} ms, longest stall {:.1} ms (all but {affected_workload_count} workloads)",
+                self.unaffected_p99_ms, self.unaffected_max_stall_ms
+            ),
+        )?;
+        write_row(
+            formatter,
+            "  afterwards",
+            format!("longest stall {:.1} ms", self.max_stall_after_end_ms),
+        )
+    }
+}
+
+impl fmt::Display for BenchReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.settings.fmt(formatter)?;
+        write_row(formatter, "throughput", format!("{:.0} inputs/s", self.inputs_per_s))?;
         if self.unsent_input_count > 0 {
             write_row(
+                formatter,
                 "overload",
                 format!("backpressure left {} inputs unsent", self.unsent_input_count),
             )?;
         }
-        write_row("latency", self.latency_ms.to_string())?;
-        write_row("longest stall", format!("{:.1} ms", self.max_stall_ms))?;
+        write_row(formatter, "latency", self.latency_ms.to_string())?;
+        write_row(formatter, "longest stall", format!("{:.1} ms", self.max_stall_ms))?;
         write_row(
+            formatter,
             "generator",
             format!("{:.2} cores; lag {}", self.generator_cores, self.generator_lag_ms),
         )?;
         if let Some(cpu_s) = self.cpu_s_per_million {
-            write_row("server CPU", format!("{cpu_s:.2} s per million inputs"))?;
+            write_row(formatter, "server CPU", format!("{cpu_s:.2} s per million inputs"))?;
         }
         for (role, usage) in self.servers.iter().flat_map(|servers| &servers.by_role) {
             let memory_mib = to_mib(usage.peak_private_memory_bytes);
             write_row(
+                formatter,
                 &format!("  {}", role.as_str()),
                 format!("{:.2} cores, {memory_mib} MiB", usage.cores),
             )?;
@@ -178,44 +218,26 @@ impl fmt::Display for BenchReport {
         let ClusterActivity { election_count, move_count, hedge_count, refused_step_count, .. } =
             self.activity;
         write_row(
+            formatter,
             "activity",
             format!(
                 "{election_count} elections, {move_count} moves, {hedge_count} hedges, {refused_step_count} refused steps"
             ),
         )?;
         if let Some(disturbance) = &self.disturbance {
-            let Disturbance {
-                description, start_s, normal_p99_ms, affected_workload_count, ..
-            } = disturbance;
-            write_row("disturbance", format!("at {start_s:.1} s: {description}"))?;
-            let recovery =
-                disturbance.recovery_ms.map_or("never".into(), |ms| format!("after {ms:.0} ms"));
-            write_row(
-                "  recovery",
-                format!("p99 within twice its normal {normal_p99_ms:.2} ms: {recovery}"),
-            )?;
-            write_row(
-                "  unaffected",
-                format!(
-                    "p99 {:.2} ms, longest stall {:.1} ms (all but {affected_workload_count} workloads)",
-                    disturbance.unaffected_p99_ms, disturbance.unaffected_max_stall_ms
-                ),
-            )?;
-            write_row(
-                "  afterwards",
-                format!("longest stall {:.1} ms", disturbance.max_stall_after_end_ms),
-            )?;
+            disturbance.fmt(formatter)?;
         }
         if let Some(latency) = self.audit_latency_ms {
-            write_row("audit queries", latency.to_string())?;
+            write_row(formatter, "audit queries", latency.to_string())?;
         }
         if let Some(rate) = self.catch_up_outputs_per_s {
-            write_row("catch-up", format!("{rate:.0} outputs/s"))?;
+            write_row(formatter, "catch-up", format!("{rate:.0} outputs/s"))?;
         }
         if let Some(count) = self.read_back_input_count {
-            write_row("read back", format!("{count} inputs"))?;
+            write_row(formatter, "read back", format!("{count} inputs"))?;
         }
         write_row(
+            formatter,
             "checked",
             format!(
                 "{} outputs of {} inputs: {}",

@@ -6,13 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
+use tailfold_log::{WAL_DIRECTORY, get_group_directory, list_stored_groups};
 use tailfold_protocol::{GroupId, LogIndex};
 use tailfold_storage::{
     FileReport, StoreReport,
-    fs::{FileSystem, OsFileSystem},
+    fs::OsFileSystem,
     inspect_store,
     wal::{WalFileSummary, inspect_wal},
 };
@@ -55,10 +56,10 @@ struct GroupReport {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let groups_path = arguments.data_directory.join("groups");
-    let groups = list_groups(&groups_path, arguments.group.as_deref())?;
+    let data_directory = &arguments.data_directory;
+    let groups = select_groups(data_directory, arguments.group.as_deref())?;
     let mut report = Report::default();
-    let wal = inspect_wal(&arguments.data_directory.join("wal"), &OsFileSystem).and_then(|wal| {
+    let wal = inspect_wal(&data_directory.join(WAL_DIRECTORY), &OsFileSystem).and_then(|wal| {
         report.wal_files = wal.files;
         wal.recovery
     });
@@ -67,8 +68,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let progress = create_byte_bar("Inspecting", None);
     for (group, name) in groups {
-        let (file_system, path) = (Arc::new(OsFileSystem), groups_path.join(&name));
-        match inspect_store(file_system, &path, group, arguments.verify, |size_bytes| {
+        let path = get_group_directory(data_directory, group);
+        match inspect_store(Arc::new(OsFileSystem), &path, group, arguments.verify, |size_bytes| {
             progress.inc(size_bytes)
         }) {
             Ok(store) => {
@@ -97,14 +98,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Returns each selected group and the name of its directory.
-fn list_groups(path: &Path, selected_name: Option<&str>) -> anyhow::Result<Vec<(GroupId, String)>> {
-    let names = (OsFileSystem.list_directory(path))
-        .with_context(|| format!("cannot list {}; pass a log node's data_dir", path.display()))?;
-    let parse_name = |name: String| match name.as_str() {
-        "metadata" => Some((GroupId::METADATA, name)),
-        shard => Some((GroupId(shard.parse().ok()?), name)),
+fn select_groups(
+    path: &Path,
+    selected_name: Option<&str>,
+) -> anyhow::Result<Vec<(GroupId, String)>> {
+    let groups = list_stored_groups(&OsFileSystem, path)
+        .map_err(|error| anyhow!("{error}; pass a log node's data_dir"))?;
+    let add_name = |group| {
+        let directory = get_group_directory(path, group);
+        (group, directory.file_name().unwrap_or_default().display().to_string())
     };
-    let mut groups: Vec<_> = names.into_iter().filter_map(parse_name).collect();
+    let mut groups: Vec<_> = groups.into_iter().map(add_name).collect();
     groups.sort();
     if let Some(selected_name) = selected_name {
         groups.retain(|(_, name)| name == selected_name);

@@ -25,6 +25,7 @@ const BOOTSTRAP_FILE: &str = "bootstrap";
 const MAP_FILE: &str = "cluster-map";
 const GROUPS_DIRECTORY: &str = "groups";
 const METADATA_DIRECTORY: &str = "metadata";
+/// The directory of the write-ahead log, relative to the data directory.
 pub const WAL_DIRECTORY: &str = "wal";
 
 pub struct DataDirectory {
@@ -37,6 +38,20 @@ pub fn get_group_directory(data_directory: &Path, group: GroupId) -> PathBuf {
     let name =
         if group == GroupId::METADATA { METADATA_DIRECTORY.into() } else { group.to_string() };
     data_directory.join(GROUPS_DIRECTORY).join(name)
+}
+
+/// Returns the groups that have a directory in `data_directory`.
+pub fn list_stored_groups(
+    file_system: &dyn FileSystem,
+    data_directory: &Path,
+) -> Result<Vec<GroupId>, NodeError> {
+    let path = data_directory.join(GROUPS_DIRECTORY);
+    let names = file_system.list_directory(&path).map_err(NodeError::map_io("list", &path))?;
+    let parse_name = |name: &String| match name.as_str() {
+        METADATA_DIRECTORY => Some(GroupId::METADATA),
+        shard => shard.parse().ok().map(GroupId),
+    };
+    Ok(names.iter().filter_map(parse_name).collect())
 }
 
 fn sync_directory(file_system: &dyn FileSystem, path: &Path) -> Result<(), NodeError> {
@@ -107,14 +122,7 @@ impl DataDirectory {
     }
 
     pub fn list_groups(&self) -> Result<Vec<GroupId>, NodeError> {
-        let path = self.path.join(GROUPS_DIRECTORY);
-        let names =
-            self.file_system.list_directory(&path).map_err(NodeError::map_io("list", &path))?;
-        let parse_name = |name: &String| match name.as_str() {
-            METADATA_DIRECTORY => Some(GroupId::METADATA),
-            shard => shard.parse().ok().map(GroupId),
-        };
-        Ok(names.iter().filter_map(parse_name).collect())
+        list_stored_groups(&*self.file_system, &self.path)
     }
 
     pub fn has_bootstrap_marker(&self) -> Result<bool, NodeError> {

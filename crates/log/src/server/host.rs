@@ -1,12 +1,12 @@
 //! The directories that a node claims on its host: the data directory and that of its marks.
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
-    os::unix::fs::{DirBuilderExt, MetadataExt, symlink},
+    fs::{self, File, TryLockError},
+    os::unix::fs::{MetadataExt, symlink},
     path::{Path, PathBuf},
 };
 
-use tailfold_transport::NodeConfig;
+use tailfold_transport::{NodeConfig, files::create_private_directory};
 
 use super::NodeError;
 
@@ -14,11 +14,6 @@ const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// In a mark directory, a symbolic link to the node's data directory.
 const DATA_LINK: &str = "data";
-
-pub fn create_private_directory(path: &Path) -> Result<(), NodeError> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    result.map_err(NodeError::map_io("create", path))
-}
 
 /// Creates the directory and locks it until the process exits, because jobs can outlive the lanes.
 pub fn lock_directory(path: &Path) -> Result<(), NodeError> {

@@ -11,7 +11,9 @@ mod run;
 
 pub use self::{
     config::{LogConfig, ReplicationConfig, Resources},
-    data_directory::{get_group_directory, write_bootstrap_marker},
+    data_directory::{
+        WAL_DIRECTORY, get_group_directory, list_stored_groups, write_bootstrap_marker,
+    },
     encoding::REPLICATION_FORMAT_VERSION,
     error::NodeError,
     open::open_lanes,

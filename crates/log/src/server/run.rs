@@ -9,13 +9,14 @@ use tailfold_storage::{
     wal::WalConfig,
 };
 use tailfold_transport::{
-    Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError, stop_on_signal,
+    Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError,
+    files::create_private_directory, stop_on_signal,
 };
 
 use super::{
     LogConfig, NodeError, Resources,
     data_directory::WAL_DIRECTORY,
-    host::{create_private_directory, lock_directory, prepare_mark_directory},
+    host::{lock_directory, prepare_mark_directory},
     open_lanes, write_bootstrap_marker,
 };
 use crate::lane::Lane;
