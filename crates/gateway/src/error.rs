@@ -135,7 +135,10 @@ impl From<DecodeError> for ApiError {
 
 impl From<ModuleError> for ApiError {
     fn from(error: ModuleError) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, "invalid_module", error)
+        match error {
+            ModuleError::Runtime(_) => Self::new_internal(error),
+            _ => Self::new(StatusCode::BAD_REQUEST, "invalid_module", error),
+        }
     }
 }
 
@@ -177,5 +180,18 @@ impl IntoResponse for ApiError {
         };
         response.headers_mut().insert(name, HeaderValue::from_static(value));
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_of_the_gateway_is_not_reported_as_an_invalid_module() {
+        let get_status = |error: ModuleError| ApiError::from(error).status;
+        let host_failure = RuntimeError::Host("cannot allocate guest memory".into());
+        assert_eq!(get_status(host_failure.into()), StatusCode::INTERNAL_SERVER_ERROR);
+        assert_eq!(get_status(ModuleError::MissingExport("apply")), StatusCode::BAD_REQUEST);
     }
 }

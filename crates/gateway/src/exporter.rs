@@ -65,7 +65,7 @@ fn register_rare_counters() {
     ] {
         metrics::counter!(name).increment(0);
     }
-    for reason in ["disconnection", "drain", "hedge", "lease_expiry", "load"] {
+    for reason in ["disconnection", "drain", "hedge", "lease_expiry", "load", "slow"] {
         metrics::counter!("tailfold_takeovers_total", "reason" => reason).increment(0);
     }
 }
