@@ -6,8 +6,8 @@
 //! 1. Random traffic under random faults.
 //! 2. All faults end. Output must resume, every replica must recover, and the complete history is
 //!    compared with a native reference fold.
-//! 3. A minority of the log nodes and all agents but one stop for good, and the archive is down.
-//!    Output must resume, and the history is compared again.
+//! 3. A minority of the log nodes and all agents but one stop permanently, and the archive is
+//!    down. Output must resume, and the history is compared again.
 
 mod administration;
 mod check;
@@ -41,7 +41,7 @@ pub struct RunSummary {
 /// Runs the simulation that `seed` selects. Panics if production code panics.
 pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
     let mut scheduler = Scheduler::new(seed);
-    let profile = Profile::draw(&mut scheduler);
+    let profile = Profile::generate(&mut scheduler);
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
 

@@ -43,7 +43,7 @@ pub struct Profile {
 }
 
 impl Profile {
-    pub fn draw(scheduler: &mut Scheduler) -> Self {
+    pub fn generate(scheduler: &mut Scheduler) -> Self {
         let (log_node_count, replica_count) =
             scheduler.draw_item(&[(3, 3), (3, 3), (3, 3), (4, 3), (5, 3), (5, 5), (6, 5)]);
         let shard_count = scheduler.draw_item(&[1, 1, 2, 3]);

@@ -26,7 +26,7 @@ pub fn run_old_disk_scenario(seed: u64) -> Result<(), Violation> {
         shard_count: 1,
         lane_count: 1,
         short_audit_horizon: None,
-        ..Profile::draw(&mut scheduler)
+        ..Profile::generate(&mut scheduler)
     };
     let first_index = scheduler.random.random_range(0..3);
     let [node_a, node_b, node_c] =

@@ -92,6 +92,33 @@ impl Simulation {
         }
     }
 
+    /// Makes one of the next disk operations of `node` fail or halt.
+    fn arm_disk_failure(&mut self, kind: FaultKind, node: NodeId, is_power_loss: bool) {
+        let disk = self.world.get_host(node).disk.clone();
+        let host = self.world.get_host(node);
+        (host.may_fail, host.is_power_failing) = (true, is_power_loss);
+        match kind {
+            FaultKind::WriteError => disk.fail_next_write(),
+            FaultKind::SyncError => disk.fail_next_sync(),
+            _ => disk.halt_after(self.world.scheduler.random.random_range(0..24)),
+        }
+    }
+
+    /// Gives a wrong clock to the log node `node`, and sometimes to an agent or a client as well.
+    fn inject_clock_jump(&mut self, node: NodeId) {
+        const HOUR_US: i64 = 3_600_000_000;
+        let offset_hours = self.world.scheduler.draw_item(&[-8_760, -1, 0, 1, 8_760]);
+        // A shard without a committed time cannot tell which of two clocks is right.
+        let mut workloads = self.history.workloads.iter();
+        if offset_hours < 0 && workloads.any(|workload| workload.tails.input.0 == 0) {
+            self.history.max_time_lag = Duration::MAX;
+        }
+        let other = self.draw_node();
+        for node in [node].into_iter().chain((other.role != Role::Log).then_some(other)) {
+            self.world.get_host(node).clock_offset_us = offset_hours * HOUR_US;
+        }
+    }
+
     pub(super) fn inject_fault(&mut self, kind: FaultKind) -> Result<(), Violation> {
         use FaultKind::*;
         let node = match kind {
@@ -117,13 +144,7 @@ impl Simulation {
                 if should_restart {
                     self.world.kill_process(node);
                 }
-                let host = self.world.get_host(node);
-                (host.may_fail, host.is_power_failing) = (true, is_power_loss);
-                match kind {
-                    WriteError => disk.fail_next_write(),
-                    SyncError => disk.fail_next_sync(),
-                    _ => disk.halt_after(self.world.scheduler.random.random_range(0..24)),
-                }
+                self.arm_disk_failure(kind, node, is_power_loss);
                 self.start_node(node)?;
                 self.schedule_repair(Repair::Start(node));
             }
@@ -178,19 +199,7 @@ impl Simulation {
                     self.faults.other_mark_disks.entry(node).or_default(),
                 );
             }
-            ClockJump => {
-                const HOUR_US: i64 = 3_600_000_000;
-                let offset_hours = self.world.scheduler.draw_item(&[-8_760, -1, 0, 1, 8_760]);
-                // A shard without a committed time cannot tell which of two clocks is right.
-                let mut workloads = self.history.workloads.iter();
-                if offset_hours < 0 && workloads.any(|workload| workload.tails.input.0 == 0) {
-                    self.history.max_time_lag = Duration::MAX;
-                }
-                let other = self.draw_node();
-                for node in [node].into_iter().chain((other.role != Role::Log).then_some(other)) {
-                    self.world.get_host(node).clock_offset_us = offset_hours * HOUR_US;
-                }
-            }
+            ClockJump => self.inject_clock_jump(node),
             ArchiveOutage => {
                 self.set_archive_outage(true);
                 self.schedule_repair(Repair::ReconnectArchive);

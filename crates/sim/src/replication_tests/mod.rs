@@ -48,7 +48,7 @@ fn run_scenario(
                 short_audit_horizon: None,
                 client_timeout: 2 * MAX_STALL,
                 max_network_latency: Duration::from_millis(1),
-                ..Profile::draw(&mut scheduler)
+                ..Profile::generate(&mut scheduler)
             };
             let mut simulation = Simulation::start(profile, scheduler)?;
             simulation.require_progress()?;

@@ -10,7 +10,7 @@ use tailfold_protocol::{
     message::{Request, Response},
     shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
 };
-use tailfold_runtime::Workload;
+use tailfold_runtime::{Program, Workload};
 
 use super::POLL_INTERVAL;
 use crate::{
@@ -127,10 +127,48 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns the latest stored state at or before `offset`, or `None` if it was just trimmed.
+    fn restore_instance(
+        &mut self,
+        audit: &Audit,
+        offset: InputOffset,
+    ) -> Result<Option<Workload>, Violation> {
+        let Audit { workload, info, .. } = audit;
+        let Some(ShardResponse::Snapshot(snapshot)) =
+            self.read_workload(*workload, WorkloadQuery::SnapshotAtOrBefore { offset })?
+        else {
+            return Ok(None);
+        };
+
+        let mut chunks = Vec::new();
+        for offset in snapshot.iter().flat_map(|snapshot| snapshot.chunk_offsets.clone()) {
+            let Some(ShardResponse::Bytes(chunk)) =
+                self.read_workload(*workload, WorkloadQuery::Chunk { offset })?
+            else {
+                return Ok(None);
+            };
+            chunks.push(chunk);
+        }
+        let instance = match &snapshot {
+            Some(snapshot) => Workload::restore(
+                &audit.load_program(snapshot.manifest.running_deployment),
+                &snapshot.manifest,
+                &chunks,
+            ),
+            None => Workload::new(&audit.load_program(info.initial_deployment)),
+        };
+        match instance {
+            Ok(instance) => Ok(Some(instance)),
+            Err(error) => {
+                fail!(Audit, "{snapshot:?} of workload {workload} does not restore: {error}")
+            }
+        }
+    }
+
     /// Replays to an offset inside the horizon as an auditor does. Returns false if data that it
     /// needs was trimmed or thinned meanwhile.
     fn replay_past_state(&mut self, audit: &Audit) -> Result<bool, Violation> {
-        let Audit { workload, info, deployments, reference } = audit;
+        let Audit { workload, info, reference, .. } = audit;
         let Some(ShardResponse::Offset(first)) =
             self.read_workload(*workload, WorkloadQuery::OffsetAtTime { time: None })?
         else {
@@ -143,40 +181,8 @@ impl Simulation {
                 .random_range(first.min(info.input_tail).0..=info.input_tail.0),
         );
         let offset = self.world.scheduler.draw_item(&[first.min(info.input_tail), random_offset]);
-        let Some(ShardResponse::Snapshot(snapshot)) =
-            self.read_workload(*workload, WorkloadQuery::SnapshotAtOrBefore { offset })?
-        else {
-            return Ok(false);
-        };
-        let guests = Guests::get_shared();
-        let load_program = |id: DeploymentId| {
-            let deployment = &deployments[id.0 as usize - 1];
-            let module = guests.get_module(guests.find_version(deployment.module_hash));
-            guests.runtime.load_program(deployment, &module.bytes).expect("the guest compiles")
-        };
-        let mut chunks = Vec::new();
-        for offset in snapshot.iter().flat_map(|snapshot| snapshot.chunk_offsets.clone()) {
-            let Some(ShardResponse::Bytes(chunk)) =
-                self.read_workload(*workload, WorkloadQuery::Chunk { offset })?
-            else {
-                return Ok(false);
-            };
-            chunks.push(chunk);
-        }
-        let instance = match &snapshot {
-            Some(snapshot) => Workload::restore(
-                &load_program(snapshot.manifest.running_deployment),
-                &snapshot.manifest,
-                &chunks,
-            ),
-            None => Workload::new(&load_program(info.initial_deployment)),
-        };
-        let mut instance = match instance {
-            Ok(instance) => instance,
-            Err(error) => {
-                fail!(Audit, "{snapshot:?} of workload {workload} does not restore: {error}")
-            }
-        };
+        let Some(mut instance) = self.restore_instance(audit, offset)? else { return Ok(false) };
+        let is_from_snapshot = instance.get_position().next_input_offset > InputOffset(0);
         while let from = instance.get_position().next_input_offset
             && from < offset
         {
@@ -191,7 +197,7 @@ impl Simulation {
                     info.boundaries.iter().filter(|boundary| boundary.input_offset == input.offset)
                 {
                     instance
-                        .migrate_to(&load_program(boundary.deployment))
+                        .migrate_to(&audit.load_program(boundary.deployment))
                         .expect("the host has memory");
                 }
                 instance.apply_input(&input, 0, &mut Vec::new()).expect("the host has memory");
@@ -210,7 +216,7 @@ impl Simulation {
             Audit,
             "a replay ends at {position:?}: {info:?}"
         );
-        self.history.restored_snapshot_count += u64::from(snapshot.is_some());
+        self.history.restored_snapshot_count += u64::from(is_from_snapshot);
         Ok(true)
     }
 }
@@ -220,4 +226,13 @@ struct Audit {
     info: WorkloadInfo,
     deployments: Vec<Deployment>,
     reference: ReferenceRun,
+}
+
+impl Audit {
+    fn load_program(&self, id: DeploymentId) -> Program {
+        let guests = Guests::get_shared();
+        let deployment = &self.deployments[id.0 as usize - 1];
+        let module = guests.get_module(guests.find_version(deployment.module_hash));
+        guests.runtime.load_program(deployment, &module.bytes).expect("the guest compiles")
+    }
 }
