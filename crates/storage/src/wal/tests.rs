@@ -317,7 +317,6 @@ fn matches_recovery(groups: &[ExpectedGroup; 3], recovery: &Recovery) -> bool {
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
         failure_persistence: None,
         ..ProptestConfig::default()
     })]

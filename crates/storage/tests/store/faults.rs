@@ -160,12 +160,7 @@ fn discards_the_jobs_of_a_dropped_store() {
 fn decodes_mutated_manifests_without_panicking() {
     let (_, replica) = create_history(LONG_HORIZON, 300, Replica::new(None));
     let manifest = replica.store.export_checkpoint().unwrap().encode_manifest();
-    let config = ProptestConfig {
-        cases: 2000,
-        rng_seed: prop::test_runner::RngSeed::Fixed(1),
-        failure_persistence: None,
-        ..Default::default()
-    };
+    let config = ProptestConfig { cases: 2000, failure_persistence: None, ..Default::default() };
     proptest!(config, |(index in 0..1200usize, mask in 1..=u8::MAX)| {
         let mut bytes = manifest.clone();
         bytes[index] ^= mask;
