@@ -28,6 +28,10 @@ const HEALTH_LIFETIME: Duration = Duration::from_secs(2);
 /// How long a peer must be healthy before it receives a leadership that the placement prefers.
 const STABILITY_AFTER_OUTAGE: Duration = Duration::from_secs(2);
 const STABILITY_AFTER_SLOW_DISK: Duration = Duration::from_secs(30);
+/// A slow period counts as an outage from this length, and as a slow disk from about the length at
+/// which a leader hands over. A busy disk has short ones all the time.
+const TRANSIENT_SLOW_DISK_TICKS: u64 = 3;
+const PERSISTENT_SLOW_DISK_TICKS: u64 = 7;
 
 /// Returns whether a disk with `latency` is slow in itself and in comparison with `other`.
 fn is_much_slower(latency: Duration, other: Duration) -> bool {
@@ -169,8 +173,10 @@ impl Peers {
             let latency = peer.health.map_or(Duration::ZERO, |(health, _)| health.write_latency);
             let is_slow = !is_silent && is_much_slower(latency, self.own_health.write_latency);
             peer.slow_disk_ticks = if is_slow { peer.slow_disk_ticks + 1 } else { 0 };
-            if peer.slow_disk_ticks >= 3 {
+            if peer.slow_disk_ticks >= PERSISTENT_SLOW_DISK_TICKS {
                 peer.stable_at = self.now + STABILITY_AFTER_SLOW_DISK;
+            } else if peer.slow_disk_ticks >= TRANSIENT_SLOW_DISK_TICKS {
+                peer.stable_at = peer.stable_at.max(self.now + STABILITY_AFTER_OUTAGE);
             }
             peer.link.is_some() || peer.needed_until >= self.tick_count
         });
