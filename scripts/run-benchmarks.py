@@ -11,10 +11,13 @@ import json
 import math
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 Report = dict[str, Any]
+# The title, the number of decimals and the accessor.
+Column = tuple[str, int, Callable[[Report], float | None]]
 
 PEAK = "--rate 250000 --agents 12"
 FLEET = "--rate 250000 --agents 100"
@@ -30,12 +33,19 @@ FAULTS = [
     "kill-log-leader",
     "freeze-agent-and-log-leader",
     "kill-third-of-agents",
-    "kill-all-agents-but-one",
     "slow-agent",
     "flapping-agent",
     "slow-log-leader-disk",
     "one-way-partition",
 ]
+POLICIES = ["lease_only", "hedging_only", "standbys_for_all", "standbys_by_cost"]
+LARGE_STATE = "--guest digest --state-size 100MB"
+POLICY_LOADS = {
+    "no-fault": FLEET,
+    "freeze": f"{FLEET} --fault freeze-agent --fault-duration 3s",
+    "large-state": f"{FLEET} --fault freeze-agent --fault-duration 3s {LARGE_STATE}",
+    "overload": "--rate 8000000 --agents 12",
+}
 CASES = {
     **{f"load/{rate}k": f"--rate {rate * 1000} --agents 12" for rate in LOAD_RATES},
     "peak/zipf": "--rate 250000 --agents 300",
@@ -56,10 +66,17 @@ CASES = {
     "size/state-1MB": f"{PEAK} --guest digest --state-size 1MB --large-workloads 1000",
     "size/state-100MB": f"{PEAK} --guest digest --state-size 100MB",
     **{f"fault/{fault}": f"{FLEET} --fault {fault}" for fault in FAULTS},
-    "fault/large-state": f"{FLEET} --fault kill-owner-and-standby --guest digest"
-    " --state-size 100MB",
-    "fault/lagging-snapshot": "--rate 250000 --agents 12 --workloads 1 --disturb-after 5500ms"
-    " --fault kill-owner-and-standby --tuning agent.min_snapshot_interval_inputs=2000000",
+    "fault/kill-all-agents-but-one": "--rate 100000 --agents 100 --fault kill-all-agents-but-one",
+    "fault/large-state": f"{FLEET} --fault kill-owner-and-standby {LARGE_STATE}",
+    "fault/lagging-snapshot": f"{PEAK} --workloads 1 --disturb-after 6100ms"
+    " --fault kill-owner-and-standby --tuning agent.min_snapshot_interval_inputs=2200000",
+    "snapshot/one-shard": f"--rate 30000 --shards 1 --agents 4 --workloads 1667 {LARGE_STATE}"
+    " --tuning agent.max_snapshot_interval_inputs=15000",
+    **{
+        f"policy/{name}/{policy}": f"{options} --tuning dispatch.takeover_policy={policy}"
+        for name, options in POLICY_LOADS.items()
+        for policy in POLICIES
+    },
     "soak/30-minutes": "--rate 250000 --agents 300 --duration 30m --audit-horizon 2m",
 }
 
@@ -83,18 +100,37 @@ def format_range(values: list[float | None], precision: int) -> str:
     return " to ".join(dict.fromkeys(bounds))
 
 
-def format_table(reports_by_case: dict[str, list[Report]]) -> str:
-    columns = [
-        ("Inputs/s", 0, lambda report: report["inputs_per_s"]),
-        ("p50 ms", 2, lambda report: report["latency_ms"]["p50"]),
-        ("p99 ms", 1, lambda report: report["latency_ms"]["p99"]),
-        ("p99.9 ms", 1, lambda report: report["latency_ms"]["p999"]),
-        ("Stall ms", 0, lambda report: report["max_stall_ms"]),
-        ("Recovery ms", 0, lambda report: report.get("disturbance", {}).get("recovery_ms")),
-        ("CPU s/million", 1, lambda report: report["cpu_s_per_million"]),
-        ("Cores", 2, lambda report: report["servers"]["cores"]),
-        ("Violations", 0, lambda report: report["violation_count"]),
-    ]
+def get_recovery_ms(report: Report) -> float:
+    """Returns infinity if the p99 was not normal again before the end of the run."""
+    recovery_ms = report["disturbance"]["recovery_ms"]
+    return math.inf if recovery_ms is None else float(recovery_ms)
+
+
+LOAD_COLUMNS: list[Column] = [
+    ("Inputs/s", 0, lambda report: report["inputs_per_s"]),
+    ("p50 ms", 2, lambda report: report["latency_ms"]["p50"]),
+    ("p99 ms", 1, lambda report: report["latency_ms"]["p99"]),
+    ("p99.9 ms", 1, lambda report: report["latency_ms"]["p999"]),
+    ("Stall ms", 0, lambda report: report["max_stall_ms"]),
+    ("CPU s/million", 1, lambda report: report["cpu_s_per_million"]),
+    ("Cores", 2, lambda report: report["servers"]["cores"]),
+    ("Memory GB", 1, lambda report: report["servers"]["peak_private_memory_bytes"] / 1e9),
+    ("Violations", 0, lambda report: report["violation_count"]),
+]
+DISTURBANCE_COLUMNS: list[Column] = [
+    ("Stall ms", 0, lambda report: report["max_stall_ms"]),
+    ("Stall afterward ms", 0, lambda report: report["disturbance"]["max_stall_after_end_ms"]),
+    ("Recovery ms", 0, get_recovery_ms),
+    ("Normal p99 ms", 1, lambda report: report["disturbance"]["normal_p99_ms"]),
+    ("Unaffected p99 ms", 1, lambda report: report["disturbance"]["unaffected_p99_ms"]),
+    ("Unaffected stall ms", 0, lambda report: report["disturbance"]["unaffected_max_stall_ms"]),
+    ("Elections", 0, lambda report: report["election_count"]),
+    ("Moves", 0, lambda report: report["move_count"]),
+    ("Hedges", 0, lambda report: report["hedge_count"]),
+]
+
+
+def format_table(reports_by_case: dict[str, list[Report]], columns: list[Column]) -> str:
     rows = [["Case", *(title for title, _, _ in columns)], ["---"] * (len(columns) + 1)]
     for name, reports in reports_by_case.items():
         cells = [format_range(list(map(get, reports)), precision) for _, precision, get in columns]
@@ -175,7 +211,12 @@ def main() -> None:
             for name, reports in reports_by_case.items():
                 reports.append(run_case(arguments.binary, name, arguments.duration))
                 print(json.dumps(reports[-1]), file=results, flush=True)
-    print(format_table(reports_by_case))
+    print(format_table(reports_by_case, LOAD_COLUMNS))
+    disturbed_cases = {
+        name: reports for name, reports in reports_by_case.items() if "disturbance" in reports[0]
+    }
+    if disturbed_cases:
+        print(f"\n{format_table(disturbed_cases, DISTURBANCE_COLUMNS)}")
 
     worst_load_reports = [
         max(reports, key=lambda report: report["latency_ms"]["p99"])
