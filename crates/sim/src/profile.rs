@@ -33,6 +33,7 @@ pub struct Profile {
     pub workload_count: usize,
     /// Set if the run is long enough for trimming.
     pub short_audit_horizon: Option<Duration>,
+    pub idempotency_key_probability: f64,
     pub client_timeout: Duration,
     pub max_operation_gap: Duration,
     pub max_network_latency: Duration,
@@ -61,6 +62,7 @@ impl Profile {
             short_audit_horizon: scheduler
                 .draw_item(&[None, None, Some(1), Some(3)])
                 .map(Duration::from_secs),
+            idempotency_key_probability: scheduler.draw_item(&[0.0, 0.05, 0.3]),
             client_timeout: Duration::from_millis(scheduler.draw_item(&[300, 2_000, 30_000])),
             max_operation_gap: Duration::from_millis(scheduler.draw_item(&[100, 200, 400])),
             max_network_latency: Duration::from_micros(scheduler.draw_item(&[100, 1_000, 10_000])),

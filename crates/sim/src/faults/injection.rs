@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use tailfold_log::write_bootstrap_marker;
 use tailfold_protocol::{NodeId, Role};
 use tailfold_storage::fs::DiskImage;
 
 use super::{FaultKind, Repair, format_paths};
-use crate::{check::Violation, simulation::Simulation, traffic::Traffic};
+use crate::{
+    check::Violation, guest::Behavior, simulation::Simulation, traffic::Traffic,
+    world::DATA_DIRECTORY,
+};
 
 impl Simulation {
     /// Draws a log node, half of the time a current leader.
@@ -75,6 +79,27 @@ impl Simulation {
         let paths = self.block_paths(&side, &nodes, kind == FaultKind::OneWayPartition);
         tracing::info!(paths = format_paths(&paths), "blocked");
         self.schedule_repair(Repair::UnblockPaths(paths));
+    }
+
+    fn inject_peer_isolation(&mut self, node: NodeId) {
+        let paths = self.block_paths(&[node], &self.world.list_nodes(Role::Log), false);
+        self.schedule_repair(Repair::UnblockPaths(paths));
+        for workload in 0..self.profile.workload_count {
+            self.append_inputs(Traffic::CLIENTS[0], workload, &[Behavior::EmitOnce]);
+        }
+    }
+
+    fn replace_disk(&mut self, kind: FaultKind, node: NodeId) {
+        let disk = self.world.get_host(node).disk.clone();
+        if let (FaultKind::OldImage, Some(images)) = (kind, self.faults.images.get(&node)) {
+            return disk.restore_image(&self.world.scheduler.draw_item(images));
+        }
+        disk.restore_image(&DiskImage::default());
+        if kind == FaultKind::OldImage {
+            // The oldest image is the directory with which the cluster was created. A full or
+            // failing disk stays empty.
+            write_bootstrap_marker(&disk, DATA_DIRECTORY.as_ref()).ok();
+        }
     }
 
     fn flip_random_bit(&mut self, node: NodeId) {
@@ -166,6 +191,7 @@ impl Simulation {
                     .push((resume_at + Duration::from_millis(300), Repair::UnblockPaths(paths)));
             }
             Isolation | Partition | OneWayPartition => self.inject_partition(kind, node),
+            PeerIsolation => self.inject_peer_isolation(node),
             ConnectionReset => {
                 self.world.network.reset_connections(&mut self.world.scheduler, node)
             }
@@ -181,10 +207,7 @@ impl Simulation {
             }
             OldImage | EmptiedDisk => {
                 self.crash_node(node, is_power_loss);
-                match self.faults.images.get(&node).filter(|_| kind == OldImage) {
-                    Some(images) => disk.restore_image(&self.world.scheduler.draw_item(images)),
-                    None => disk.restore_image(&DiskImage::default()),
-                }
+                self.replace_disk(kind, node);
             }
             BitFlip => {
                 self.flip_random_bit(node);

@@ -38,11 +38,14 @@ define_fault_kinds! {
     ClusterPowerLoss,
     GracefulRestart,
     Freeze,
-        /// Freezes a log node until its groups have other leaders. It resumes cut off from them, and
+    /// Freezes a log node until its groups have other leaders. It resumes cut off from them, and
     /// clients read from it at once.
     DeposedLeader,
     /// Cuts one node off from the other servers. Clients still reach it.
     Isolation,
+    /// Cuts a log node off from its peers only, and appends to every workload. Agents and clients
+    /// still reach it, so they can see entries that never commit.
+    PeerIsolation,
     Partition,
     OneWayPartition,
     ConnectionReset,

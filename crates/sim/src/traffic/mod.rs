@@ -174,8 +174,8 @@ impl Simulation {
             };
             // An input with an unknown outcome can be trimmed before any read sees it. With a key,
             // a retry reports its offset.
-            let has_key =
-                self.profile.short_audit_horizon.is_some() || scheduler.random.random_bool(0.3);
+            let has_key = self.profile.short_audit_horizon.is_some()
+                || scheduler.random.random_bool(self.profile.idempotency_key_probability);
             self.history.record_append(workload, input, has_key, self.get_true_time());
             ids.push(id);
         }
