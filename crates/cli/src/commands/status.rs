@@ -2,8 +2,8 @@
 
 use anyhow::ensure;
 use tailfold_gateway::status::{
-    ClusterReport, NodeState, Problem, WorkloadReport, fetch_cluster_report, fetch_workload_report,
-    list_workload_reports,
+    AgentReport, ClusterReport, NodeState, Problem, WorkloadReport, fetch_cluster_report,
+    fetch_workload_report, format_list, list_workload_reports,
 };
 use tailfold_protocol::NodeId;
 
@@ -55,7 +55,6 @@ fn format_cluster(report: &ClusterReport) -> String {
     let totals = &report.totals;
     let applications: Vec<_> = report.applications.iter().map(|app| app.name.as_str()).collect();
     let available_count = report.shards.iter().filter(|shard| shard.counts.is_some()).count();
-    let serving_count = report.agents.iter().filter(|agent| agent.leased_shard_count > 0).count();
     let mut text = format_problems(&report.problems, "The cluster is healthy.");
     text += &format_fields([
         (
@@ -67,7 +66,7 @@ fn format_cluster(report: &ClusterReport) -> String {
             },
         ),
         ("Shards", format!("{available_count} of {} available", report.shards.len())),
-        ("Agents", format!("{serving_count} of {} hold a lease", report.agents.len())),
+        ("Agents", format_agents(&report.agents)),
         ("Workloads", totals.workload_count.to_string()),
         (
             "Inputs",
@@ -111,6 +110,16 @@ fn format_cluster(report: &ClusterReport) -> String {
             &format!("\nLagging workloads:\n{}", format_workload_table(&report.lagging_workloads));
     }
     text
+}
+
+fn format_agents(agents: &[AgentReport]) -> String {
+    let unleased = agents.iter().filter(|agent| agent.leased_shard_count == 0);
+    let unleased: Vec<_> = unleased.map(|agent| agent.id).collect();
+    let summary = format!("{} of {} hold a lease", agents.len() - unleased.len(), agents.len());
+    match unleased.is_empty() {
+        true => summary,
+        false => format!("{summary}; down, drained or not recruited: {}", format_list(&unleased)),
+    }
 }
 
 fn format_workload_table(reports: &[WorkloadReport]) -> String {

@@ -189,8 +189,9 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
         replicas.filter_map(|replica| replica.unconfirmed_reason.as_ref()).collect();
     if let Some(reason) = reasons.first() {
         problems.push(Problem::new(
-            format!("{} replicas on {node} do not vote yet.", reasons.len()),
-            *reason,
+            format!("{} replicas on {node} do not vote yet: {reason}.", reasons.len()),
+            "Stop no other log node until they vote. If their shards stay stalled, follow \
+             \"Lost majority\" in docs/operations.md.",
         ));
     }
     let is_voter_of = |group| {
@@ -223,7 +224,8 @@ pub(super) fn list_replicas(
     })
 }
 
-fn format_list(items: &[impl Display]) -> String {
+/// Joins the first items with commas, and counts the rest.
+pub fn format_list(items: &[impl Display]) -> String {
     let names: Vec<_> = items.iter().take(MAX_LISTED_ITEM_COUNT).map(ToString::to_string).collect();
     match items.len() - names.len() {
         0 => names.join(", "),

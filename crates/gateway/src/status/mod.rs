@@ -9,6 +9,6 @@ pub use cluster::{
     AgentReport, ApplicationReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport,
     fetch_cluster_report, list_application_reports,
 };
-pub use diagnosis::Problem;
+pub use diagnosis::{Problem, format_list};
 pub(crate) use series::render_cluster_metrics;
 pub use workload::{WorkloadReport, fetch_workload_report, list_workload_reports};

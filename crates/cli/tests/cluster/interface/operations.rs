@@ -87,6 +87,9 @@ async fn status_explains_a_stall_without_agents() {
     assert!(
         fixture.run_command("status echo m1 --check", "").await.get_text().contains("up to date")
     );
+    let expected_text = format!("not recruited: {}\n", agents[1]);
+    let is_named = async || fixture.run_command("status", "").await.text.contains(&expected_text);
+    wait_until("the dead agent is named", is_named).await.unwrap();
 }
 
 #[tokio::test]
