@@ -10,7 +10,10 @@ use tailfold_protocol::{
     AppId, GroupId, InputOffset, Timestamp,
     records::{AppendBatch, AppendRecord},
 };
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::Instant,
+};
 
 use super::{
     checker::Findings,
@@ -50,6 +53,7 @@ struct SentBatch {
     inputs: Vec<SentInput>,
     sent_us: u64,
     request: Request,
+    permit: OwnedSemaphorePermit,
 }
 
 pub struct Appender {
@@ -58,7 +62,9 @@ pub struct Appender {
     body: AppendBatch,
     idempotency_key: String,
     base64_data: String,
-    sent_batches: mpsc::Sender<SentBatch>,
+    sent_batches: mpsc::UnboundedSender<SentBatch>,
+    /// One permit for each batch that may be unacknowledged.
+    window: Arc<Semaphore>,
 }
 
 impl Appender {
@@ -67,13 +73,13 @@ impl Appender {
         destination: Destination,
         verifier: Arc<Verifier>,
     ) -> (Self, impl Future<Output = anyhow::Result<()>>) {
-        // The task sends HTTP requests one at a time, which keeps each workload's order.
+        // HTTP requests are sent one at a time, which keeps each workload's order.
         let is_native = matches!(destination, Destination::Shard { .. });
-        let (sent_batches, receiver) =
-            mpsc::channel(if is_native { MAX_NATIVE_BATCHES } else { 1 });
+        let (sent_batches, receiver) = mpsc::unbounded_channel();
+        let window = Arc::new(Semaphore::new(if is_native { MAX_NATIVE_BATCHES } else { 1 }));
         let (inputs, body, idempotency_key, base64_data) = Default::default();
         let appender =
-            Self { destination, inputs, body, idempotency_key, base64_data, sent_batches };
+            Self { destination, inputs, body, idempotency_key, base64_data, sent_batches, window };
         (appender, receive_acknowledgements(receiver, verifier))
     }
 
@@ -119,7 +125,9 @@ impl Appender {
         sent_us: u64,
         on_accept: impl FnOnce(&[SentInput]),
     ) -> SubmitStatus {
-        let Ok(permit) = self.sent_batches.try_reserve() else { return SubmitStatus::Blocked };
+        let Ok(permit) = self.window.clone().try_acquire_owned() else {
+            return SubmitStatus::Blocked;
+        };
         let body = mem::take(&mut self.body);
         let request = match &mut self.destination {
             Destination::Shard { producer, shard, .. } => {
@@ -139,19 +147,22 @@ impl Appender {
             },
         };
         on_accept(&self.inputs);
-        permit.send(SentBatch { inputs: mem::take(&mut self.inputs), sent_us, request });
+        let batch = SentBatch { inputs: mem::take(&mut self.inputs), sent_us, request, permit };
+        // The receiver ends early only with an error, which ends the run.
+        let _ = self.sent_batches.send(batch);
         SubmitStatus::Submitted
     }
 }
 
 async fn receive_acknowledgements(
-    mut batches: mpsc::Receiver<SentBatch>,
+    mut batches: mpsc::UnboundedReceiver<SentBatch>,
     verifier: Arc<Verifier>,
 ) -> anyhow::Result<()> {
     let (mut findings, mut record, mut receipts) = (Findings::default(), Vec::new(), Vec::new());
-    while let Some(SentBatch { inputs, sent_us, request }) = batches.recv().await {
+    while let Some(SentBatch { inputs, sent_us, request, permit }) = batches.recv().await {
         let key = &verifier.workloads[inputs[0].rank as usize].key;
         complete_request(request, key, &mut receipts).await.context("an append failed")?;
+        drop(permit);
         let (receipt_count, input_count) = (receipts.len(), inputs.len());
         ensure!(
             receipt_count == input_count,
