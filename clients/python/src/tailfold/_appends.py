@@ -31,10 +31,14 @@ def encode_line(key: str, data: bytes, idempotency_key: str) -> str:
     if len(data) > MAX_RECORD_BYTES:
         message = f"the record has {len(data)} bytes, limit_bytes={MAX_RECORD_BYTES}"
         raise TailfoldError("too_large", message, "not_saved")
-    for name, text in (("key", key), ("idempotency_key", idempotency_key)):
-        if not 0 < len(text.encode()) <= MAX_KEY_BYTES:
-            message = f"{name} has {len(text.encode())} bytes, expected 1 to {MAX_KEY_BYTES}"
-            raise TailfoldError("invalid_request", message, "not_saved")
+    if not (
+        0 < len(key.encode()) <= MAX_KEY_BYTES and 0 < len(idempotency_key.encode()) <= MAX_KEY_BYTES
+    ):
+        message = (
+            f"key has {len(key.encode())} bytes and idempotency_key has "
+            f"{len(idempotency_key.encode())}, expected 1 to {MAX_KEY_BYTES} each"
+        )
+        raise TailfoldError("invalid_request", message, "not_saved")
     return (
         f'{{"key":{encode_basestring_ascii(key)},'
         f'"idempotency_key":{encode_basestring_ascii(idempotency_key)},'
