@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailfold_protocol::{
-    ConnectionId, GroupId, MonotonicTime,
+    ConnectionId, GroupId, MonotonicTime, Timestamp,
     agent::{AgentMessage, Notice, Report},
     machine::{Network, Target},
     message::Message,
@@ -17,6 +17,8 @@ pub struct Port {
     pub main: ConnectionId,
     /// Carries large transfers, so that inputs and steps never wait behind them.
     pub bulk: Option<ConnectionId>,
+    /// Inputs from `main` with a later timestamp may never commit.
+    pub committed_time: Timestamp,
     pub report: Report,
     /// Whether the leader expects a report even if it has no steps and no notices.
     pub is_report_due: bool,
@@ -33,6 +35,7 @@ impl Port {
             shard,
             main,
             bulk: None,
+            committed_time: Timestamp::default(),
             report,
             is_report_due: true,
             scratch,

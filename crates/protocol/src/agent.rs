@@ -1,18 +1,23 @@
 //! Messages between a shard's leader and its agents.
 //!
-//! The leader opens one connection to each agent of the shard and pushes committed inputs. A push
+//! The leader opens one connection to each agent of the shard and pushes inputs. A push
 //! is only an optimization: the leader skips inputs for a slow agent, an agent discards inputs
 //! that it cannot buffer, and the agent reads any gap from the shard's store. Large transfers use
 //! a second connection, which the agent opens.
 //!
-//! Nothing in this module is part of a step's condition, so a lost or stale assignment affects
-//! availability, never output content.
+//! An input can arrive before it is committed. Steps that depend on it go to the same leader, whose
+//! log puts them after it. When the connection ends, the agent must discard everything that depends
+//! on an input which it does not know to be committed.
+//!
+//! Assignments are not part of a step's condition, so a lost or stale one affects availability,
+//! never output content.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AppId, DeploymentId, Error, InputOffset, LaneId, NodeId, Term, WorkloadIndex, define_batch,
+    AppId, DeploymentId, Error, InputOffset, LaneId, NodeId, Term, Timestamp, WorkloadIndex,
+    define_batch,
     deployment::{Boundary, Deployment},
     records::{InputBatch, InputRecord},
     step::{Position, SnapshotPart, SnapshotRecord, StepBatch, StepVerdict},
@@ -50,7 +55,7 @@ pub enum AgentMessage {
 /// One event that a leader pushes to an agent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedItem<'a> {
-    /// A committed input of an assigned workload.
+    /// A proposed or committed input of an assigned workload.
     Input {
         workload: WorkloadIndex,
         #[serde(borrow)]
@@ -84,6 +89,8 @@ pub enum FeedItem<'a> {
     ChunkStored {
         size_bytes: u32,
     },
+    /// Every input on this connection that is stamped at or before this time is committed.
+    CommittedThrough(Timestamp),
 }
 
 define_batch!(FeedBatch of FeedItem);
@@ -108,6 +115,7 @@ pub struct Assignment {
     pub boundaries: Vec<Boundary>,
     /// The committed position.
     pub position: Position,
+    /// Includes the inputs that were sent before their commit.
     pub input_tail: InputOffset,
 }
 

@@ -112,6 +112,10 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slots.find_slot(workload).into_iter().for_each(|slot| slot.release(scope));
             return;
         }
+        FeedItem::CommittedThrough(time) => {
+            scope.port.committed_time = time;
+            return;
+        }
         FeedItem::ChunkStored { size_bytes } => {
             scope.uploader.record_stored_chunk(scope.now, size_bytes as usize);
             return;

@@ -66,7 +66,7 @@ impl Shard {
         (Scope { now, host, network, port, fetcher, uploader, usage, catalog }, slots, queues)
     }
 
-    /// Closes the connections and ends every assignment. The instances remain.
+    /// Closes the connections and ends every assignment.
     pub fn detach_leader(&mut self, environment: &mut Environment<'_>) {
         if std::mem::take(&mut self.has_leader) {
             let (mut scope, slots, _) = self.enter_scope(environment);
@@ -74,10 +74,7 @@ impl Shard {
             scope.port.close_bulk(scope.now, scope.network);
             scope.fetcher.reset_requests(None);
             scope.uploader.restart_uploads();
-            slots
-                .iter_mut()
-                .filter(|slot| slot.duty.is_some())
-                .for_each(|slot| slot.release(&mut scope));
+            slots.iter_mut().for_each(|slot| slot.detach_leader(&mut scope));
         }
     }
 

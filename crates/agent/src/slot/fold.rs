@@ -33,6 +33,7 @@ impl Slot {
     #[inline]
     pub fn handle_input(&mut self, scope: &mut Scope<'_>, input: &InputRecord<'_>) -> bool {
         (self.input_tail, self.used_at) = (self.input_tail.max(input.offset + 1), scope.now);
+        self.last_input_time = input.timestamp;
         let is_owner = self.is_owner();
         if let Instance::Present(replica) = &mut self.instance
             && is_owner

@@ -9,6 +9,7 @@
 //! - The journal is trimmed to a position of another agent only after the two were compared.
 //! - An instance is discarded when its position differs from the committed one at the same
 //!   offset. A refusal alone never discards it.
+//! - Nothing that depends on an uncommitted input outlives the connection that delivered it.
 
 mod fold;
 mod restore;
@@ -17,7 +18,7 @@ mod snapshot;
 use std::{fmt::Display, time::Duration};
 
 use tailfold_protocol::{
-    AppId, DeploymentId, Digest, InputOffset, MonotonicTime, WorkloadIndex,
+    AppId, DeploymentId, Digest, InputOffset, MonotonicTime, Timestamp, WorkloadIndex,
     agent::{Assignment, Duty, Notice},
     deployment::Boundary,
     step::{Position, StepVerdict},
@@ -75,6 +76,8 @@ pub struct Slot {
     instance: Instance,
     inputs: InputQueue,
     input_tail: InputOffset,
+    /// The timestamp of the last input from the current leader.
+    last_input_time: Timestamp,
     committed_offset: InputOffset,
     /// The end of the last step sent.
     sent_offset: InputOffset,
@@ -111,6 +114,7 @@ impl Slot {
             instance: Instance::Absent,
             inputs: InputQueue::default(),
             input_tail: InputOffset(0),
+            last_input_time: Timestamp::default(),
             committed_offset: InputOffset(0),
             sent_offset: InputOffset(0),
             is_awaiting_verdicts: false,
@@ -156,6 +160,20 @@ impl Slot {
     pub fn release(&mut self, scope: &mut Scope<'_>) {
         (self.duty, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
         self.account_bytes(scope);
+    }
+
+    /// Ends the assignment. The next leader can save other inputs at the offsets of uncommitted
+    /// ones, so an instance that may have folded one is discarded.
+    pub fn detach_leader(&mut self, scope: &mut Scope<'_>) {
+        if std::mem::take(&mut self.last_input_time) > scope.port.committed_time {
+            if self.get_needed_offset().is_some_and(|offset| offset > self.committed_offset) {
+                self.discard_instance(scope);
+            }
+            self.input_tail = self.committed_offset;
+            self.release(scope);
+        } else if self.duty.is_some() {
+            self.release(scope);
+        }
     }
 
     /// Returns whether the slot has more to do than trimming its journal.

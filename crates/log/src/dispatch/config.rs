@@ -39,6 +39,8 @@ impl TakeoverPolicy {
 #[serde(default, deny_unknown_fields)]
 pub struct DispatchConfig {
     pub takeover_policy: TakeoverPolicy,
+    /// Whether agents receive inputs while those commit. See journal/early-dispatch.md.
+    pub early_dispatch: bool,
     /// The time for which an agent may leave inputs unanswered before its successors get them.
     pub hedge_timeout_ms: u64,
     /// The time without a report after which an agent loses its lease.
@@ -56,6 +58,7 @@ impl Default for DispatchConfig {
     fn default() -> Self {
         Self {
             takeover_policy: TakeoverPolicy::default(),
+            early_dispatch: true,
             hedge_timeout_ms: 100,
             lease_timeout_ms: 2000,
             min_agents_per_shard: 3,

@@ -11,7 +11,7 @@ use tailfold_storage::{GroupStore, Query, ReadResult};
 
 use crate::{
     service::Context,
-    shard::{store_reader::StoreReader, workload::Workload},
+    shard::{state::ShardState, store_reader::StoreReader, workload::Workload},
 };
 
 /// The chunks of a larger snapshot are read on the agent's bulk connection.
@@ -41,6 +41,8 @@ struct PendingRead {
 #[derive(Default)]
 pub(super) struct HistoryReader {
     reader: StoreReader<PendingRead>,
+    /// Requests that start at an input which was sent before its commit and is not yet applied.
+    early_requests: Vec<HistoryRequest>,
 }
 
 impl HistoryReader {
@@ -55,9 +57,12 @@ impl HistoryReader {
             let error = Error::NotFound(format!("workload {}", request.workload));
             return send_history(context, &request, Err(error));
         };
-        if self.reader.get_running_count() >= MAX_PENDING_READS {
+        if self.reader.get_running_count() + self.early_requests.len() >= MAX_PENDING_READS {
             let error = Error::Overloaded(format!("{MAX_PENDING_READS} history reads are pending"));
             return send_history(context, &request, Err(error));
+        }
+        if request.from.is_some_and(|from| (workload.input_tail..request.end).contains(&from)) {
+            return self.early_requests.push(request);
         }
         let snapshots = &workload.snapshots;
         let needs_snapshot = match request.from {
@@ -80,7 +85,15 @@ impl HistoryReader {
         self.continue_read(context, store, read);
     }
 
-    pub fn collect_reads(&mut self, context: &mut Context<'_>, store: &GroupStore) {
+    pub fn collect_reads(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+    ) {
+        for request in std::mem::take(&mut self.early_requests) {
+            self.start_read(context, store, state.get_workload(request.workload), request);
+        }
         while let Some((mut read, result)) = self.reader.take_result() {
             match result.and_then(|result| read.record_result(result)) {
                 Ok(()) => self.continue_read(context, store, read),

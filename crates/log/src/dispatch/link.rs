@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tailfold_protocol::{
-    AppId, ConnectionId, MonotonicTime, NodeId, Term, WorkloadIndex,
+    AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
     agent::{AgentMessage, FeedBatch, FeedItem, Load},
     deployment::Deployment,
     message::Message,
@@ -156,7 +156,8 @@ impl Channel {
         }
     }
 
-    pub fn flush_outbox(&mut self, context: &mut Context<'_>) {
+    pub fn flush_outbox(&mut self, context: &mut Context<'_>, committed_time: Timestamp) {
+        self.outbox.push(&FeedItem::CommittedThrough(committed_time));
         self.sent_bytes += self.outbox.get_size_bytes() as u64;
         if std::mem::take(&mut self.urgency) == Urgency::NeedsAnswer {
             self.unanswered.push_back((self.sent_bytes, context.now.monotonic));

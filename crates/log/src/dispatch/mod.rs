@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub use config::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::{
-    ConnectionId, MonotonicTime, NodeId, Term, WorkloadIndex,
+    ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
     agent::{AgentMessage, FeedItem, Notice, Placement, Report},
     limits::MAX_CHUNK_BYTES,
     records::InputRecord,
@@ -100,6 +100,8 @@ pub struct Dispatcher {
     /// The first check at which inputs waited and no agent responded.
     outage_since: Option<MonotonicTime>,
     deployment_count: usize,
+    /// The shard time at the last poll.
+    committed_time: Timestamp,
     admission: Admission,
 }
 
@@ -127,6 +129,7 @@ impl Dispatcher {
             next_check_at: now,
             outage_since: None,
             deployment_count: 0,
+            committed_time: state.time,
             admission: Admission::Open,
         }
     }
@@ -151,6 +154,7 @@ impl Dispatcher {
                 }
             }
             AgentMessage::HistoryRequest { workload, from, end, limit_bytes } => {
+                let end = end.min(self.router.get_input_tail(shard.state, workload));
                 let request = HistoryRequest { connection, workload, from, end, limit_bytes };
                 let workload = shard.state.get_workload(workload);
                 self.history_reader.start_read(context, shard.store, workload, request);
@@ -235,7 +239,8 @@ impl Dispatcher {
         shard: ShardAccess<'_>,
     ) -> Option<MonotonicTime> {
         let state = shard.state;
-        self.history_reader.collect_reads(context, shard.store);
+        self.committed_time = state.time;
+        self.history_reader.collect_reads(context, state, shard.store);
         let is_new_map = self.recruiter.apply_cluster_map(context, &mut self.router.roster);
         let deployment_count = state.deployments.iter().map(Vec::len).sum();
         let is_deployed =
@@ -263,7 +268,7 @@ impl Dispatcher {
             let channel = &mut link.channel;
             match channel.schedule_flush(now) {
                 Some(flush_at) if flush_at <= now => {
-                    channel.flush_outbox(context);
+                    channel.flush_outbox(context, self.committed_time);
                     has_flushed = true;
                 }
                 flush_at => deadline = select_earliest(deadline, flush_at),
@@ -292,6 +297,21 @@ impl Dispatcher {
     /// Returns how many appends the agents can take. No limit applies while none holds a lease.
     pub fn get_admission(&self) -> Admission {
         self.admission
+    }
+
+    pub fn is_early_dispatch_enabled(&self) -> bool {
+        self.router.roster.config.early_dispatch
+    }
+
+    /// Handles an input that is saved exactly as given if its proposed entry commits.
+    #[inline]
+    pub fn handle_proposed_input(
+        &mut self,
+        index: WorkloadIndex,
+        workload: &Workload,
+        input: &InputRecord<'_>,
+    ) {
+        self.router.route_proposed_input(index, workload, input);
     }
 
     /// Returns the workload's owner and standby.
@@ -329,6 +349,8 @@ impl Dispatcher {
     /// Closes the connections when the leadership ends.
     pub fn close(mut self, context: &mut Context<'_>) {
         for link in &mut self.router.roster.links {
+            // The agent keeps the instances whose inputs it knows to be committed.
+            link.channel.flush_outbox(context, self.committed_time);
             link.disconnect(context);
         }
     }

@@ -6,7 +6,7 @@
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
-    WorkloadIndex,
+    InputOffset, WorkloadIndex,
     agent::{Assignment, Duty, FeedItem},
 };
 
@@ -34,6 +34,9 @@ pub(super) struct Feed {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Route {
     pub feeds: ArrayVec<Feed, MAX_FEEDS>,
+    /// The offset after the last input that this leader routed. Inputs that are sent before their
+    /// commit put it above the workload's input tail.
+    pub routed_tail: InputOffset,
     /// The roster epoch that `feeds` reflects.
     pub epoch: u32,
     /// The number of boundaries in the latest assignments.
@@ -77,6 +80,7 @@ impl Feed {
         roster: &mut Roster,
         index: WorkloadIndex,
         workload: &Workload,
+        routed_tail: InputOffset,
     ) {
         let assignment = Assignment {
             workload: index,
@@ -85,7 +89,7 @@ impl Feed {
             initial_deployment: workload.initial_deployment,
             boundaries: workload.boundaries.clone(),
             position: workload.position,
-            input_tail: workload.input_tail,
+            input_tail: workload.input_tail.max(routed_tail),
         };
         self.push_item(
             roster,
@@ -117,16 +121,17 @@ impl Route {
             }
             is_planned
         });
+        let routed_tail = self.routed_tail;
         for (link, duty) in plan {
             match self.find_feed(link) {
                 Some(feed) if feed.duty == duty => {}
                 Some(feed) => {
                     feed.duty = duty;
-                    feed.push_assignment(roster, index, workload);
+                    feed.push_assignment(roster, index, workload, routed_tail);
                 }
                 None => {
                     let mut feed = Feed { link, duty, is_ready: false, is_stale: false };
-                    feed.push_assignment(roster, index, workload);
+                    feed.push_assignment(roster, index, workload, routed_tail);
                     self.feeds.push(feed);
                 }
             }

@@ -62,16 +62,41 @@ impl Router {
             self.routes.resize_with(index.0 as usize + 1, Route::default);
         }
         self.record_backlog(index, workload, input.offset == workload.position.next_input_offset);
+        self.push_input(index, workload, input);
+    }
+
+    /// Sends an input whose entry is not yet committed. An agent discards the instance if the
+    /// leadership ends before that commit, so a workload that is slow to restore waits for it.
+    #[inline]
+    pub fn route_proposed_input(
+        &mut self,
+        index: WorkloadIndex,
+        workload: &Workload,
+        input: &InputRecord<'_>,
+    ) {
+        let route = &self.routes[index.0 as usize];
+        if !route.is_slow_to_restore && input.offset == route.routed_tail.max(workload.input_tail) {
+            self.push_input(index, workload, input);
+        }
+    }
+
+    /// Updates the workload's assignments, and sends `input` unless it was sent before its commit.
+    #[inline]
+    fn push_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
         let route = &mut self.routes[index.0 as usize];
         if route.boundary_count as usize != workload.boundaries.len() {
             route.boundary_count = workload.boundaries.len() as u32;
             for feed in &mut route.feeds {
-                feed.push_assignment(&mut self.roster, index, workload);
+                feed.push_assignment(&mut self.roster, index, workload, route.routed_tail);
             }
         }
         if route.epoch != self.roster.epoch {
             route.reconcile(&mut self.roster, index, workload);
         }
+        if input.offset < route.routed_tail {
+            return;
+        }
+        route.routed_tail = input.offset + 1;
         let item = FeedItem::Input { workload: index, input: *input };
         for feed in &mut route.feeds {
             feed.push_item(&mut self.roster, index, &item, Urgency::NeedsAnswer);
@@ -147,6 +172,13 @@ impl Router {
         }
     }
 
+    /// Returns a workload's input tail, including the inputs that were sent before their commit.
+    pub fn get_input_tail(&self, state: &ShardState, index: WorkloadIndex) -> InputOffset {
+        let routed_tail = self.routes.get(index.0 as usize).map(|route| route.routed_tail);
+        let applied_tail = state.get_workload(index).map(|workload| workload.input_tail);
+        routed_tail.max(applied_tail).unwrap_or_default()
+    }
+
     /// Applies `update` to a workload's route, and reconciles the route if it has assignments.
     pub fn update_route(
         &mut self,
@@ -169,9 +201,12 @@ impl Router {
             && channel.get_unacknowledged_bytes() <= limit_bytes
             && let Some(index) = channel.stale_workloads.pop_front()
         {
-            if let Some(feed) = self.routes[index.0 as usize].find_feed(link) {
+            let route = &mut self.routes[index.0 as usize];
+            let routed_tail = route.routed_tail;
+            if let Some(feed) = route.find_feed(link) {
                 feed.is_stale = false;
-                feed.push_assignment(&mut self.roster, index, &state.workloads[index.0 as usize]);
+                let workload = &state.workloads[index.0 as usize];
+                feed.push_assignment(&mut self.roster, index, workload, routed_tail);
             }
         }
     }
@@ -222,7 +257,7 @@ impl Router {
                 self.backlog_count -= u64::from(route.backlog_count);
                 for feed in &mut route.feeds {
                     feed.is_ready = false;
-                    feed.push_assignment(roster, index, workload);
+                    feed.push_assignment(roster, index, workload, route.routed_tail);
                 }
                 route.reconcile(roster, index, workload);
             }

@@ -114,10 +114,8 @@ impl ShardState {
         Ok(())
     }
 
-    /// Time increases strictly, so one entry after time T makes the set of inputs stamped at or
-    /// before T final, also while the clocks are behind the shard time.
     fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
-        self.time = proposed.max(Timestamp(self.time.0 + 1));
+        self.time = compute_entry_time(self.time, proposed);
         let horizon_start = self.time.saturating_sub(self.retention.audit_horizon);
         self.horizon_start = self.horizon_start.max(horizon_start);
         let key_expiry = self.time.saturating_sub(self.retention.idempotency_key_lifetime);
@@ -288,6 +286,12 @@ impl ShardState {
             }
         }
     }
+}
+
+/// Time increases strictly, so one entry after time T makes the set of inputs stamped at or before
+/// T final, also while the clocks are behind the shard time.
+pub(super) fn compute_entry_time(previous: Timestamp, proposed: Timestamp) -> Timestamp {
+    proposed.max(Timestamp(previous.0 + 1))
 }
 
 /// Scopes `key` to its workload. The hash is cryptographic, so that no producer can construct a

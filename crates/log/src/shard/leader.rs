@@ -142,6 +142,7 @@ impl Leader {
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;
         self.proposals.record_applied_entry();
+        self.proposals.forecast.record_applied_entry(state.time);
         self.last_entry_at = context.now.monotonic;
         if state.workloads.len() > workload_count {
             self.reads.notify_waiting(context.now.monotonic, None);
@@ -186,9 +187,18 @@ impl Leader {
             self.subscriptions.poll(context, state, store),
             self.configuration.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
-            self.proposals.propose_entries(context, admission),
+            self.proposals.propose_entries(context, state, admission),
+            self.dispatch_proposed_inputs(state).then_some(now),
         ];
         deadlines.into_iter().fold(dispatch_deadline, select_earliest)
+    }
+
+    /// Returns whether there were any. The next poll sends them, after the followers have their entry.
+    fn dispatch_proposed_inputs(&mut self, state: &ShardState) -> bool {
+        self.dispatcher.is_early_dispatch_enabled()
+            && self.proposals.forecast.visit_new_inputs(state, |index, workload, input| {
+                self.dispatcher.handle_proposed_input(index, workload, input);
+            })
     }
 
     fn advance_idle_time(
@@ -250,6 +260,7 @@ struct LeaderObserver<'a, 'b> {
 impl ApplyObserver for LeaderObserver<'_, '_> {
     #[inline]
     fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+        self.leader.proposals.forecast.record_applied_input(index, input);
         self.leader.latency.record_input(index, input);
         self.leader.dispatcher.handle_input(index, workload, input);
     }

@@ -7,6 +7,7 @@ mod answers;
 pub mod apply;
 pub mod command;
 mod configuration;
+mod forecast;
 mod latency;
 mod leader;
 mod producers;

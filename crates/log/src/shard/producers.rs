@@ -38,6 +38,21 @@ struct ProducerSession {
     last_active_at: Timestamp,
 }
 
+impl ProducerSession {
+    fn get_next_sequence(&self) -> u64 {
+        self.first_sequence + self.results.len() as u64
+    }
+
+    fn is_active(&self, time: Timestamp) -> bool {
+        self.last_active_at > time.saturating_sub(IDLE_TIMEOUT)
+    }
+}
+
+fn has_valid_window(append: &Append) -> bool {
+    let unacknowledged_count = append.sequence.checked_sub(append.first_unacknowledged_sequence);
+    unacknowledged_count.is_some_and(|count| count <= MAX_UNACKNOWLEDGED_BATCHES as u64)
+}
+
 impl Producers {
     pub fn open_session(&mut self, time: Timestamp) -> ProducerId {
         if self.sessions.len() >= MAX_SESSION_COUNT {
@@ -54,8 +69,7 @@ impl Producers {
     pub fn expire_sessions(&mut self, time: Timestamp) {
         if time >= self.next_expiry_at {
             self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
-            let idle_since = time.saturating_sub(IDLE_TIMEOUT);
-            self.sessions.retain(|_, session| session.last_active_at > idle_since);
+            self.sessions.retain(|_, session| session.is_active(time));
         }
     }
 
@@ -63,13 +77,12 @@ impl Producers {
     pub fn check_sequence(&self, append: &Append) -> Result<Option<&AppendResult>, Error> {
         let session = self.sessions.get(&append.producer).ok_or(Error::ProducerExpired)?;
         let sequence = append.sequence;
-        let expected = session.first_sequence + session.results.len() as u64;
+        let expected = session.get_next_sequence();
         if sequence > expected {
             return Err(Error::SequenceGap { expected, actual: sequence });
         }
         if sequence == expected {
-            let unacknowledged_count = sequence.checked_sub(append.first_unacknowledged_sequence);
-            if unacknowledged_count.is_none_or(|count| count > MAX_UNACKNOWLEDGED_BATCHES as u64) {
+            if !has_valid_window(append) {
                 return Err(Error::InvalidRequest(format!(
                     "sequence={sequence} must be 0 to {MAX_UNACKNOWLEDGED_BATCHES} above \
                      first_unacknowledged_sequence={}",
@@ -83,6 +96,21 @@ impl Producers {
             Some((checksum, result)) if *checksum == xxh3_64(&append.records.0) => Ok(Some(result)),
             _ => Err(Error::SequenceReused { sequence }),
         }
+    }
+
+    /// Returns whether `append` is certain to be the next batch at `time`, if no session opens
+    /// before it. `next_sequence` follows the producer's unapplied batches, if it has any.
+    pub fn will_accept(
+        &self,
+        append: &Append,
+        next_sequence: Option<u64>,
+        time: Timestamp,
+    ) -> bool {
+        self.sessions.get(&append.producer).is_some_and(|session| {
+            append.sequence == next_sequence.unwrap_or(session.get_next_sequence())
+                && session.is_active(time)
+                && has_valid_window(append)
+        })
     }
 
     /// Records the result of a batch for which [`Self::check_sequence`] returned `None`.

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailfold_protocol::{Error, MonotonicTime, Timestamp, codec::encode_into, step::SnapshotPart};
 
-use super::{command::Command, reads::PendingRead};
+use super::{command::Command, forecast::Forecast, reads::PendingRead, state::ShardState};
 use crate::{request::Requester, service::Context};
 
 /// Each queue contributes up to its budget to an entry, plus one command.
@@ -74,7 +74,7 @@ impl CommandQueue {
         &mut self,
         entry: &mut Vec<u8>,
         budget_bytes: usize,
-        waiters: &mut VecDeque<Waiter>,
+        record_command: &mut impl FnMut(Command, Option<Waiter>),
     ) {
         let limit_bytes = entry.len() + budget_bytes;
         entry.reserve(self.size_bytes.min(budget_bytes));
@@ -83,7 +83,7 @@ impl CommandQueue {
         {
             self.size_bytes -= estimate_size_bytes(&command);
             encode_into(&command, entry);
-            waiters.extend(waiter);
+            record_command(command, waiter);
         }
     }
 }
@@ -95,6 +95,7 @@ pub struct Proposals {
     appends: CommandQueue,
     snapshots: CommandQueue,
     proposed_waiters: VecDeque<Waiter>,
+    pub(super) forecast: Forecast,
     unapplied_entry_sizes: VecDeque<usize>,
     /// The next multiple of the proposal interval.
     due_at: MonotonicTime,
@@ -148,6 +149,7 @@ impl Proposals {
     pub(super) fn propose_entries(
         &mut self,
         context: &mut Context<'_>,
+        state: &ShardState,
         admission: Admission,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
@@ -177,6 +179,7 @@ impl Proposals {
             let Some(time) = time.filter(|_| context.consensus.can_propose()) else {
                 return Some(now + RETRY_INTERVAL);
             };
+            self.forecast.begin_entry(state, time);
             let entry = self.build_entry(time, append_budget_bytes);
             self.unapplied_entry_sizes.push_back(entry.len());
             context.consensus.propose_entry(entry.into());
@@ -189,12 +192,16 @@ impl Proposals {
 
     fn build_entry(&mut self, time: Timestamp, append_budget_bytes: usize) -> Vec<u8> {
         let mut entry = Vec::new();
-        let waiters = &mut self.proposed_waiters;
+        let record_command = &mut |command, waiter| {
+            self.proposed_waiters.extend(waiter);
+            self.forecast.push_command(command);
+        };
         encode_into(&time, &mut entry);
-        self.steps.drain_into(&mut entry, STEP_BUDGET_BYTES, waiters);
-        self.appends.drain_into(&mut entry, append_budget_bytes, waiters);
+        self.steps.drain_into(&mut entry, STEP_BUDGET_BYTES, record_command);
+
+        self.appends.drain_into(&mut entry, append_budget_bytes, record_command);
         if self.steps.commands.is_empty() {
-            self.snapshots.drain_into(&mut entry, SNAPSHOT_BUDGET_BYTES, waiters);
+            self.snapshots.drain_into(&mut entry, SNAPSHOT_BUDGET_BYTES, record_command);
         }
         entry
     }

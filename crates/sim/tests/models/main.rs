@@ -1,5 +1,6 @@
 //! Exhaustive model checks. Each model has broken variants that the checker must refute.
 
+mod early_dispatch;
 mod fencing;
 mod restart;
 
@@ -16,6 +17,7 @@ trait CheckableModel:
 {
 }
 
+impl CheckableModel for early_dispatch::EarlyDispatchModel {}
 impl CheckableModel for fencing::FencingModel {}
 impl CheckableModel for restart::RestartModel {}
 
