@@ -75,10 +75,6 @@ impl NodeProcess {
         let log_path = self.get_log_path();
         let log = File::options().create(true).append(true).open(&log_path);
         let mut command = Command::new(binary);
-        if self.config.id.role == tailfold_protocol::Role::Agent {
-            // Huge pages cost each process about 7 MB, and a local cluster can have 1,000 agents.
-            command.env("MIMALLOC_ALLOW_THP", "0");
-        }
         command.args(&self.build_argv(binary)[1..]).envs(environment).process_group(0);
         command.stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(log.map_err(map_file_error("open", &log_path))?);
