@@ -3,7 +3,7 @@
 //! A timeout has two stages, and the second starts when the leader notices the end of the first.
 //! A leader that was itself paused or busy therefore reads its sockets before it blames an agent.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use tailfold_protocol::MonotonicTime;
 
@@ -18,8 +18,10 @@ use crate::service::Context;
 /// The hedge budget holds this many hedges and regains one per interval.
 const HEDGE_BURST_COUNT: u32 = 4;
 const HEDGE_REFILL_INTERVAL: Duration = Duration::from_secs(2);
-/// Multiplies the hedge timeout while the budget is spent.
-const OVER_BUDGET_TIMEOUT_FACTOR: u32 = 5;
+/// Multiplies the hedge timeout while the budget is spent or the shard is overloaded.
+const OVERLOAD_TIMEOUT_FACTOR: u32 = 5;
+/// An overload begins after this long with recurring backpressure, and ends after as long without.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 /// An agent is slow if its mean answer time exceeds the minimum, and that of the fastest agent by
 /// the factor, in this many consecutive ticks.
 const SLOW_TICK_COUNT: u32 = 8;
@@ -30,6 +32,8 @@ const SLOW_ANSWER_FACTOR: u32 = 5;
 pub(super) struct FailureDetector {
     /// The time at which the hedge budget is full again.
     budget_full_at: MonotonicTime,
+    /// The latest period in which appends had to wait.
+    overload_interval: Range<MonotonicTime>,
 }
 
 /// Returns the length of a timeout's second stage.
@@ -38,6 +42,13 @@ pub(super) fn get_confirmation_delay(config: &DispatchConfig) -> Duration {
 }
 
 impl FailureDetector {
+    pub fn record_backpressure(&mut self, now: MonotonicTime) {
+        if self.overload_interval.end <= now {
+            self.overload_interval.start = now + OVERLOAD_DELAY;
+        }
+        self.overload_interval.end = now + OVERLOAD_DELAY;
+    }
+
     /// Suspects agents that leave inputs unanswered, and disconnects those whose lease expired.
     pub fn detect_silent_agents(&mut self, context: &mut Context<'_>, roster: &mut Roster) {
         let (now, config) = (context.now.monotonic, &roster.config);
@@ -88,7 +99,6 @@ impl FailureDetector {
         Some(MonotonicTime(end.0.saturating_sub(delay.as_micros() as u64)))
     }
 
-    /// Frequent suspicions indicate overload, which hedging amplifies, so they raise the timeout.
     fn get_hedge_time(
         &self,
         now: MonotonicTime,
@@ -97,13 +107,16 @@ impl FailureDetector {
     ) -> Option<MonotonicTime> {
         let can_hedge = config.takeover_policy.is_hedging() && !link.health.is_suspected;
         let since = link.channel.get_unanswered_since().filter(|_| can_hedge)?;
+        Some(since + config.get_hedge_timeout() * self.get_timeout_factor(now, since))
+    }
+
+    /// Hedging amplifies overload, so backpressure and frequent suspicions raise the timeout.
+    fn get_timeout_factor(&self, now: MonotonicTime, unanswered_since: MonotonicTime) -> u32 {
         let spent = self.budget_full_at.duration_since(now);
         let has_budget = spent <= HEDGE_REFILL_INTERVAL * (HEDGE_BURST_COUNT - 1);
-        Some(
-            since
-                + config.get_hedge_timeout()
-                    * if has_budget { 1 } else { OVER_BUDGET_TIMEOUT_FACTOR },
-        )
+        // Backpressure that began after `unanswered_since` can result from the agent's failure.
+        let is_overloaded = !has_budget || self.overload_interval.contains(&unanswered_since);
+        if is_overloaded { OVERLOAD_TIMEOUT_FACTOR } else { 1 }
     }
 }
 
@@ -135,5 +148,24 @@ pub(super) fn detect_slow_agents(now: MonotonicTime, roster: &mut Roster) {
             link.health.record_slowness(now);
             roster.counters.record_move("slow");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lasting_backpressure_raises_the_hedge_timeout() {
+        let to_time = |time_ms: u64| MonotonicTime(time_ms * 1000);
+        let get_factor = |detector: &FailureDetector, time_ms| {
+            detector.get_timeout_factor(to_time(time_ms), to_time(time_ms))
+        };
+        let mut detector = FailureDetector::default();
+        for (time_ms, expected_factor) in [(5000, 1), (7000, 1), (7600, 1), (8200, 5)] {
+            detector.record_backpressure(to_time(time_ms));
+            assert_eq!(get_factor(&detector, time_ms + 100), expected_factor, "time_ms={time_ms}");
+        }
+        assert_eq!(get_factor(&detector, 9300), 1);
     }
 }

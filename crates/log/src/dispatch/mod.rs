@@ -314,6 +314,11 @@ impl Dispatcher {
         self.router.route_proposed_input(index, workload, input);
     }
 
+    /// Records that appends wait for the agents, the store or consensus.
+    pub fn record_backpressure(&mut self, now: MonotonicTime) {
+        self.detector.record_backpressure(now);
+    }
+
     /// Returns the workload's owner and standby.
     pub fn get_assignment(&self, workload: WorkloadIndex) -> (Option<NodeId>, Option<NodeId>) {
         let roster = &self.router.roster;

@@ -190,6 +190,9 @@ impl Leader {
             self.proposals.propose_entries(context, state, admission),
             self.dispatch_proposed_inputs(state).then_some(now),
         ];
+        if admission != Admission::Open || self.proposals.has_append_backlog() {
+            self.dispatcher.record_backpressure(now);
+        }
         deadlines.into_iter().fold(dispatch_deadline, select_earliest)
     }
 

@@ -186,6 +186,11 @@ impl Proposals {
         }
     }
 
+    /// Returns whether more appends are queued than fit in one entry.
+    pub(super) fn has_append_backlog(&self) -> bool {
+        self.appends.size_bytes > APPEND_BUDGET_BYTES
+    }
+
     fn has_unapplied_append(&self) -> bool {
         self.proposed_waiters.iter().any(|waiter| matches!(waiter, Waiter::Request(_)))
     }
