@@ -27,3 +27,27 @@ With faults at purely random times, 200 seeds caught neither the early acknowled
 
 Ignoring only `output_tail`, or only `next_input_offset`, failed no seed. `chain_hash` covers every input and output, so
 equal hashes imply equal offsets. The patches above therefore remove the hash too.
+
+## Early dispatch
+
+A shard does not check which inputs a step consumed, so an agent that keeps anything from an uncommitted input commits
+wrong outputs. The first of these bugs was caught by only 2 of 1,000 seeds, because an idempotency key stops the
+forecast. A third of the seeds with a long horizon now use no keys, and one fault cuts a leader off from its peers and
+then appends.
+
+| Bug in `Slot::detach_leader` | Failed seeds of 1,000 | Checks that failed | Also caught by |
+|---|---|---|---|
+| Keep the instance | 12 | `Outputs` 7, `Liveness` 5 | `leader_is_partitioned_from_peers_but_not_from_clients` |
+| Keep an instance that is in a job | 1 | `Outputs` | |
+| Keep the queued inputs | 3 | `Outputs` | |
+
+## Real processes
+
+| Bug | Test that failed | Reported as |
+|---|---|---|
+| Shard replicas trust their disks; the metadata group is unchanged | `old_disk_forms_no_majority_with_lagging_peer` | Shard 0 has a leader |
+| The same, and a corrupt WAL is truncated as if torn, with the usual log line | `corrupt_disk_forms_no_majority_with_lagging_peer` | Shard 0 has a leader |
+| A time before the horizon is answered | `owner_freezes_and_then_crashes` | 3 `AuditHorizon` violations |
+| The horizon is 100 ms too short | `clocks_are_one_hour_ahead` | 13 `AuditHorizon` violations |
+| A deployment takes effect one input late | `owner_freezes_and_then_crashes` | 45 `OrderedUpgrades` violations |
+| Unreachable clocks are not extrapolated, as before the fix | `clocks_are_one_hour_behind` | 1,924 `ValidTimestamps` violations |

@@ -4,6 +4,10 @@ The checker was written by a model that wrote none of the log, storage, agent, c
 gateway code, apart from one line of the gateway's readiness probe. It uses only the public clients,
 and its HTTP client shares no types with the gateway.
 
+A second model, which had written none of the code or the tests, extended it with upgrades and the
+horizon, reviewed the replaced tests and ran the final check. It made one change to the product: the
+fix of the stopped shard time below, with its gauge and alert. Nobody else has reviewed that fix.
+
 ## What is promised, and what was recorded
 
 Rust and HTTP clients ran against three log nodes, agents and two gateways in separate processes, at
@@ -16,7 +20,9 @@ with its start and end. `docs/guarantees.md` lists the checks and the faults.
 | 2. Outputs appear once, in order, without gaps | History: the final log, reads and two subscribers against a native fold. Every `bench` run. |
 | 3. Output resumes within 15 s | History: each workload's longest stall, with the fault still in place |
 | 4. Replay equals the live state | History: states by offset and by time against the fold. `bench --audit-rate`. |
-| 4. Requests outside the horizon are refused | Not by this checker, whose runs are shorter than their horizon. `retention.rs` tests it. |
+| 4. Requests outside the horizon are refused | History: each answer and refusal against bounds on the shard time from the neighboring inputs |
+| Nothing inside the horizon is trimmed, and a takeover works after a trim | History: the random faults run with a horizon of 20 s and end by killing every agent |
+| A deployment governs exactly the later inputs; a failed migration keeps the old module; replay uses the code that ran | History: an upgrade every 0.7 s, against the fold and the request's start and end |
 | 5. A retried append is saved once | History: the Rust producer's own retries, and repeated HTTP requests with a key |
 | A failed append says truthfully whether it was saved | History: a client with a 250 ms timeout, and HTTP requests without a key |
 | Reads are linearizable, also on a deposed leader | History: bounds on the three counters of each workload, with each log node asked directly |
@@ -29,16 +35,58 @@ with its start and end. `docs/guarantees.md` lists the checks and the faults.
 | Overload meets backpressure; one workload starves no other | `overload.rs` |
 | Nothing is acknowledged before fsync | Not on one machine, where SIGKILL keeps the page cache. The simulation covers it, and `tailfold check-promises` runs this recorder during real power loss. |
 
+The design, the README and the docs also promise the following. The recorded history does not show these,
+so each was traced to a test of its authors.
+
+| Promise | Test |
+|---|---|
+| A step commits whole or not at all; every part of the condition counts | `refuses_a_step_if_any_part_of_the_condition_differs`, `refuses_a_malformed_step_whole`, the fencing model |
+| Divergence is detected, reported and repaired | `a_standby_that_diverges_restores_its_instance`, `holds_when_an_agent_diverges` |
+| The restart rule holds for 3 and 5 replicas and for a moved directory | The restart model, `an_image_that_matches_the_mark_of_an_earlier_host_is_fenced` |
+| A shard that waits says why, and an operator can override it | `a_rebooted_node_waits_for_its_dead_peer_until_an_operator_confirms_it`, `an_operator_recovers_a_lost_majority_from_the_last_replica` |
+| An empty directory never creates a cluster | `an_emptied_directory_never_creates_a_group` |
+| A torn tail differs from corruption; a scrub finds unread damage | `never_recovers_wrong_data_after_a_flipped_bit`, `scrub_finds_a_flipped_bit_and_a_checkpoint_repairs_it`, `detects_and_repairs_a_flipped_bit_in_any_file` |
+| One producer's records, and the lines of one request, keep their order | Every `bench` run, `bulk_append_keeps_order_and_answers_each_line` |
+| A key with another payload is a conflict; an expired producer is refused | `scopes_an_idempotency_key_to_its_workload_payload_and_lifetime`, `refuses_the_first_batch_of_an_expired_producer` |
+| The Python client saves once; the example consumer survives kills | `test_saves_once_when_responses_are_lost`, `test_counts_each_output_once_across_kills` |
+| A takeover needs no archive; a local copy is deleted only after verification | The simulation's last phase, `keeps_the_local_copy_until_the_object_is_verified` |
+| A dormant state and unprocessed inputs outlive the horizon | `keeps_dormant_states_and_unprocessed_inputs_past_the_horizon` |
+| Shortening the horizon needs confirmation | `shortening_the_horizon_needs_confirmation` |
+| All replicas write identical segments | `writes_identical_segments_however_far_jobs_lag`, the simulation's `ReplicaAgreement` |
+| A guest has no clock, randomness or I/O, and is deterministic | `names_the_cause_of_each_refusal`, `canonicalizes_nan`, `queries_restores_and_threads_do_not_change_the_history` |
+| A failed host allocation rejects no input | `reports_a_failed_allocation_as_a_node_error` |
+| An altered export is reported | `reports_every_altered_missing_or_added_byte` |
+| Certificates and tokens permit only their role and scope | `native_access.rs`, `interface/access.rs`, `sockets/certificates.rs` |
+| Bad input names its cause and stops no node | `bad_requests_name_their_cause_and_stop_no_node`, `an_invalid_frame_closes_only_its_connection` |
+
 ## Failures found
 
 | Finding | Cause | Result |
 |---|---|---|
 | A new cluster never became ready | The gateway probed shards with application id 0, and an unknown id is a retryable error | Fixed: it asks for the shard's status |
 | **Promise 3:** output stalled for the whole minute that the test waited | A leader that was cut off from every agent, but not from its peers, kept leading | Fixed in the log node: it hands over its leadership. The test passed unchanged. |
-| Backpressure fails when the only agent is overloaded | Not established. `bench --rate 400000 --agents 1 --guest json-ledger --workloads 10000 --duration 20s` (dev profile, load average 110) ended with 3.8 million saved and unprocessed inputs, against a limit of 32,768 for each of 24 shards, and had 56 elections. The limit applies only while an agent counts as responsive. | Open when this was written. Every output was correct. |
-| While one log node is down and another's clock is behind, shard time stands almost still | By reading the code: the leader proposes the latest time that a majority has reached | Safe, and now stated in `docs/guarantees.md` |
+| Backpressure fails when the only agent is overloaded | The limit counted only 2,048 inputs of each workload and ignored proposed inputs. `bench --rate 400000 --agents 1 --guest json-ledger --workloads 10000 --duration 20s` (dev profile, load average 110) ended with 3.8 million saved and unprocessed inputs, against a limit of 32,768 for each of 24 shards, and had 56 elections. | Fixed; its author measured a backlog of 186,000 and no election. Every output had been correct. |
+| **Promise 4:** with one log node down and another's clock behind, shard time stood almost still | The leader took the earlier of its two clocks. Inputs sent after T were stamped before T, so the state at T included them, and a guest saw them all in one instant. The first check called this safe: its bound on timestamps was 30 s and its fault lasted 3 s. | Fixed; see below. The bound is now 5 s and the fault lasts 8 s. |
+| The recorder ignored a state query that failed with a permanent error | It dropped every failed read, including a replay that disagreed with the stored history | Such an error is now a violation |
+| Five of the seven groups of property tests used a random seed | | All are seeded |
 
 No run lost, repeated, reordered or altered an input or an output.
+
+### The stopped shard time
+
+Two clocks that disagree do not say which one is right.
+
+| Option | Verdict |
+|---|---|
+| Refuse appends until a majority of clocks agree | Breaks promise 3 |
+| Ignore a clock that is behind the shard time | Leaves one clock unchecked. If that one is a year ahead, it trims a year of history for good. |
+| Keep extrapolating the dead node's last clock sample | A leader that started after that node died has no sample |
+| Replace each unreachable clock with the committed time plus the monotonic time since | Chosen. It is a lower bound on the true time, every follower has it, and the result stays between two real clocks. |
+
+Before the fix, `timestamps_advance_while_one_node_is_down_and_another_clock_is_wrong` failed as soon as
+the lag passed its 0.5 s. What remains needs a third fault, a restart, and is in `docs/guarantees.md`.
+
+### Replaced tests
 
 Two tests were wrong. `old_disk_forms_no_majority_with_lagging_peer` failed because the metadata group
 elected a leader. Nothing had been written to that group since the disk image, so its replica was
@@ -49,6 +97,13 @@ corruption. The test flipped the first non-zero byte after the middle of the WAL
 first of a frame's two header copies, where a flip loses nothing, so the disk was most likely current. The
 test now flips payload bytes and also requires the node to report the corruption. It then passed five
 runs of five.
+
+**Second review: both are at least as strict as before.** The diffs remove no assertion and change no
+limit or duration. The first adds a commit, so one more group must refuse to elect. The second adds the
+requirement that the corruption is reported. Each fails when its bug is planted in the shards alone
+([planted-bugs.md](planted-bugs.md)). The second now flips up to four bits in each file instead of one;
+single flips, also in a header, remain covered by `never_recovers_wrong_data_after_a_flipped_bit` and by
+the simulation.
 
 ## Runs
 
@@ -67,8 +122,8 @@ The code changed after these runs, so the check must be repeated on the final co
 
 - The reference fold of the ledger is the ledger's own source code. The digest guest's reference is
   written separately from its WebAssembly text.
-- The limit on timestamps is 30 s, so a smaller error passes.
+- The limit on timestamps is 5 s, so a smaller error passes. Two simulated scenarios use 0.5 s.
 - The overload test asserts backpressure, correctness and a memory limit. Whether memory is flat and
   throughput holds is read from a benchmark's timeline. At 3 million scheduled inputs/s, private memory
   was still rising after 12 s (6.3 to 10.7 GiB over all processes).
-- Upgrades during faults are not in the recorded history.
+- Trimmed records are checked from copies that were read during the run.

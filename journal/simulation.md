@@ -43,9 +43,11 @@ No seed has shown a wrong answer or a lost input. The two safety faults came fro
 
 - A replica that rejoins under a new id has no vote until its promotion. With five replicas, a rejoin and two emptied
   disks at once left a group without a majority. The fault schedule now counts a rejoin as a failure.
-- With one of three nodes unreachable and another's clock behind, the leader takes the earlier of two clocks, and shard
-  time stands still. It never moves forward wrongly. The lower bound on timestamps is checked only in runs where no log
-  node's clock is behind.
+- With one of three nodes unreachable and another's clock behind, shard time stood still. This was first accepted as a
+  limit, and the check exempted such runs. It was a fault; see [promise-check.md](promise-check.md). After the fix and
+  without any exemption, 3 of 20,000 seeds failed, each on an input sent in the first half second. In the one that was
+  read, the clock fell behind at 92 ms. The exemption now covers only a clock that falls behind before every workload
+  has an input.
 - A start that must create a file is refused on a full disk.
 
 ## Faults in the simulator
@@ -68,3 +70,4 @@ Each of these first looked like a product fault.
 | 100,000 to 129,999 | Before the last four fixes above | 2 stalls, no other violation |
 | 1,000,000 to 1,099,999 | Commit 2290dc8, before the last three fixes above; release, 24 minutes on 6 threads | 5 stalls, no other violation |
 
+| 2,000,000 to 2,019,999 | With the clock fix and no exemption | The 3 lagging timestamps above, no other violation |
