@@ -158,8 +158,7 @@ impl History {
             .as_ref()
             .map(|found| found.manifest.position.next_input_offset)
             .unwrap_or_default();
-        let mut reader = self.create_reader(start..offset, false);
-        reader.fill_pipeline().await?;
+        let reader = self.create_reader(start..offset, false);
 
         let mut migrations = VecDeque::new();
         for Boundary { deployment, input_offset, verdict } in self.boundaries.clone() {

@@ -7,7 +7,7 @@ use tailfold_protocol::{
     codec::decode_sequence,
     deployment::MigrationVerdict,
     records::{InputRecord, OutputBody, OutputRecord},
-    step::{Position, StepOutput},
+    step::{Position, SnapshotManifest, StepOutput},
 };
 use tailfold_runtime::{InputOutcome, Program, Workload};
 
@@ -38,20 +38,22 @@ pub fn visit_inputs<'a>(
     span: &'a Span,
     mut visit: impl FnMut(&InputRecord<'a>, Option<&[OutputRecord<'a>]>) -> Result<bool, AuditError>,
 ) -> Result<(), AuditError> {
-    let outputs = span.outputs.iter().flat_map(|outputs| outputs.iter());
-    let outputs: Vec<_> = outputs.collect::<Result<_, _>>().map_err(Error::from)?;
-    let mut remaining = &outputs[..];
+    let mut outputs = decode_sequence(span.outputs.as_ref().map_or(&[], |outputs| &outputs.0));
+    let mut read_output = || outputs.next().transpose().map_err(Error::from);
+    let (mut next_output, mut committed) = (read_output()?, Vec::new());
     for input in span.inputs.iter() {
         let input = input.map_err(Error::from)?;
-        let count =
-            remaining.iter().take_while(|output| output.input_offset == input.offset).count();
-        let committed;
-        (committed, remaining) = remaining.split_at(count);
-        if !visit(&input, span.outputs.is_some().then_some(committed))? {
+        let is_from_input = |output: &mut OutputRecord<'_>| output.input_offset == input.offset;
+        committed.clear();
+        while let Some(output) = next_output.take_if(is_from_input) {
+            committed.push(output);
+            next_output = read_output()?;
+        }
+        if !visit(&input, span.outputs.is_some().then_some(&committed))? {
             return Ok(());
         }
     }
-    match remaining.first() {
+    match next_output {
         Some(output) => Err(create_mismatch(
             output.input_offset,
             format!("output {} is out of order", output.offset),
@@ -147,11 +149,22 @@ impl Replay {
     }
 
     pub fn replay_span(&mut self, span: &Span) -> Result<(), AuditError> {
+        let mut snapshots = span.snapshots.iter().peekable();
         visit_inputs(span, |input, committed| {
             self.run_migrations()?;
-            self.apply_input(input, committed).map(|_| true)
+            self.apply_input(input, committed)?;
+            let offset = self.get_offset();
+            if let Some(snapshot) = snapshots.next_if(|it| it.position.next_input_offset == offset)
+            {
+                self.check_snapshot(snapshot)?;
+            }
+            Ok(true)
         })?;
-        let Some(snapshot) = &span.snapshot else { return Ok(()) };
+        // A remaining snapshot is out of order, and fails the check of its position.
+        snapshots.try_for_each(|snapshot| self.check_snapshot(snapshot))
+    }
+
+    fn check_snapshot(&mut self, snapshot: &SnapshotManifest) -> Result<(), AuditError> {
         self.check_position(&snapshot.position, "the snapshot")?;
         let (stored, replayed) = (snapshot.state_digest, self.workload.compute_state_digest());
         if stored != replayed {

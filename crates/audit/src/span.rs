@@ -5,9 +5,10 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Error, InputOffset, OutputOffset,
-    records::{InputBatch, OutputBatch},
+    codec::decode_prefix,
+    records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
     shard::WorkloadQuery,
-    step::SnapshotManifest,
+    step::{SnapshotManifest, SnapshotRecord},
 };
 use tokio::task::JoinHandle;
 
@@ -26,8 +27,8 @@ pub struct Span {
     pub inputs: InputBatch,
     /// All outputs of `inputs`. `None` if they were not read.
     pub outputs: Option<OutputBatch>,
-    /// A snapshot of the state after the last input.
-    pub snapshot: Option<SnapshotManifest>,
+    /// The snapshots that follow an input of the span, in order. Empty if they were not read.
+    pub snapshots: Vec<SnapshotManifest>,
 }
 
 impl WorkloadSource {
@@ -41,20 +42,22 @@ impl WorkloadSource {
         let mut page = self.client.read_outputs_of_inputs(self.app, &self.key, from, limit).await?;
         let (mut outputs, mut previous_input) = (OutputBatch::default(), range.start);
         loop {
-            let mut next_offset = output_tail;
-            for output in page.iter() {
-                let output = output?;
+            let (mut next_offset, mut end, mut remainder) = (output_tail, None, &page.0[..]);
+            let mut kept_bytes = 0;
+            while !remainder.is_empty() {
+                let output: OutputRecord<'_> = decode_prefix(&mut remainder)?;
                 let input = output.input_offset.0;
-                let is_full =
-                    outputs.get_size_bytes() > MAX_SPAN_OUTPUT_BYTES && input > previous_input;
-                if input >= range.end || is_full {
-                    return Ok((outputs, input.min(range.end)));
+                let is_full = outputs.get_size_bytes() + kept_bytes > MAX_SPAN_OUTPUT_BYTES;
+                if input >= range.end || (is_full && input > previous_input) {
+                    end = Some(input.min(range.end));
+                    break;
                 }
-                outputs.push(&output);
+                kept_bytes = page.get_size_bytes() - remainder.len();
                 (previous_input, next_offset) = (input, output.offset + 1);
             }
-            if next_offset >= output_tail {
-                return Ok((outputs, range.end));
+            outputs.0.extend_from_slice(&page.0[..kept_bytes]);
+            if end.is_some() || next_offset >= output_tail {
+                return Ok((outputs, end.unwrap_or(range.end)));
             }
             limit = limit.saturating_mul(2);
             page = self
@@ -64,43 +67,71 @@ impl WorkloadSource {
         }
     }
 
-    /// Reads a non-empty prefix of `range`, with its outputs if `output_tail` is given.
+    /// Returns the snapshots that follow an input in `range`.
+    async fn list_snapshots(&self, range: Range<u64>) -> Result<Vec<SnapshotManifest>, Error> {
+        let (mut snapshots, mut offset) = (Vec::new(), InputOffset(range.start + 1));
+        while offset.0 <= range.end
+            && let Some(SnapshotRecord { manifest, .. }) =
+                self.find_snapshot(WorkloadQuery::SnapshotAtOrAfter { offset }).await?
+            && manifest.position.next_input_offset.0 <= range.end
+        {
+            offset = manifest.position.next_input_offset + 1;
+            snapshots.push(manifest);
+        }
+        Ok(snapshots)
+    }
+
+    /// Returns the span of a non-empty prefix of `range`, and the end of that prefix.
     async fn read_span(
         self,
         range: Range<u64>,
-        output_tail: Option<OutputOffset>,
+        options: ReadOptions,
     ) -> Result<(Span, u64), Error> {
         let (from, limit) = (InputOffset(range.start), (range.end - range.start) as u32);
         let read_outputs = async {
-            let Some(output_tail) = output_tail else { return Ok((None, range.end)) };
-            let (outputs, end) = self.read_outputs(range.clone(), output_tail).await?;
+            if from < options.first_compared_offset {
+                return Ok((None, range.end));
+            }
+            let (outputs, end) = self.read_outputs(range.clone(), options.output_tail).await?;
             Ok((Some(outputs), end))
         };
-        let (mut inputs, (mut outputs, output_end)) = tokio::try_join!(
+        let list_snapshots = async {
+            match options.includes_snapshots {
+                true => self.list_snapshots(range.clone()).await,
+                false => Ok(Vec::new()),
+            }
+        };
+        let (mut inputs, (mut outputs, output_end), mut snapshots) = tokio::try_join!(
             self.client.read_inputs(self.app, &self.key, from, limit),
-            read_outputs
+            read_outputs,
+            list_snapshots
         )?;
         let last_input =
             inputs.iter().last().ok_or_else(|| Error::NotFound(format!("input {from}")))??;
         let input_end = last_input.offset.0 + 1;
-        if output_end < input_end {
-            let mut prefix = InputBatch::default();
-            inputs
-                .iter()
-                .flatten()
-                .filter(|input| input.offset.0 < output_end)
-                .for_each(|input| prefix.push(&input));
-            inputs = prefix;
-        } else if let Some(outputs) = outputs.as_mut().filter(|_| input_end < output_end) {
-            let mut prefix = OutputBatch::default();
-            let records = outputs.iter().flatten();
-            records
-                .filter(|output| output.input_offset.0 < input_end)
-                .for_each(|output| prefix.push(&output));
-            *outputs = prefix;
+        let end = input_end.min(output_end);
+        if end < input_end {
+            let is_kept = |input: InputRecord<'_>| input.offset.0 < end;
+            inputs.0.truncate(measure_prefix(&inputs.0, is_kept)?);
+        } else if let Some(outputs) = outputs.as_mut().filter(|_| end < output_end) {
+            let is_kept = |output: OutputRecord<'_>| output.input_offset.0 < end;
+            outputs.0.truncate(measure_prefix(&outputs.0, is_kept)?);
         }
-        Ok((Span { inputs, outputs, snapshot: None }, input_end.min(output_end)))
+        snapshots.retain(|snapshot| snapshot.position.next_input_offset.0 <= end);
+        Ok((Span { inputs, outputs, snapshots }, end))
     }
+}
+
+/// Returns the size in bytes of the leading records of `batch` for which `is_kept` holds.
+fn measure_prefix<'a, T: Deserialize<'a>>(
+    batch: &'a [u8],
+    mut is_kept: impl FnMut(T) -> bool,
+) -> Result<usize, Error> {
+    let (mut remainder, mut size_bytes) = (batch, 0);
+    while !remainder.is_empty() && is_kept(decode_prefix(&mut remainder)?) {
+        size_bytes = batch.len() - remainder.len();
+    }
+    Ok(size_bytes)
 }
 
 /// What a [`SpanReader`] reads besides inputs.
@@ -114,8 +145,6 @@ pub struct ReadOptions {
 
 struct PendingSpan {
     range: Range<u64>,
-    /// A snapshot at `range.end`.
-    snapshot: Option<SnapshotManifest>,
     task: JoinHandle<Result<(Span, u64), Error>>,
 }
 
@@ -123,76 +152,53 @@ pub struct SpanReader {
     source: WorkloadSource,
     options: ReadOptions,
     unrequested: Range<u64>,
-    /// The first snapshot after `unrequested.start`, once it has been looked up.
-    next_snapshot: Option<Option<SnapshotManifest>>,
     span_input_count: u64,
     pending: VecDeque<PendingSpan>,
 }
 
 impl SpanReader {
+    /// Starts the first reads.
     pub fn new(source: WorkloadSource, range: Range<InputOffset>, options: ReadOptions) -> Self {
-        Self {
+        let mut reader = Self {
             source,
             options,
             unrequested: range.start.0..range.end.0,
-            next_snapshot: (!options.includes_snapshots).then_some(None),
             span_input_count: MAX_SPAN_INPUTS,
             pending: VecDeque::new(),
-        }
+        };
+        reader.fill_pipeline();
+        reader
     }
 
-    fn request_span(&self, range: Range<u64>, snapshot: Option<SnapshotManifest>) -> PendingSpan {
-        let is_compared = range.start >= self.options.first_compared_offset.0;
-        let read = self
-            .source
-            .clone()
-            .read_span(range.clone(), is_compared.then_some(self.options.output_tail));
-        PendingSpan { range, snapshot, task: tokio::spawn(read) }
+    fn request_span(&self, range: Range<u64>) -> PendingSpan {
+        let read = self.source.clone().read_span(range.clone(), self.options);
+        PendingSpan { range, task: tokio::spawn(read) }
     }
 
-    /// Requests spans until the pipeline is full.
-    pub async fn fill_pipeline(&mut self) -> Result<(), Error> {
+    fn fill_pipeline(&mut self) {
         while self.pending.len() < PIPELINE_DEPTH && !self.unrequested.is_empty() {
             let start = self.unrequested.start;
-            if self.next_snapshot.is_none() {
-                let query = WorkloadQuery::SnapshotAtOrAfter { offset: InputOffset(start + 1) };
-                self.next_snapshot =
-                    Some(self.source.find_snapshot(query).await?.map(|found| found.manifest));
-            }
-            let snapshot_offset = self
-                .next_snapshot
-                .iter()
-                .flatten()
-                .next()
-                .map(|next| next.position.next_input_offset.0);
             let boundaries = [self.options.first_compared_offset.0, start + self.span_input_count];
-            let boundaries = boundaries.into_iter().chain(snapshot_offset);
-            let end =
-                boundaries.filter(|&offset| offset > start).fold(self.unrequested.end, u64::min);
-            let snapshot = self.next_snapshot.take_if(|_| snapshot_offset == Some(end)).flatten();
-            self.pending.push_back(self.request_span(start..end, snapshot));
+            let boundaries = boundaries.into_iter().filter(|&offset| offset > start);
+            let end = boundaries.fold(self.unrequested.end, u64::min);
+            self.pending.push_back(self.request_span(start..end));
             self.unrequested.start = end;
         }
-        Ok(())
     }
 
     /// Returns the next span, or `None` at the end of the range.
     pub async fn read_span(&mut self) -> Result<Option<Span>, Error> {
-        self.fill_pipeline().await?;
-        let Some(PendingSpan { range, snapshot, task }) = self.pending.pop_front() else {
+        let Some(PendingSpan { range, task }) = self.pending.pop_front() else {
             return Ok(None);
         };
-        let (mut span, end) =
-            task.await.map_err(|error| Error::Unavailable(error.to_string()))??;
+        let (span, end) = task.await.map_err(|error| Error::Unavailable(error.to_string()))??;
         let input_bytes = span.inputs.get_size_bytes() as u64;
         self.span_input_count =
             (TARGET_SPAN_BYTES * (end - range.start) / input_bytes).clamp(1, MAX_SPAN_INPUTS);
         if end < range.end {
-            self.pending.push_front(self.request_span(end..range.end, snapshot));
-        } else {
-            span.snapshot = snapshot;
+            self.pending.push_front(self.request_span(end..range.end));
         }
-        self.fill_pipeline().await?;
+        self.fill_pipeline();
         Ok(Some(span))
     }
 }

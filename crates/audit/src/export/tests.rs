@@ -41,7 +41,7 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
     }
     let last = workload.capture_snapshot().encode().manifest;
     let end = Frame::End { position: last.position, state_digest: last.state_digest };
-    let mut span = Span { inputs, outputs: Some(outputs), snapshot: Some(last) };
+    let mut span = Span { inputs, outputs: Some(outputs), snapshots: vec![last] };
     edit_span(&mut span);
 
     let mut file = Vec::new();
@@ -93,10 +93,7 @@ fn reports_an_edit_whose_checksums_were_recomputed() {
             "input 0: the committed outputs are not numbered",
         ),
         (|span| span.outputs.as_mut().unwrap().0.clear(), "input 0: committed_output_count=0"),
-        (
-            |span| span.snapshot.as_mut().unwrap().state_digest.0[0] ^= 1,
-            "input 3: the snapshot's state_digest",
-        ),
+        (|span| span.snapshots[0].state_digest.0[0] ^= 1, "input 3: the snapshot's state_digest"),
     ];
     for (edit_span, expected) in cases {
         let error = verify_export(&RUNTIME, &build_export(edit_span)[..]).unwrap_err().to_string();
