@@ -16,6 +16,7 @@ pub mod placement;
 pub mod records;
 pub mod replication;
 pub mod shard;
+pub mod snapshot_points;
 pub mod step;
 pub mod text;
 pub mod time;

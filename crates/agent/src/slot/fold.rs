@@ -95,7 +95,8 @@ impl Slot {
     fn get_fold_limit(&self) -> InputOffset {
         match self.is_owner() {
             true => self.input_tail,
-            false => self.snapshot.target.unwrap_or(self.committed_offset),
+            false => (self.snapshot.targets.first())
+                .map_or(self.committed_offset, |target| target.next_input_offset),
         }
     }
 

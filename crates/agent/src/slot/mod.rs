@@ -21,6 +21,7 @@ use tailfold_protocol::{
     AppId, DeploymentId, Digest, InputOffset, MonotonicTime, Timestamp, WorkloadIndex,
     agent::{Assignment, Duty, Notice},
     deployment::Boundary,
+    snapshot_points,
     step::{Position, StepVerdict},
 };
 
@@ -153,7 +154,7 @@ impl Slot {
             (assignment.input_tail, offset, offset);
         (self.owes_ready_notice, self.has_requested_standby, self.is_awaiting_verdicts) =
             (true, false, false);
-        self.snapshot.target = None;
+        self.snapshot.targets = Vec::new();
         self.record_position(assignment.position);
     }
 
@@ -221,7 +222,8 @@ impl Slot {
         is_snapshot_point: bool,
     ) {
         if is_snapshot_point && self.duty == Some(Duty { is_owner: false, takes_snapshots: true }) {
-            self.snapshot.target.get_or_insert(position.next_input_offset);
+            let targets = &mut self.snapshot.targets;
+            snapshot_points::push_point(targets, position, snapshot_points::STANDBY_CAPACITY);
         }
         self.used_at = now;
         self.record_position(position);

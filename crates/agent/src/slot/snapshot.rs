@@ -3,7 +3,7 @@
 //! The owner declares a snapshot point in a step. The agent that takes snapshots, which is the
 //! standby if there is one, captures that position and uploads it once it is committed.
 
-use tailfold_protocol::{InputOffset, agent::Notice, machine::JobClass};
+use tailfold_protocol::{agent::Notice, machine::JobClass, step::Position};
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
 use super::{Instance, Need, Slot};
@@ -22,8 +22,8 @@ const MAX_INLINE_ENCODE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
-    /// The snapshot point at which a standby stops.
-    pub target: Option<InputOffset>,
+    /// The snapshot points at which a standby stops, in order.
+    pub targets: Vec<Position>,
     /// Whether the leader has asked for a snapshot.
     pub is_requested: bool,
     /// Waits for the commit of its position.
@@ -61,7 +61,9 @@ impl Slot {
                 || (state.is_requested && (is_unsent || is_current))
         } else {
             state.is_requested = false;
-            state.target.take_if(|target| *target <= offset) == Some(offset)
+            let reached_count =
+                state.targets.partition_point(|target| target.next_input_offset <= offset);
+            state.targets.drain(..reached_count).any(|target| target.next_input_offset == offset)
         };
         if !is_due {
             return;

@@ -76,6 +76,28 @@ fn a_large_state_gets_a_standby_that_takes_the_snapshots_and_takes_over() {
 }
 
 #[test]
+fn a_lagging_standby_snapshots_the_points_that_it_passes() {
+    let config = DispatchConfig {
+        takeover_policy: TakeoverPolicy::StandbysForAll,
+        ..DispatchConfig::default()
+    };
+    let agent_config = AgentConfig { max_snapshot_interval_inputs: 4, ..AgentConfig::default() };
+    let mut cluster = Cluster::start(2, config, agent_config);
+    cluster.run_load(100);
+    let standby = cluster.describe_workload(&to_key(0)).standby.unwrap();
+
+    cluster.get_agent(standby).is_frozen = true;
+    cluster.run_load(50);
+    cluster.finish_outputs();
+    let info = cluster.describe_workload(&to_key(0));
+    assert!(info.snapshot_offset + 40 < info.input_tail, "{info:?}");
+    cluster.get_agent(standby).is_frozen = false;
+    cluster.run_idle(50);
+    let info = cluster.describe_workload(&to_key(0));
+    assert!(info.snapshot_offset + 4 > info.input_tail, "{info:?}");
+}
+
+#[test]
 fn a_standby_that_diverges_restores_its_instance() {
     let config = DispatchConfig {
         takeover_policy: TakeoverPolicy::StandbysForAll,

@@ -15,11 +15,10 @@ use tailfold_protocol::{
     deployment::{Boundary, Deployment, MigrationVerdict},
     limits::MAX_RECORD_BYTES,
     records::OutputBody,
+    snapshot_points,
     step::{Position, SnapshotManifest, SnapshotRecord, Step, StepVerdict},
 };
 
-/// The number of recent snapshot points at which a snapshot is accepted.
-const MAX_SNAPSHOT_POINTS: usize = 4;
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
 const MAX_PENDING_CHUNKS: usize = 16_384;
 
@@ -64,7 +63,7 @@ struct PendingChunk {
 pub enum SnapshotRefusal {
     #[error("a snapshot at the same or a later offset exists")]
     Superseded,
-    #[error("the position is neither the committed position nor a recent snapshot point")]
+    #[error("the position is neither the committed position nor a retained snapshot point")]
     UnknownPosition,
     #[error("running_deployment is not the deployment that ran at the position")]
     WrongDeployment,
@@ -176,10 +175,7 @@ impl Workload {
         self.last_progress_at = time;
         if step.is_snapshot_point {
             let points = &mut self.snapshots.points;
-            if points.len() == MAX_SNAPSHOT_POINTS {
-                points.remove(0);
-            }
-            points.push(self.position);
+            snapshot_points::push_point(points, self.position, snapshot_points::SHARD_CAPACITY);
         }
     }
 
@@ -224,6 +220,7 @@ impl Workload {
         snapshots.latest_size_bytes = chunks.iter().map(|chunk| chunk.size_bytes).sum();
         snapshots.latest_at = time;
         snapshots.points.retain(|point| point.next_input_offset > position.next_input_offset);
+        snapshots.points.shrink_to(4 * snapshots.points.len().max(1));
         snapshots.pending_chunks = BTreeMap::new();
         Ok(SnapshotRecord {
             manifest,
