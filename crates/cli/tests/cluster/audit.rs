@@ -26,7 +26,7 @@ static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Runtime::new(RuntimeConfig::default()).unwrap());
 
 /// Returns the ledger with one field of its JSON outputs renamed.
-fn build_upgraded_ledger() -> Vec<u8> {
+pub fn build_upgraded_ledger() -> Vec<u8> {
     let mut module = LEDGER.to_vec();
     let index = module.windows(8).position(|text| text == b"postings").unwrap();
     module[index] = b'P';

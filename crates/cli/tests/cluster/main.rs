@@ -16,4 +16,5 @@ mod random_faults;
 mod retention;
 mod scenario;
 mod startup;
+mod stored_formats;
 mod support;

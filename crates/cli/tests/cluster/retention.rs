@@ -183,7 +183,7 @@ impl Fixture {
 }
 
 /// Omits the files of the metadata group.
-fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
+pub fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
     let paths =
         walkdir::WalkDir::new(directory).into_iter().flatten().map(|entry| entry.into_path());
     let paths =
