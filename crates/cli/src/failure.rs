@@ -2,6 +2,7 @@
 
 use std::{io, process::ExitCode};
 
+use tailfold_client::{AppendError, ConnectError};
 use tailfold_protocol::Error;
 
 use crate::output::escape_controls;
@@ -13,12 +14,23 @@ pub fn report_failure(error: &anyhow::Error) -> ExitCode {
     let message = format!("{error:#}");
     let lines: Vec<_> = message.lines().map(escape_controls).collect();
     let mut report = format!("error: {}\n", lines.join("\n"));
-    if let Some(hint) = error.chain().find_map(|cause| cause.downcast_ref().and_then(get_hint)) {
+    if let Some(hint) = error.chain().filter_map(find_cluster_error).find_map(get_hint) {
         report += &format!("hint: {hint}\n");
     }
     // There is no other channel on which to report a failure of stderr.
     let _ = io::Write::write_all(&mut io::stderr(), report.as_bytes());
     ExitCode::FAILURE
+}
+
+/// The client's errors print the cluster's error themselves, so it is not in the chain of sources.
+fn find_cluster_error<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a Error> {
+    match (cause.downcast_ref(), cause.downcast_ref()) {
+        (Some(ConnectError::Cluster(error)), _)
+        | (_, Some(AppendError::NotSaved(error) | AppendError::OutcomeUnknown(error))) => {
+            Some(error)
+        }
+        _ => cause.downcast_ref(),
+    }
 }
 
 fn get_hint(error: &Error) -> Option<&'static str> {
@@ -29,11 +41,12 @@ fn get_hint(error: &Error) -> Option<&'static str> {
         }
         Error::UnknownApplication(_) => "`tailfold status` lists the applications",
         Error::Unavailable(_) | Error::NotLeader { .. } => {
-            "check that the cluster is running; `tailfold status` shows which nodes answer"
+            "check that the log nodes run and are reachable; `tailfold dev` starts a local cluster"
         }
         Error::Trimmed { .. } | Error::BeforeHorizon { .. } => {
             "`tailfold retention` shows the horizon"
         }
+        Error::DiskFull { .. } => "follow \"Full disk\" in docs/operations.md",
         _ => return None,
     })
 }

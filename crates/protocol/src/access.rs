@@ -67,6 +67,18 @@ pub enum Scope<'a> {
     },
 }
 
+impl fmt::Display for Scope<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Cluster => formatter.write_str("the cluster"),
+            Self::Application(app) => write!(formatter, "application {app:?}"),
+            Self::Workloads { app, key_prefix } => {
+                write!(formatter, "key prefix {key_prefix:?} of application {app:?}")
+            }
+        }
+    }
+}
+
 /// The role and the scope of one token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
@@ -114,7 +126,7 @@ impl Grant {
             return Ok(());
         }
         Err(Error::PermissionDenied(format!(
-            "token {:?} (role={:?}, app={}, key_prefix={:?}) does not permit {action:?} on {scope:?}",
+            "token {:?} (role={:?}, app={}, key_prefix={:?}) does not permit {action:?} on {scope}",
             self.name,
             self.role,
             self.app.as_deref().unwrap_or("*"),

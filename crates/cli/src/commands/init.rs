@@ -60,6 +60,10 @@ pub fn finish_creation(
     output: OutputArguments,
 ) -> anyhow::Result<()> {
     tailfold_transport::files::sync_file_system(directory.get_path())?;
+    let next_command = match nodes.iter().all(|spec| spec.id.role == Role::Client) {
+        true => "tailfold status --cluster DIRECTORY --token-file FILE",
+        false => "tailfold log|agent|gateway --config DIRECTORY",
+    };
     let nodes = nodes.into_iter().map(|spec| CreatedNode::new(directory, spec)).collect();
     output.print_result(&CreatedNodes { nodes }, |created| {
         let rows = created.nodes.iter().map(|node| {
@@ -68,10 +72,7 @@ pub fn finish_creation(
         });
         format_table(["NODE", "ADDRESS", "ZONE", "DIRECTORY"], rows)
     })?;
-    eprintln!(
-        "\nCopy each node's directory to its machine and run there:\n  \
-         tailfold log|agent|gateway --config DIRECTORY"
-    );
+    eprintln!("\nCopy each node's directory to its machine and run there:\n  {next_command}");
     Ok(())
 }
 

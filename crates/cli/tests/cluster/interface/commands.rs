@@ -122,6 +122,7 @@ async fn reading_an_unknown_key_prints_a_note() {
 async fn bad_input_names_its_cause_and_what_is_saved() {
     let fixture = Fixture::start().await;
     let oversized = format!("a\n{}\n", "b".repeat((1 << 20) + 1));
+    fixture.write_file("wrong.token", "wrong");
     fixture.write_file("oversized.txt", &oversized);
     fixture.write_file(
         "imports.wat",
@@ -147,6 +148,7 @@ async fn bad_input_names_its_cause_and_what_is_saved() {
         ("deploy echo oversized.txt", "", "cannot deploy oversized.txt"),
         ("read echo m1 --from 2027-01-07T10:31", "", "no time zone"),
         ("retention --audit-horizon 400", "", "a number and a unit"),
+        ("status --token-file wrong.token", "", "hint: set TAILFOLD_TOKEN"),
         ("status --cluster missing", "", "tailfold dev"),
     ] {
         fixture.run_command(arguments, stdin).await.assert_command_failure(cause);
