@@ -15,6 +15,10 @@ pub enum AuditError {
         "offset {requested} is past the last processed input; the valid range is {first} to {last}"
     )]
     OffsetNotProcessed { requested: InputOffset, first: InputOffset, last: InputOffset },
+    #[error(
+        "input {requested} has not been processed; the valid range is {first} to {end}, exclusive"
+    )]
+    InputNotProcessed { requested: InputOffset, first: InputOffset, end: InputOffset },
     /// Inputs stamped at or before the requested time still wait for an agent.
     #[error(
         "the requested time needs {required} processed inputs, and only {processed} are \

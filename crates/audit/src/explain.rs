@@ -6,7 +6,7 @@ use tailfold_protocol::records::{InputRecord, OutputRecord};
 use tailfold_runtime::QueryError;
 
 use crate::{
-    AuditError, Auditor, ExplainedInput, Explanation, Payload, Period,
+    AuditError, Auditor, ExplainedInput, Explanation, Payload, Period, StatePoint,
     history::History,
     replay::{Replay, visit_inputs},
     source::WorkloadSource,
@@ -100,7 +100,16 @@ impl Auditor {
         period: Period,
         input_limit: u32,
     ) -> Result<Explanation, AuditError> {
-        let mut history = History::open(self, source, period).await?;
+        let mut history = match (History::open(self, source, period).await, period.from) {
+            // The state at `requested` exists, and the input that follows it does not.
+            (
+                Err(AuditError::OffsetNotProcessed { first, last, .. }),
+                StatePoint::Offset(requested),
+            ) if requested == last => {
+                return Err(AuditError::InputNotProcessed { requested, first, end: last });
+            }
+            (result, _) => result?,
+        };
         let (from_offset, to_offset) = (history.range.start, history.range.end);
         history.range.end = to_offset.min(from_offset + u64::from(input_limit));
         let replay = history.start_replay().await?;

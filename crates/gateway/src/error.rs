@@ -148,7 +148,7 @@ impl From<AuditError> for ApiError {
             AuditError::Cluster(error) => return error.into(),
             AuditError::Module(error) => return error.into(),
             AuditError::OffsetBeforeHorizon { .. } => (StatusCode::GONE, "before_horizon"),
-            AuditError::OffsetNotProcessed { .. } => {
+            AuditError::OffsetNotProcessed { .. } | AuditError::InputNotProcessed { .. } => {
                 (StatusCode::RANGE_NOT_SATISFIABLE, "out_of_range")
             }
             AuditError::ProcessingTimeout { .. } => {

@@ -18,6 +18,7 @@ use tailfold_protocol::{
     AppId, Digest, Error, InputOffset, OutputOffset, Role, Timestamp,
     archive::ArchiveConfig,
     records::{AppendRecord, OutputBody},
+    shard::WorkloadQuery,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
@@ -281,6 +282,37 @@ async fn continues_with_takeovers_while_the_archive_is_down() -> Result<()> {
     assert!(
         run_json_command(&command).await.is_err_and(|error| error.to_string().contains("damaged"))
     );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continues_with_takeovers_while_archive_reads_hang() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let archive = create_archive_config(format!("file://{}", directory.path().display()), None);
+    let mut fixture = Fixture::start(Duration::from_secs(86_400), archive).await?;
+    fixture.archive_history("merchant").await?;
+    // Opening a FIFO without a writer blocks.
+    for path in list_files(directory.path(), "segment") {
+        fs::remove_file(&path)?;
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RUSR)?;
+    }
+
+    // The reads outnumber the queries that a shard runs at once, and the new owner reads a backlog.
+    fixture.kill_agents()?;
+    let query = WorkloadQuery::OutputsOfInputs { from: InputOffset(0), limit: 1 };
+    let client = fixture.client.with_timeout(Duration::from_secs(12));
+    let start_read = |_| client.read_workload(fixture.app, "merchant", query.clone());
+    let reads: Vec<_> = (0..100).map(start_read).collect();
+    for _ in 0..6 {
+        fixture.append_payments("merchant", 2000).await?;
+    }
+    fixture.cluster.start_nodes()?;
+    fixture.check_new_outputs("merchant").await?;
+    for read in reads {
+        let error = read.await.expect_err("the object is unreadable").to_string();
+        assert!(error.contains("the archive is unavailable"), "{error}");
+    }
     Ok(())
 }
 

@@ -23,6 +23,8 @@ use crate::{
 const MAX_PENDING_READS: usize = 16_384;
 /// Bounds the memory of results, each of which can reach about 2 MiB.
 const MAX_RUNNING_QUERIES: usize = 32;
+/// Agents can run more, so that queries that wait for the archive never delay a takeover.
+const MAX_RUNNING_QUERIES_FOR_AGENTS: usize = MAX_RUNNING_QUERIES + 16;
 const MAX_QUEUED_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_OUTPUT_WAIT: Duration = Duration::from_secs(60);
 
@@ -30,6 +32,13 @@ pub struct PendingRead {
     pub requester: Requester,
     pub session: Session,
     pub request: ShardRequest,
+}
+
+struct QueuedQuery {
+    requester: Requester,
+    query: Query,
+    /// The query starts while fewer queries than this are running.
+    running_limit: usize,
 }
 
 #[derive(Default)]
@@ -43,7 +52,7 @@ pub struct Reads {
     waiting_by_condition: BTreeSet<(WaitCondition, MonotonicTime, Requester)>,
     /// Ready to be answered.
     ready: VecDeque<PendingRead>,
-    queued_queries: VecDeque<(Requester, Query)>,
+    queued_queries: VecDeque<QueuedQuery>,
     running_queries: BTreeSet<Requester>,
     reader: StoreReader<Requester>,
 }
@@ -139,17 +148,25 @@ impl Reads {
 
     /// Takeovers wait for the queries of agents, so those run first.
     pub fn queue_query(&mut self, read: &PendingRead, query: Query) {
+        let queued =
+            QueuedQuery { requester: read.requester, query, running_limit: MAX_RUNNING_QUERIES };
         if read.session.peer.role == Role::Agent {
-            self.queued_queries.push_front((read.requester, query));
+            let running_limit = MAX_RUNNING_QUERIES_FOR_AGENTS;
+            self.queued_queries.push_front(QueuedQuery { running_limit, ..queued });
         } else {
-            self.queued_queries.push_back((read.requester, query));
+            self.queued_queries.push_back(queued);
         }
+    }
+
+    fn can_start_query(&self) -> bool {
+        let running_count = self.reader.get_running_count();
+        self.queued_queries.front().is_some_and(|next| running_count < next.running_limit)
     }
 
     /// Starts queued queries and sends the completed results. Returns whether more can start.
     pub fn poll_queries(&mut self, context: &mut Context<'_>, store: &GroupStore) -> bool {
-        while self.reader.get_running_count() < MAX_RUNNING_QUERIES
-            && let Some((requester, query)) = self.queued_queries.pop_front()
+        while self.can_start_query()
+            && let Some(QueuedQuery { requester, query, .. }) = self.queued_queries.pop_front()
         {
             if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_RESPONSE_BYTES {
                 let reason = "the connection does not read its responses".into();
@@ -163,7 +180,7 @@ impl Reads {
             self.running_queries.remove(&requester);
             requester.send_shard_result(context, result.and_then(convert_result));
         }
-        !self.queued_queries.is_empty() && self.reader.get_running_count() < MAX_RUNNING_QUERIES
+        self.can_start_query()
     }
 
     pub fn cancel_reads(&mut self, is_cancelled: impl Fn(Requester) -> bool) {
@@ -172,7 +189,7 @@ impl Reads {
         self.waiting.retain(|(_, requester), _| !is_cancelled(*requester));
         self.waiting_by_condition.retain(|(.., requester)| !is_cancelled(*requester));
         self.ready.retain(|read| !is_cancelled(read.requester));
-        self.queued_queries.retain(|(requester, _)| !is_cancelled(*requester));
+        self.queued_queries.retain(|queued| !is_cancelled(queued.requester));
     }
 
     /// Returns every unanswered requester when the leadership ends.
@@ -182,7 +199,7 @@ impl Reads {
             .chain(self.waiting.into_values().map(|(_, read)| read))
             .chain(self.ready)
             .map(|read| read.requester)
-            .chain(self.queued_queries.into_iter().map(|(requester, _)| requester))
+            .chain(self.queued_queries.into_iter().map(|queued| queued.requester))
             .chain(self.running_queries)
     }
 }

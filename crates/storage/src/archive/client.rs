@@ -9,6 +9,7 @@ use object_store::{
     ClientOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3Builder,
     local::LocalFileSystem, path::Path,
 };
+use parking_lot::Mutex;
 use tailfold_protocol::archive::ArchiveConfig;
 use tokio::runtime::Runtime;
 use url::Url;
@@ -20,12 +21,19 @@ use crate::StorageError;
 const PART_SIZE_BYTES: usize = 8 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read times out after this long, plus its duration at `MIN_READ_BYTES_PER_SECOND`.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_READ_BYTES_PER_SECOND: u64 = 512 << 10;
 
 pub(crate) struct ObjectStoreArchive {
     store: Box<dyn ObjectStore>,
     prefix: Path,
     /// The directory of a `file:` URL. It is never created, because it can be a mount point.
     local_root: Option<PathBuf>,
+    /// The error of the last read, if it failed.
+    read_failure: Mutex<Option<String>>,
+    /// Held by the one read that contacts the store after a failure.
+    probe_lock: Mutex<()>,
     /// `None` only while dropping.
     runtime: Option<Runtime>,
 }
@@ -57,7 +65,8 @@ impl ObjectStoreArchive {
             .thread_name("archive")
             .enable_all()
             .build()?;
-        Ok(Self { store, prefix, local_root, runtime: Some(runtime) })
+        let (read_failure, probe_lock) = Default::default();
+        Ok(Self { store, prefix, local_root, read_failure, probe_lock, runtime: Some(runtime) })
     }
 
     fn get_path(&self, name: &str) -> io::Result<Path> {
@@ -142,8 +151,23 @@ impl Archive for ObjectStoreArchive {
         send_parts().inspect_err(|_| drop(self.wait_for(upload.abort())))
     }
 
+    /// After a failure, one read at a time contacts the store and the others fail at once. Reads
+    /// therefore do not accumulate while the store is unresponsive.
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.wait_for(self.store.get_range(&self.get_path(name)?, range))
+        let (path, failure) = (self.get_path(name)?, self.read_failure.lock().clone());
+        let start_probe = |cause| self.probe_lock.try_lock().ok_or(io::Error::other(cause));
+        let _probe_guard = failure.map(start_probe).transpose()?;
+
+        let transfer_s = (range.end - range.start) / MIN_READ_BYTES_PER_SECOND;
+        let timeout = READ_TIMEOUT + Duration::from_secs(transfer_s);
+        let read = self.store.get_range(&path, range);
+        let result = match self.wait_for(async { Ok(tokio::time::timeout(timeout, read).await) })? {
+            Ok(result) => result.map_err(io::Error::from),
+            Err(_) => Err(io::Error::other(format!("a read timed out after {timeout:?}"))),
+        };
+        let error = result.as_ref().err().filter(|error| error.kind() != io::ErrorKind::NotFound);
+        *self.read_failure.lock() = error.map(io::Error::to_string);
+        result
     }
 
     fn delete_object(&self, name: &str) -> io::Result<()> {

@@ -24,6 +24,8 @@ async fn answers_for_past_states_and_explains_them() {
     assert_eq!(get_state(&format!("time={time}")).await.parse_json(), first);
     assert_eq!(get_state("offset=2").await.parse_json()["digest"], first["digest"]);
 
+    let refusal = fixture.get(&format!("{WORKLOAD}/explain?offset=3")).await;
+    refusal.assert_error(416, "out_of_range", "input 3 has not been processed");
     get_state("offset=4").await.assert_error(416, "out_of_range", "0 to 3");
     get_state("time=2999-01-01T00:00:00+01:00").await.assert_error(
         416,
