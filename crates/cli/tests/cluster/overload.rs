@@ -3,12 +3,14 @@
 use tailfold_bench::{
     guests::digest::{Operation, encode_input},
     load::{options::BenchOptions, report::BenchReport, run_load},
+    violation::MAX_STALL,
 };
+use tailfold_client::SubscribeOptions;
 use tailfold_protocol::records::AppendRecord;
 
 use crate::{
     scenario::{Scenario, run_scenario},
-    support::{acquire_cluster_permit, start_cluster},
+    support::{acquire_cluster_permit, start_cluster, wait_until},
 };
 
 /// Far above the sum of all queue limits of a cluster of this size.
@@ -89,6 +91,38 @@ async fn hot_workload_does_not_starve_its_neighbors() -> anyhow::Result<()> {
             result = scenario.hold_fault() => result,
             result = flood_forever => result,
         }
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_subscriber_delays_no_writer_and_misses_no_output() -> anyhow::Result<()> {
+    const INPUT_COUNT: u64 = 200_000;
+    run_scenario("", async |scenario| {
+        let (client, app) = (&scenario.recorder.client, scenario.recorder.get_app());
+        let options = SubscribeOptions {
+            key_prefix: "neighbor".into(),
+            window_bytes_per_shard: 64 << 10,
+            ..Default::default()
+        };
+        let mut subscription = client.subscribe(app, options).await?;
+        flood_workload(scenario, Operation::Mix, INPUT_COUNT).await?;
+        wait_until("every output is committed", async || {
+            let info = client.describe_workload(app, "neighbor").await.ok().flatten();
+            info.is_some_and(|info| info.position.output_tail.0 == INPUT_COUNT)
+        })
+        .await?;
+        scenario.wait_for_progress().await?;
+
+        let mut expected_offset = 0;
+        while expected_offset < INPUT_COUNT {
+            let batch = tokio::time::timeout(MAX_STALL, subscription.next_batch()).await??;
+            for output in batch.outputs.iter() {
+                assert_eq!(output?.offset.0, expected_offset);
+                expected_offset += 1;
+            }
+        }
+        Ok(())
     })
     .await
 }

@@ -148,3 +148,18 @@ fn a_group_without_a_majority_does_not_pin_the_shared_wal() {
         simulation.apply_change(Change::SetReplicaCount(3))
     });
 }
+
+#[test]
+fn a_takeover_needs_no_replica_of_the_metadata_group() {
+    run_scenario(6, 3, |simulation, nodes| {
+        let metadata_nodes = simulation.world.config.initial_map.metadata_group.replicas.clone();
+        assert!(metadata_nodes.iter().all(|node| !nodes.contains(node)));
+        let agents = simulation.world.list_nodes(Role::Agent);
+        for node in metadata_nodes.iter().chain(&agents).chain(&nodes[..2]) {
+            simulation.world.kill_process(*node);
+        }
+        [nodes[1], agents[0]].into_iter().try_for_each(|node| simulation.start_node(node))?;
+        simulation.require_progress()?;
+        metadata_nodes.into_iter().try_for_each(|node| simulation.start_node(node))
+    });
+}
