@@ -36,7 +36,7 @@ with its start and end. `docs/guarantees.md` lists the checks and the faults.
 | Nothing is acknowledged before fsync | Not on one machine, where SIGKILL keeps the page cache. The simulation covers it, and `tailfold check-promises` runs this recorder during real power loss. |
 
 The design, the README and the docs also promise the following. The recorded history does not show these,
-so each was traced to a test of its authors.
+so each was traced to another test.
 
 | Promise | Test |
 |---|---|
@@ -49,6 +49,8 @@ so each was traced to a test of its authors.
 | One producer's records, and the lines of one request, keep their order | Every `bench` run, `bulk_append_keeps_order_and_answers_each_line` |
 | A key with another payload is a conflict; an expired producer is refused | `scopes_an_idempotency_key_to_its_workload_payload_and_lifetime`, `refuses_the_first_batch_of_an_expired_producer` |
 | The Python client saves once; the example consumer survives kills | `test_saves_once_when_responses_are_lost`, `test_counts_each_output_once_across_kills` |
+| A takeover needs no metadata group (had no test) | `a_takeover_needs_no_replica_of_the_metadata_group` |
+| A slow reader never slows a writer (had no test on a real cluster) | `paused_subscriber_delays_no_writer_and_misses_no_output` |
 | A takeover needs no archive; a local copy is deleted only after verification | The simulation's last phase, `keeps_the_local_copy_until_the_object_is_verified` |
 | A dormant state and unprocessed inputs outlive the horizon | `keeps_dormant_states_and_unprocessed_inputs_past_the_horizon` |
 | Shortening the horizon needs confirmation | `shortening_the_horizon_needs_confirmation` |

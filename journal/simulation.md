@@ -38,6 +38,7 @@ No seed has shown a wrong answer or a lost input. The two safety faults came fro
 | 1 in 100,000 | A delayed comparison of a dead process fenced its successor, which had an old image | A generation is at least the wall time |
 | 3 in 100,000 | An initial replica that had rejoined under a new id, and had no checkpoint yet, discarded its log at its next start | Its log starts at the initial position whatever its id |
 | 1 in 100,000 | A follower kept waiting for the checkpoint of an earlier leader | It takes the new leader's earlier checkpoint |
+| 2 in 20,000 | A group reported three voters one WAL write before a restart would have kept the third. All three nodes then failed, and one for good. (The first guess, that the promotion was uncommitted, was wrong.) | The status waits for that write. Until then the rejoin still counts as a failure. |
 
 ## Limits that the simulation showed
 
@@ -66,8 +67,9 @@ Each of these first looked like a product fault.
 
 | Seeds | Code | Result |
 |---|---|---|
-| 10,000 to 49,999 | Before the last eight fixes above | 8 stalls, no other violation |
-| 100,000 to 129,999 | Before the last four fixes above | 2 stalls, no other violation |
-| 1,000,000 to 1,099,999 | Commit 2290dc8, before the last three fixes above; release, 24 minutes on 6 threads | 5 stalls, no other violation |
+| 10,000 to 49,999 | Before the last nine fixes above | 8 stalls, no other violation |
+| 100,000 to 129,999 | Before the last five fixes above | 2 stalls, no other violation |
+| 1,000,000 to 1,099,999 | Commit 2290dc8, before the last four fixes above; release, 24 minutes on 6 threads | 5 stalls, no other violation |
 
 | 2,000,000 to 2,019,999 | With the clock fix and no exemption | The 3 lagging timestamps above, no other violation |
+| 2,100,000 to 2,119,999 | With key-free traffic, peer isolation and initial images; before the last fix above | 2 stalls, no other violation |

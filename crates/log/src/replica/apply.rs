@@ -256,6 +256,7 @@ impl Replica {
                 self.leadership.membership_tick = self.tick_count;
                 // A restart must not return to the previous membership.
                 self.is_dirty = true;
+                self.membership_write_sequence = Some(lane.writes.get_write_sequence());
             }
             EntryKind::Command | EntryKind::Seal => {}
         }

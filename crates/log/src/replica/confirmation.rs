@@ -402,7 +402,10 @@ impl Replica {
                 floor.term,
                 floor.index
             )),
-            Confirmation::Confirmed if self.raft.is_voter() => None,
+            // The group tolerates the loss of a node only once a restart would keep its new voter.
+            Confirmation::Confirmed if self.raft.is_voter() => self
+                .membership_write_sequence
+                .map(|_| "a membership change is being written".into()),
             Confirmation::Confirmed => Some(
                 "the replica is not a voter; it is promoted or deleted once a majority of the \
                  group's voters is running"

@@ -65,6 +65,8 @@ pub struct Replica {
     written_state: Option<VotingState>,
     /// Something other than the voting state and the entries requires a write.
     is_dirty: bool,
+    /// The pending write after which a restart recovers the applied membership.
+    membership_write_sequence: Option<u64>,
     /// The WAL holds entries that are not part of the log.
     must_discard_entries: bool,
     checkpoints: CheckpointState,
@@ -259,6 +261,7 @@ impl Replica {
     }
 
     pub fn handle_durable_write(&mut self, write: &DurableWrite) {
+        self.membership_write_sequence.take_if(|sequence| *sequence <= write.mark.write_sequence);
         if write.mark.replica == self.raft.get_replica_id() {
             self.raft.handle_durable_write(write.term, write.mark.last_position);
             self.durable_mark = Some(write.mark);

@@ -163,6 +163,7 @@ impl Replica {
             durable_mark: None,
             written_state: Some(raft.get_voting_state()),
             is_dirty: false,
+            membership_write_sequence: None,
             must_discard_entries,
             checkpoints: CheckpointState::new(raft.get_applied_index(), lane.now.monotonic),
             leadership: Default::default(),
