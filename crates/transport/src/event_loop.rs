@@ -87,33 +87,7 @@ impl EventLoop {
     }
 
     /// Runs `machine` on the calling thread until it is stopped, and closes its connections.
-    pub fn run(self, machine: &mut impl StateMachine) -> Result<(), TransportError> {
-        let context = &mut std::task::Context::from_waker(Waker::noop());
-        match std::pin::pin!(self.run_iterations(machine, false)).poll(context) {
-            std::task::Poll::Ready(result) => result,
-            std::task::Poll::Pending => unreachable!("a loop on its own thread blocks in epoll"),
-        }
-    }
-
-    /// With `is_task`, waits in the current tokio runtime. A timerfd keeps the timer resolution.
-    pub async fn run_iterations(
-        mut self,
-        machine: &mut impl StateMachine,
-        is_task: bool,
-    ) -> Result<(), TransportError> {
-        use rustix::time::*;
-        let reactor = is_task.then(|| {
-            let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK).unwrap();
-            let flags = EventFlags::IN | EventFlags::ET;
-            epoll::add(&self.connections.epoll, &timer, EventData::new_u64(WAKER_TOKEN), flags)
-                .unwrap();
-            let epoll = self.connections.epoll.try_clone().unwrap();
-            (
-                tokio::io::unix::AsyncFd::with_interest(epoll, tokio::io::Interest::READABLE)
-                    .unwrap(),
-                timer,
-            )
-        });
+    pub fn run(mut self, machine: &mut dyn StateMachine) -> Result<(), TransportError> {
         let mut ready_events = Vec::<epoll::Event>::with_capacity(MAX_EVENTS_PER_ITERATION);
         let mut next_check = MonotonicTime::default();
         let mut shutdown_deadline = None;
@@ -166,29 +140,7 @@ impl EventLoop {
             self.schedule_deferred_read(started_at, machine.get_read_interval())?;
             let deadlines = deadline.into_iter().chain(self.next_deferred_read);
             let deadline = deadlines.fold(next_check, Ord::min);
-            let Some((epoll, timer)) = &reactor else {
-                self.wait_for_readiness(deadline, &mut ready_events)?;
-                continue;
-            };
-            wait_for_events(&self.connections.epoll, &mut ready_events, Duration::ZERO)?;
-            let timeout = deadline.duration_since(Clock::read_monotonic_time());
-            if !ready_events.is_empty()
-                || !self.connections.events.is_empty()
-                || timeout.is_zero()
-                || !self.handle.begin_blocking()
-            {
-                tokio::task::coop::consume_budget().await;
-                continue;
-            }
-            let it_value = Timespec::try_from(timeout).unwrap();
-            timerfd_settime(
-                timer,
-                TimerfdTimerFlags::empty(),
-                &Itimerspec { it_interval: Timespec::default(), it_value },
-            )
-            .unwrap();
-            epoll.readable().await.unwrap().clear_ready();
-            wait_for_events(&self.connections.epoll, &mut ready_events, Duration::ZERO)?;
+            self.wait_for_readiness(deadline, &mut ready_events)?;
         }
     }
 

@@ -71,17 +71,6 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     };
     let lanes = open_lanes(log_config, resources)?;
     tracing::info!(node = %config.id, address = config.listen_address, "log node started");
-    if std::env::var_os("TAILFOLD_SHARED_RUNTIME").is_some() {
-        return tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut tasks = tokio::task::JoinSet::new();
-            for (event_loop, mut lane) in event_loops.into_iter().zip(lanes) {
-                tasks.spawn(LaneTask(Box::pin(async move {
-                    event_loop.run_iterations(&mut lane, true).await
-                })));
-            }
-            Ok(tasks.join_all().await.into_iter().collect::<Result<(), _>>()?)
-        });
-    }
     std::thread::scope(|scope| {
         let spawn_lane = |(index, (event_loop, lane))| {
             let thread = std::thread::Builder::new().name(format!("lane-{index}"));
@@ -94,22 +83,6 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
             .map_err(TransportError::map_system("starting a lane's thread"))?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("a lane's panic aborts"))
     })
-}
-
-struct LaneTask(std::pin::Pin<Box<dyn Future<Output = Result<(), TransportError>>>>);
-
-// SAFETY: the only field that is not `Send` is the pointer variant of an epoll token, which is unused.
-unsafe impl Send for LaneTask {}
-
-impl Future for LaneTask {
-    type Output = Result<(), TransportError>;
-
-    fn poll(
-        mut self: std::pin::Pin<&mut Self>,
-        context: &mut std::task::Context<'_>,
-    ) -> std::task::Poll<Self::Output> {
-        self.0.as_mut().poll(context)
-    }
 }
 
 /// Runs one lane, and stops the others when it ends for any reason.
