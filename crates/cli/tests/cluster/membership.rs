@@ -1,10 +1,11 @@
 //! Changes of membership and certificates through the command line, under recorded load.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, fs, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tailfold_client::{Client, ClientConfig};
+use tailfold_cluster::Signal;
 use tailfold_protocol::{NodeId, Role};
 use tailfold_transport::credentials::IDENTITY_FILE;
 
@@ -71,6 +72,31 @@ async fn replaces_a_dead_log_node_with_a_spare() -> Result<()> {
         administer(scenario, &format!("node remove {dead_node}")).await?;
         // Progress after a second failure needs the new node's vote.
         scenario.cluster.kill_nodes(&[scenario.find_leader().await?])
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaces_the_replicas_of_a_lost_zone_without_an_operator() -> Result<()> {
+    let options = "--log-nodes 6 --agents 6 --shards 6 --tuning replication.dead_node_timeout=5s";
+    run_scenario(options, async |scenario| {
+        let map = scenario.recorder.client.get_cluster_map();
+        let get_zone = |node: &NodeId| &map.nodes[node].zone;
+        let count_zones =
+            |nodes: &[NodeId]| nodes.iter().map(get_zone).collect::<BTreeSet<_>>().len();
+        // The recorder's two gateways are in the other zones.
+        let lost_zone = get_zone(&NodeId::new(Role::Log, 2));
+        let lost_nodes: Vec<_> =
+            map.nodes.keys().copied().filter(|node| get_zone(node) == lost_zone).collect();
+
+        scenario.cluster.signal_nodes(&lost_nodes, Signal::STOP)?;
+        scenario.wait_for_progress().await?;
+        wait_for_voters(scenario, |voters| {
+            voters.len() == 3 && !voters.iter().any(|node| lost_nodes.contains(node))
+        })
+        .await?;
+        scenario.cluster.signal_nodes(&lost_nodes, Signal::CONT)?;
+        wait_for_voters(scenario, |voters| voters.len() == 3 && count_zones(voters) == 3).await
     })
     .await
 }

@@ -22,9 +22,16 @@ pub(super) fn list_home_agents(
     let index_count = last.index as usize + 1;
     let selects_by_index = agents.len() >= dense_count && index_count <= agents.len() * 5 / 4;
     let slot_count = if selects_by_index { index_count } else { agents.len() };
+    // Operators often list zones in rotation. A stride that is a multiple of the zone count would
+    // then put all further agents of a shard in one zone.
+    let stride = (shard_count..).find(|it| it % 2 != 0 && it % 3 != 0).expect("the range is open");
+    let further_slots = (dense_count..slot_count).step_by(shard_count).enumerate();
+    let further_slots = further_slots
+        .map(|(round, first_slot)| first_slot + (shard + round * stride) % shard_count)
+        .filter(|slot| *slot < slot_count);
     let slots = (shard * min_count..(shard + 1) * min_count)
         .map(|slot| slot % slot_count)
-        .chain((dense_count + shard..slot_count).step_by(shard_count));
+        .chain(further_slots);
     let find_agent = |slot: usize| match selects_by_index {
         true => agents.binary_search_by_key(&slot, |agent| agent.index as usize).ok(),
         false => Some(slot),
@@ -77,6 +84,19 @@ mod tests {
         let original = list_sets(0..300);
         for changed in [list_sets(0..301), list_sets((0..300).filter(|index| *index != 7))] {
             assert_eq!(original.iter().zip(&changed).filter(|(old, new)| old != new).count(), 1);
+        }
+    }
+
+    #[test]
+    fn spreads_each_set_over_zones_that_are_listed_in_rotation() {
+        for zone_count in [2, 3, 4] {
+            for set in list_sets(0..300) {
+                for zone in 0..zone_count {
+                    let count = set.iter().filter(|agent| agent.index % zone_count == zone).count();
+                    let expected_count = set.len() / zone_count as usize;
+                    assert!(count.abs_diff(expected_count) <= 1, "zone={zone}, set={set:?}");
+                }
+            }
         }
     }
 
