@@ -37,7 +37,7 @@ use self::{
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-pub const DEFAULT_MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(1);
+pub const DEFAULT_MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Debug)]
 pub struct CoreConfig {

@@ -168,8 +168,10 @@ impl Replica {
         let mut deadline = self.poll_store(lane)?;
         let mut has_more_work = self.apply_entries(lane, network)?;
         self.complete_read_barriers(lane, network);
+        let previous_last_index = self.raft.get_log().get_last_position().index;
         let service_deadline =
             self.call_service(lane, network, |service, context| service.poll(context));
+        self.sample_commit_latency(lane, previous_last_index);
         deadline = select_earliest(deadline, service_deadline);
         // A sole voter completes a barrier as soon as the service requests it.
         has_more_work |= self.complete_read_barriers(lane, network);

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::replication::{GroupReport, ReplicaId};
+use tailfold_protocol::{
+    LogIndex, MonotonicTime,
+    replication::{GroupReport, ReplicaId},
+};
 
 use super::Replica;
 use crate::lane::{LaneState, TICKS_PER_SECOND};
@@ -29,6 +32,8 @@ pub struct LeadershipState {
     slow_disk_ticks: u64,
     applied_bytes: u64,
     bytes_per_second: u64,
+    /// The entry whose commit latency is being measured, and the time of its proposal.
+    timed_proposal: Option<(LogIndex, MonotonicTime)>,
 }
 
 impl LeadershipState {
@@ -58,6 +63,24 @@ impl Replica {
             tracing::info!(group = %self.group, %successor, reason, "transferring leadership");
             self.leadership.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
             self.raft.transfer_leadership(successor);
+        }
+    }
+
+    /// Times one proposal at a time. `previous_last_index` is the log's end before this poll.
+    pub(super) fn sample_commit_latency(
+        &mut self,
+        lane: &mut LaneState,
+        previous_last_index: LogIndex,
+    ) {
+        let (now, timed_proposal) = (lane.now.monotonic, &mut self.leadership.timed_proposal);
+        let applied_index = self.raft.get_applied_index();
+        if let Some((_, proposed_at)) = timed_proposal.take_if(|(index, _)| *index <= applied_index)
+        {
+            lane.cadence.record_commit_latency(now.duration_since(proposed_at));
+        }
+        let last_index = self.raft.get_log().get_last_position().index;
+        if last_index > previous_last_index {
+            timed_proposal.get_or_insert((last_index, now));
         }
     }
 
