@@ -25,25 +25,26 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 def read_proportional_memory_kib(pid: int) -> int:
-    return int(re.search(r"Pss: +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[1])
+    return int(re.findall(r"Pss: +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[0])
 
 
-def list_sent_packet_counts(pids: set) -> list:
+def list_sent_packet_counts(pids: set[int]) -> list[int]:
     """Returns the number of sent TCP segments of each established socket of `pids`."""
     lines = subprocess.check_output(["ss", "-HOtinp", "state", "established"], text=True)
     sockets = re.findall(r"pid=(\d+).* segs_out:(\d+)", lines)
     return [int(count) for pid, count in sockets if int(pid) in pids]
 
 
-def measure_idle_cost(pids: set) -> dict:
-    def take_sample() -> tuple:
+def measure_idle_cost(pids: set[int]) -> dict[str, float]:
+    def take_sample() -> tuple[float, float, int]:
         packet_count = sum(list_sent_packet_counts(pids))
         return time.monotonic(), sum(map(read_cpu_seconds, pids)), packet_count
 
     time.sleep(SETTLING_TIME_S)
     first = take_sample()
     time.sleep(SAMPLING_TIME_S)
-    elapsed_s, cpu_s, packet_count = (end - start for start, end in zip(first, take_sample()))
+    pairs = zip(first, take_sample(), strict=True)
+    elapsed_s, cpu_s, packet_count = (end - start for start, end in pairs)
     return {
         "cores": round(cpu_s / elapsed_s, 2),
         "memory_mib": sum(map(read_proportional_memory_kib, pids)) // 1024,
@@ -53,8 +54,10 @@ def measure_idle_cost(pids: set) -> dict:
     }
 
 
-def measure_cluster(binary: str, directory: Path, log_node_count: int, agent_count: int) -> dict:
-    command = [binary, "dev", "--data-dir", directory]
+def measure_cluster(
+    binary: str, directory: Path, log_node_count: int, agent_count: int
+) -> dict[str, float]:
+    command = [binary, "dev", "--data-dir", str(directory)]
     command += ["--log-nodes", str(log_node_count), "--agents", str(agent_count)]
     cluster_file = directory / "cluster.json"
     started_at = time.monotonic()
@@ -76,7 +79,7 @@ def measure_cluster(binary: str, directory: Path, log_node_count: int, agent_cou
             process.terminate()
 
 
-def parse_size(text: str) -> tuple:
+def parse_size(text: str) -> tuple[int, ...]:
     if not re.fullmatch(r"\d+\+\d+", text):
         raise argparse.ArgumentTypeError(f"expected LOG_NODES+AGENTS, such as 3+6, got {text!r}")
     return tuple(map(int, text.split("+")))
