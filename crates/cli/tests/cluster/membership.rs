@@ -78,7 +78,7 @@ async fn replaces_a_dead_log_node_with_a_spare() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replaces_the_replicas_of_a_lost_zone_without_an_operator() -> Result<()> {
-    let options = "--log-nodes 6 --agents 6 --shards 6 --tuning replication.dead_node_timeout=5s";
+    let options = "--log-nodes 6 --agents 6 --tuning replication.dead_node_timeout=5s";
     run_scenario(options, async |scenario| {
         let map = scenario.recorder.client.get_cluster_map();
         let get_zone = |node: &NodeId| &map.nodes[node].zone;

@@ -18,10 +18,14 @@ use crate::lane::LaneState;
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 /// Reports arrive every second. A group without a recent one has no leader.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// The time constant of the load that justifies copying a replica, in reports.
+const SUSTAINED_LOAD_REPORTS: u64 = 600;
 
 #[derive(Default)]
 pub struct Controller {
     reports: BTreeMap<GroupId, (GroupReport, MonotonicTime)>,
+    /// A long average of each group's reported bytes per second.
+    sustained_loads: BTreeMap<GroupId, u64>,
     /// When each log node was last heard, or first missed. Empty unless this node leads.
     last_contacts: BTreeMap<NodeId, MonotonicTime>,
     next_planning_at: MonotonicTime,
@@ -29,6 +33,9 @@ pub struct Controller {
 
 impl Controller {
     pub fn handle_report(&mut self, now: MonotonicTime, group: GroupId, report: GroupReport) {
+        let load = self.sustained_loads.entry(group).or_default();
+        *load = (*load * (SUSTAINED_LOAD_REPORTS - 1) + report.bytes_per_second)
+            / SUSTAINED_LOAD_REPORTS;
         self.reports.insert(group, (report, now));
     }
 
@@ -64,6 +71,7 @@ impl Controller {
         let observation = Observation {
             map: &lane.map,
             conditions: conditions.collect(),
+            sustained_loads: &self.sustained_loads,
             reports: self.reports.iter().map(|(group, (report, _))| (*group, report)).collect(),
         };
         let (group, placement) = plan_placement(&observation)?;

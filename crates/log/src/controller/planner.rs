@@ -3,7 +3,8 @@
 //! In order of priority: give each group its replica count on nodes that stay, spread each group
 //! over zones, balance replicas, and balance leaders. A group weighs one, plus its load relative
 //! to the mean. A balancing move must shrink an imbalance that exceeds a tolerance, so planning
-//! converges and does not follow noise.
+//! converges and does not follow noise. Moving a replica copies its history, so replicas follow the
+//! sustained load and only leaders follow the current one.
 
 use std::collections::BTreeMap;
 
@@ -36,6 +37,8 @@ pub enum NodeCondition {
 pub struct Observation<'a> {
     pub map: &'a ClusterMap,
     pub conditions: BTreeMap<NodeId, NodeCondition>,
+    /// In bytes per second.
+    pub sustained_loads: &'a BTreeMap<GroupId, u64>,
     /// The groups that have a leader.
     pub reports: BTreeMap<GroupId, &'a GroupReport>,
 }
@@ -43,7 +46,8 @@ pub struct Observation<'a> {
 struct Group<'a> {
     id: GroupId,
     replicas: &'a [NodeId],
-    weight: f64,
+    replica_weight: f64,
+    leader_weight: f64,
     /// The voters differ from the placement.
     is_moving: bool,
 }
@@ -77,16 +81,25 @@ fn select_best_move(moves: impl Iterator<Item = (f64, Move)>) -> Option<Move> {
 
 impl<'a> Planner<'a> {
     fn new(observation: &'a Observation<'a>) -> Self {
-        let Observation { map, conditions, reports } = observation;
+        let Observation { map, conditions, sustained_loads, reports } = observation;
         let total_load: u64 = reports.values().map(|report| report.bytes_per_second).sum();
-        let mean_load =
-            (total_load as f64 / map.shards.len() as f64).max(MIN_MEAN_BYTES_PER_SECOND);
+        let total_sustained_load: u64 = sustained_loads.values().sum();
+        let compute_weight = |load: u64, total: u64| {
+            let mean = total as f64 / map.shards.len() as f64;
+            1.0 + load as f64 / mean.max(MIN_MEAN_BYTES_PER_SECOND)
+        };
         let describe_group = |(id, report): (&GroupId, &&GroupReport)| {
             let replicas = &map.get_placement(*id)?.replicas;
             let matches_placement = replicas.len() == report.voters.len()
                 && replicas.iter().all(|node| report.voters.contains(node));
-            let weight = 1.0 + report.bytes_per_second as f64 / mean_load;
-            Some(Group { id: *id, replicas, weight, is_moving: !matches_placement })
+            let sustained_load = sustained_loads.get(id).copied().unwrap_or(0);
+            Some(Group {
+                id: *id,
+                replicas,
+                replica_weight: compute_weight(sustained_load, total_sustained_load),
+                leader_weight: compute_weight(report.bytes_per_second, total_load),
+                is_moving: !matches_placement,
+            })
         };
         let groups: Vec<_> = reports.iter().filter_map(describe_group).collect();
         let mut replica_loads: BTreeMap<_, _> =
@@ -94,10 +107,10 @@ impl<'a> Planner<'a> {
         let mut leader_loads = replica_loads.clone();
         for group in &groups {
             for (index, node) in group.replicas.iter().enumerate() {
-                *replica_loads.entry(*node).or_default() += group.weight;
+                *replica_loads.entry(*node).or_default() += group.replica_weight;
                 let is_leader = index == 0 && group.id != GroupId::METADATA;
                 *leader_loads.entry(*node).or_default() +=
-                    if is_leader { group.weight } else { 0.0 };
+                    if is_leader { group.leader_weight } else { 0.0 };
             }
         }
         let healthy =
@@ -188,7 +201,12 @@ impl<'a> Planner<'a> {
                     std::cmp::Ordering::Less => f64::MAX,
                     std::cmp::Ordering::Equal => {
                         let loads = &self.replica_loads;
-                        self.compute_gain(loads, REPLICA_TOLERANCE, (source, target), group.weight)?
+                        self.compute_gain(
+                            loads,
+                            REPLICA_TOLERANCE,
+                            (source, target),
+                            group.replica_weight,
+                        )?
                     }
                     std::cmp::Ordering::Greater => return None,
                 };
@@ -206,8 +224,12 @@ impl<'a> Planner<'a> {
             let followers = group.replicas.iter().enumerate().skip(1);
             followers.filter(|(_, node)| !self.is_leaving(**node)).filter_map(|(index, &target)| {
                 let nodes = (group.replicas[0], target);
-                let gain =
-                    self.compute_gain(&self.leader_loads, LEADER_TOLERANCE, nodes, group.weight)?;
+                let gain = self.compute_gain(
+                    &self.leader_loads,
+                    LEADER_TOLERANCE,
+                    nodes,
+                    group.leader_weight,
+                )?;
                 let mut replicas = group.replicas.to_vec();
                 replicas.swap(0, index);
                 Some((gain, (group.id, replicas)))

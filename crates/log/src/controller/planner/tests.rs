@@ -11,6 +11,7 @@ const BUSY_BYTES_PER_SECOND: u64 = 2 << 20;
 struct Cluster {
     map: ClusterMap,
     conditions: BTreeMap<NodeId, NodeCondition>,
+    sustained_loads: BTreeMap<GroupId, u64>,
     reports: BTreeMap<GroupId, GroupReport>,
 }
 
@@ -22,7 +23,8 @@ impl Cluster {
     /// Returns 24 shards on `node_count` nodes in three zones.
     fn new(node_count: u32) -> Self {
         let map = ClusterMap::new(4, 3, Default::default());
-        let mut cluster = Self { map, conditions: BTreeMap::new(), reports: BTreeMap::new() };
+        let (conditions, sustained_loads, reports) = Default::default();
+        let mut cluster = Self { map, conditions, sustained_loads, reports };
         (0..node_count).for_each(|index| cluster.add_node(index));
         assign_initial_placements(&mut cluster.map, 24);
         cluster.complete_moves();
@@ -53,8 +55,12 @@ impl Cluster {
     fn start_moves(&mut self) -> usize {
         for change_count in 0..200 {
             let reports = self.reports.iter().map(|(group, report)| (*group, report)).collect();
-            let observation =
-                Observation { map: &self.map, conditions: self.conditions.clone(), reports };
+            let observation = Observation {
+                map: &self.map,
+                conditions: self.conditions.clone(),
+                sustained_loads: &self.sustained_loads,
+                reports,
+            };
             match plan_placement(&observation) {
                 Some((GroupId::METADATA, placement)) => self.map.metadata_group = placement,
                 Some((shard, placement)) => self.map.shards[shard.0 as usize] = placement,
@@ -180,4 +186,19 @@ fn separates_the_leaders_of_hot_shards() {
     }
     cluster.plan_until_stable();
     assert_ne!(cluster.map.shards[0].replicas[0], cluster.map.shards[3].replicas[0]);
+}
+
+#[test]
+fn moves_replicas_for_a_sustained_load_but_not_for_a_burst() {
+    let mut cluster = Cluster::new(6);
+    let (hot_shard, hot_load) = (GroupId(0), 20 * BUSY_BYTES_PER_SECOND);
+    let busy_node_index = cluster.map.shards[0].replicas[0].index;
+    let initial_count = cluster.count_replicas(busy_node_index);
+    cluster.reports.get_mut(&hot_shard).unwrap().bytes_per_second = hot_load;
+    cluster.plan_until_stable();
+    assert_eq!(cluster.count_replicas(busy_node_index), initial_count);
+    cluster.sustained_loads.insert(hot_shard, hot_load);
+    cluster.plan_until_stable();
+    assert!(cluster.count_replicas(busy_node_index) < initial_count / 2);
+    cluster.assert_shape(3, 3);
 }
