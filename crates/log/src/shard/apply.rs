@@ -296,7 +296,7 @@ pub(super) fn compute_entry_time(previous: Timestamp, proposed: Timestamp) -> Ti
 
 /// Scopes `key` to its workload. The hash is cryptographic, so that no producer can construct a
 /// collision with another workload's key.
-fn hash_idempotency_key(workload: WorkloadIndex, key: &[u8]) -> u128 {
+pub(super) fn hash_idempotency_key(workload: WorkloadIndex, key: &[u8]) -> u128 {
     let mut scope = [0; blake3::KEY_LEN];
     scope[..4].copy_from_slice(&workload.0.to_le_bytes());
     let hash = blake3::keyed_hash(&scope, key);

@@ -13,8 +13,14 @@ use std::collections::{BTreeMap, VecDeque};
 use tailfold_protocol::{
     InputOffset, ProducerId, Timestamp, WorkloadIndex, records::InputRecord, shard::Append,
 };
+use tailfold_storage::GroupStore;
 
-use super::{apply::compute_entry_time, command::Command, state::ShardState, workload::Workload};
+use super::{
+    apply::{compute_entry_time, hash_idempotency_key},
+    command::Command,
+    state::ShardState,
+    workload::Workload,
+};
 
 struct ProposedEntry {
     time: Timestamp,
@@ -38,6 +44,8 @@ pub(super) struct Forecast {
     input_tails: Vec<InputOffset>,
     /// The sequence after each producer's last forecast append, and the time of that append.
     next_sequences: BTreeMap<ProducerId, (u64, Timestamp)>,
+    /// The hashes of the forecast inputs' idempotency keys, and the time of each input.
+    key_hashes: hashbrown::HashMap<u128, Timestamp>,
 }
 
 impl Forecast {
@@ -68,12 +76,13 @@ impl Forecast {
     pub fn visit_new_inputs(
         &mut self,
         state: &ShardState,
+        store: &GroupStore,
         mut visit: impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
         let input_count = self.inputs.len();
         while let Some(entry) = self.entries.pop_front_if(|_| self.blocked_until <= state.time) {
             let forecast_append =
-                |append| self.forecast_append(state, entry.time, append, &mut visit);
+                |append| self.forecast_append(state, store, entry.time, append, &mut visit);
             if !(entry.appends.iter().all(forecast_append) && entry.is_certain) {
                 self.blocked_until = entry.time;
             }
@@ -85,6 +94,7 @@ impl Forecast {
     fn forecast_append(
         &mut self,
         state: &ShardState,
+        store: &GroupStore,
         timestamp: Timestamp,
         append: &Append,
         visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
@@ -99,10 +109,16 @@ impl Forecast {
             let record = record.expect("the leader validated the records before proposing them");
             let Some(index) = state.find_workload(record.app, record.key) else { return false };
             let workload = &state.workloads[index.0 as usize];
-            if !record.idempotency_key.is_empty()
-                || workload.input_deployment != state.get_latest_deployment(record.app)
-            {
+            if workload.input_deployment != state.get_latest_deployment(record.app) {
                 return false;
+            }
+            if !record.idempotency_key.is_empty() {
+                let key_hash = hash_idempotency_key(index, record.idempotency_key);
+                if !matches!(store.find_key(key_hash, state.key_expiry), Ok(None))
+                    || self.key_hashes.insert(key_hash, timestamp).is_some()
+                {
+                    return false;
+                }
             }
             let input_tail = &mut self.input_tails[index.0 as usize];
             let offset = workload.input_tail.max(*input_tail);
@@ -124,6 +140,7 @@ impl Forecast {
     pub fn record_applied_entry(&mut self, time: Timestamp) {
         self.entries.pop_front_if(|entry| entry.time <= time);
         self.next_sequences.retain(|_, (_, append_time)| *append_time > time);
+        self.key_hashes.retain(|_, input_time| *input_time > time);
         let unsaved = self.inputs.front().filter(|(.., timestamp)| *timestamp <= time);
         assert!(unsaved.is_none(), "a forecast input was not saved: {unsaved:?}");
     }

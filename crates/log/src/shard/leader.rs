@@ -188,7 +188,7 @@ impl Leader {
             self.configuration.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
             self.proposals.propose_entries(context, state, admission),
-            self.dispatch_proposed_inputs(state).then_some(now),
+            self.dispatch_proposed_inputs(state, store).then_some(now),
         ];
         if admission != Admission::Open || self.proposals.has_append_backlog() {
             self.dispatcher.record_backpressure(now);
@@ -197,9 +197,9 @@ impl Leader {
     }
 
     /// Returns whether there were any. The next poll sends them, after the followers have their entry.
-    fn dispatch_proposed_inputs(&mut self, state: &ShardState) -> bool {
+    fn dispatch_proposed_inputs(&mut self, state: &ShardState, store: &GroupStore) -> bool {
         self.dispatcher.is_early_dispatch_enabled()
-            && self.proposals.forecast.visit_new_inputs(state, |index, workload, input| {
+            && self.proposals.forecast.visit_new_inputs(state, store, |index, workload, input| {
                 self.dispatcher.handle_proposed_input(index, workload, input);
             })
     }

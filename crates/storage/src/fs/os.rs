@@ -23,7 +23,10 @@ fn open_with_mode(path: &Path, mode: WriteMode, should_create: bool) -> io::Resu
     let flags = match mode {
         WriteMode::Buffered => OFlags::empty(),
         WriteMode::Direct => OFlags::DIRECT,
-        WriteMode::DirectSynchronous => OFlags::DIRECT | OFlags::DSYNC,
+        // `OFlags::DSYNC` equals O_SYNC in rustix 1.1, which would also sync the modification time.
+        WriteMode::DirectSynchronous => {
+            OFlags::DIRECT | OFlags::from_bits_retain(libc::O_DSYNC as _)
+        }
     };
     let file = open_with_flags(flags, true).or_else(|error| match error.kind() {
         // Some file systems lack O_DIRECT. Durability depends only on O_DSYNC and fdatasync.
