@@ -7,7 +7,7 @@ use tailfold_protocol::{
     cluster::Retention,
     codec::{encode_into, encode_value},
     deployment::{Deployment, GuestLimits, MigrationVerdict},
-    records::{AppendBatch, AppendOutcome, AppendRecord, OutputBody, OutputRecord},
+    records::{AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
     shard::{Append, AppendResult},
     step::*,
     *,
@@ -17,6 +17,7 @@ use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::Mem
 use super::{
     apply::{ApplyObserver, CommandResult},
     command::Command,
+    forecast::Forecast,
     state::ShardState,
     workload::{SnapshotRefusal, Workload},
 };
@@ -351,4 +352,80 @@ fn never_moves_time_or_the_horizon_backward() {
     assert!(shard.state.time > time);
     assert!(shard.state.horizon_start.duration_since(horizon_start) < Duration::from_millis(1));
     assert!(shard.state.horizon_start >= horizon_start);
+}
+
+/// Proposes `first` and then a plain append, and applies both with the forecast's assertions.
+/// Returns the offsets that were forecast before `first` was applied, and those after it.
+fn forecast_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec<u64>; 2] {
+    struct Checker(Forecast);
+    impl ApplyObserver for Checker {
+        fn handle_input(&mut self, index: WorkloadIndex, _: &Workload, input: &InputRecord<'_>) {
+            self.0.record_applied_input(index, input);
+        }
+    }
+    let mut shard = TestShard::new();
+    shard.apply_command(build_append(0, "merchant", &["saved"]));
+    let time = shard.clock.saturating_add(delay);
+    let commands = [first, build_append(next_sequence, "merchant", &[""])];
+    let mut checker = Checker(Forecast::default());
+    for command in &commands {
+        checker.0.begin_entry(&shard.state, time);
+        checker.0.push_command(command.clone());
+    }
+    commands.map(|command| {
+        let mut offsets = Vec::new();
+        checker.0.visit_new_inputs(&shard.state, &shard.store, |_, _, input| {
+            offsets.push(input.offset.0)
+        });
+        shard
+            .state
+            .apply_entry(&encode_value(&(time, command)), &mut shard.store, &mut checker)
+            .unwrap();
+        checker.0.record_applied_entry(shard.state.time);
+        offsets
+    })
+}
+
+fn build_append(sequence: u64, key: &str, idempotency_keys: &[&str]) -> Command {
+    let mut records = AppendBatch::default();
+    for idempotency_key in idempotency_keys.iter().map(|text| text.as_bytes()) {
+        records.push(&AppendRecord { app: APP, key, idempotency_key, data: b"input" });
+    }
+    Command::Append(Append {
+        producer: ProducerId(0),
+        sequence,
+        first_unacknowledged_sequence: 0,
+        records,
+    })
+}
+
+#[test]
+fn forecasts_consecutive_entries_before_either_is_applied() {
+    let first = build_append(1, "merchant", &["", "new"]);
+    assert_eq!(forecast_offsets(first, Duration::ZERO, 2), [vec![1, 2, 3], vec![]]);
+}
+
+#[test]
+fn forecast_waits_for_an_entry_with_an_uncertain_effect() {
+    let cases = [
+        (build_append(0, "merchant", &["saved"]), 1, [vec![], vec![1]]),
+        (build_append(5, "merchant", &[""]), 1, [vec![], vec![1]]),
+        (build_append(1, "merchant", &["saved", ""]), 2, [vec![], vec![2]]),
+        (build_append(1, "merchant", &["new", "new"]), 2, [vec![1], vec![2]]),
+        (build_append(1, "new merchant", &[""]), 2, [vec![], vec![1]]),
+        (Command::OpenProducer, 1, [vec![], vec![1]]),
+    ];
+    for (first, next_sequence, expected) in cases {
+        assert_eq!(
+            forecast_offsets(first.clone(), Duration::ZERO, next_sequence),
+            expected,
+            "{first:?}"
+        );
+    }
+}
+
+#[test]
+fn forecasts_nothing_for_a_session_that_its_entry_expires() {
+    let offsets = forecast_offsets(build_append(1, "merchant", &[""]), 2 * HOUR, 2);
+    assert!(offsets.iter().all(Vec::is_empty), "{offsets:?}");
 }
