@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use serde::Deserialize;
 use tailfold_audit::Auditor;
 use tailfold_client::{Client, ClientConfig};
-use tailfold_protocol::Error;
+use tailfold_protocol::{Error, NodeId};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tailfold_transport::{NodeConfig, credentials::IDENTITY_FILE};
 use tokio::{
@@ -34,6 +34,7 @@ struct Tuning {
 
 /// What the handlers share.
 pub(crate) struct Gateway {
+    pub node: NodeId,
     pub client: Client,
     /// Has its own connections, so that appends do not wait behind snapshots and replayed inputs.
     pub audit_client: Client,
@@ -76,6 +77,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
     let client_config = ClientConfig::from_node(config)?;
     let runtime = Runtime::new(RuntimeConfig::default())?;
     let gateway = Arc::new(Gateway {
+        node: config.id,
         client: Client::start(client_config.clone())?,
         audit_client: Client::start(client_config)?,
         auditor: Auditor::new(runtime.clone()),

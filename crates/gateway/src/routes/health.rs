@@ -68,11 +68,20 @@ pub(super) async fn check_health() -> &'static str {
 
 /// Check that the gateway can serve requests
 ///
-/// It is ready when it has the tokens and at least one shard answers.
+/// It is ready when it has the tokens, it is not draining, and at least one shard answers.
 #[utoipa::path(get, path = "/readyz", tag = "status", security(), responses((status = 200, body = String, description = "ok")))]
 pub(super) async fn check_readiness(
     State(gateway): State<Arc<Gateway>>,
 ) -> Result<&'static str, ApiError> {
+    if gateway
+        .client
+        .get_cluster_map()
+        .nodes
+        .get(&gateway.node)
+        .is_some_and(|info| info.is_draining)
+    {
+        return Err(Error::Unavailable(format!("{} is draining", gateway.node)).into());
+    }
     let client = gateway.client.with_timeout(READINESS_TIMEOUT);
     let probe_shards = async {
         let Some(map) = client.wait_for_cluster_map(0).now_or_never() else { return false };

@@ -130,3 +130,18 @@ async fn lost_majority_is_explained_and_appends_state_their_outcome() {
     assert_eq!(fixture.get(WORKLOAD).await.parse_json()["input_tail"], 2);
     assert_eq!(fixture.get("/readyz").await.get_text(), "ok\n");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drained_gateway_is_not_ready_but_still_serves() {
+    let fixture = Fixture::start().await;
+    for (command, expected_status) in [("drain", 503), ("undrain", 200)] {
+        fixture.run_command(&format!("node {command} gateway-0"), "").await.get_text();
+        wait_until("the readiness follows the command", async || {
+            fixture.get("/readyz").await.status == expected_status
+        })
+        .await
+        .unwrap();
+        fixture.append(command).await;
+    }
+    assert_eq!(fixture.get(WORKLOAD).await.parse_json()["input_tail"], 2);
+}
