@@ -234,7 +234,11 @@ pub enum TransferMessage {
         group: GroupId,
         min_index: LogIndex,
     },
-    Manifest(Bytes),
+    /// A manifest holds the table of workloads, so it can exceed a frame. Its parts are sent at once.
+    ManifestPart {
+        data: Bytes,
+        is_last: bool,
+    },
     /// The peer has no such checkpoint yet, and has asked for one.
     NotReady,
     ReadPiece {

@@ -16,6 +16,8 @@ use crate::replica::Replica;
 
 /// An export pins files, so it is dropped when its peer stops asking.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Small, so that ordinary manifests take the same path as those that exceed a frame.
+const MANIFEST_PART_BYTES: usize = 4 << 10;
 
 pub fn send_transfer_message(
     network: &mut dyn Network,
@@ -23,6 +25,14 @@ pub fn send_transfer_message(
     message: TransferMessage,
 ) {
     network.send(connection, &Message::Replication(ReplicationMessage::Transfer(message)));
+}
+
+fn send_manifest(network: &mut dyn Network, connection: ConnectionId, mut manifest: Bytes) {
+    while !manifest.is_empty() {
+        let data = manifest.split_to(manifest.len().min(MANIFEST_PART_BYTES));
+        let part = TransferMessage::ManifestPart { data, is_last: manifest.is_empty() };
+        send_transfer_message(network, connection, part);
+    }
 }
 
 struct Export {
@@ -56,7 +66,7 @@ impl Exports {
                         let manifest = checkpoint.encode_manifest().into();
                         self.exports
                             .insert(connection, Export { checkpoint, read: None, expires_at });
-                        TransferMessage::Manifest(manifest)
+                        return send_manifest(network, connection, manifest);
                     }
                     None if is_leader => TransferMessage::NotReady,
                     // A follower may never get that checkpoint, so the peer asks the next replica.

@@ -26,7 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 enum Stage {
     /// Sends `Begin` at the given time.
     Starting(MonotonicTime),
-    AwaitingManifest,
+    /// Holds the parts that have arrived.
+    AwaitingManifest(Vec<u8>),
     /// Requests the next piece, or completes the import.
     Ready(CheckpointImport),
     AwaitingPiece(CheckpointImport, PieceId),
@@ -111,12 +112,20 @@ impl Fetcher {
     ) {
         let Some(fetch) = self.fetches.get_mut(&group) else { return };
         fetch.stage = match (std::mem::replace(&mut fetch.stage, Stage::Completed), reply) {
-            (Stage::AwaitingManifest, TransferMessage::NotReady) => {
+            (Stage::AwaitingManifest(_), TransferMessage::NotReady) => {
                 Stage::Starting(lane.now.monotonic + NOT_READY_DELAY)
             }
-            (Stage::AwaitingManifest, TransferMessage::Manifest(manifest)) => {
-                let import = replica.get_service().get_store().begin_import(&manifest);
-                import.map_or_else(|error| Stage::Failed(error.to_string()), Stage::Ready)
+            (
+                Stage::AwaitingManifest(mut manifest),
+                TransferMessage::ManifestPart { data, is_last },
+            ) => {
+                manifest.extend_from_slice(&data);
+                if is_last {
+                    let import = replica.get_service().get_store().begin_import(&manifest);
+                    import.map_or_else(|error| Stage::Failed(error.to_string()), Stage::Ready)
+                } else {
+                    Stage::AwaitingManifest(manifest)
+                }
             }
             (Stage::AwaitingPiece(mut import, piece), TransferMessage::Piece(data)) => {
                 let size_bytes = data.len() as u64;
@@ -197,7 +206,7 @@ impl Fetcher {
             Stage::Starting(start_at) if now >= start_at => {
                 let request = TransferMessage::Begin { group, min_index: fetch.min_index };
                 send_transfer_message(network, fetch.connection, request);
-                Stage::AwaitingManifest
+                Stage::AwaitingManifest(Vec::new())
             }
             stage => stage,
         })
