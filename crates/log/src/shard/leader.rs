@@ -34,6 +34,9 @@ use crate::{
 
 /// The longest time for which an idle shard's time, and with it trimming, does not advance.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(10 * 60);
+/// Slower commits often precede a leadership transfer, at which agents would have to restore every
+/// workload that has an uncommitted input.
+const MAX_EARLY_DISPATCH_LATENCY: Duration = Duration::from_millis(80);
 
 pub struct Leader {
     pub dispatcher: Dispatcher,
@@ -141,7 +144,7 @@ impl Leader {
             store,
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;
-        self.proposals.record_applied_entry();
+        self.proposals.record_applied_entry(context.now.monotonic);
         self.proposals.forecast.record_applied_entry(state.time);
         self.last_entry_at = context.now.monotonic;
         if state.workloads.len() > workload_count {
@@ -199,6 +202,7 @@ impl Leader {
     /// Returns whether there were any. The next poll sends them, after the followers have their entry.
     fn dispatch_proposed_inputs(&mut self, state: &ShardState, store: &GroupStore) -> bool {
         self.dispatcher.is_early_dispatch_enabled()
+            && self.proposals.commit_latency < MAX_EARLY_DISPATCH_LATENCY
             && self.proposals.forecast.visit_new_inputs(state, store, |index, workload, input| {
                 self.dispatcher.handle_proposed_input(index, workload, input);
             })

@@ -96,7 +96,10 @@ pub struct Proposals {
     snapshots: CommandQueue,
     proposed_waiters: VecDeque<Waiter>,
     pub(super) forecast: Forecast,
-    unapplied_entry_sizes: VecDeque<usize>,
+    /// The size and the proposal time of each.
+    unapplied_entries: VecDeque<(usize, MonotonicTime)>,
+    /// The time from the proposal of the last applied entry to its apply.
+    pub(super) commit_latency: Duration,
     /// The next multiple of the proposal interval.
     due_at: MonotonicTime,
 }
@@ -141,8 +144,10 @@ impl Proposals {
         self.proposed_waiters.pop_front().expect("each proposed command with a result has a waiter")
     }
 
-    pub(super) fn record_applied_entry(&mut self) {
-        self.unapplied_entry_sizes.pop_front();
+    pub(super) fn record_applied_entry(&mut self, now: MonotonicTime) {
+        if let Some((_, proposed_at)) = self.unapplied_entries.pop_front() {
+            self.commit_latency = now.duration_since(proposed_at);
+        }
     }
 
     /// Proposes the queued commands that are due, and returns the time of the next attempt.
@@ -164,10 +169,11 @@ impl Proposals {
             };
             let append_bytes = self.appends.size_bytes.min(append_budget_bytes);
             let due_bytes = self.get_queued_agent_bytes() + append_bytes;
-            let unapplied = &self.unapplied_entry_sizes;
+            let unapplied = &self.unapplied_entries;
             if due_bytes == 0
                 || unapplied.len() >= MAX_UNAPPLIED_ENTRIES
-                || unapplied.iter().sum::<usize>() >= MAX_UNAPPLIED_BYTES
+                || unapplied.iter().map(|(size_bytes, _)| size_bytes).sum::<usize>()
+                    >= MAX_UNAPPLIED_BYTES
             {
                 let is_blocked = self.get_queued_agent_bytes() + self.appends.size_bytes > 0;
                 return is_blocked.then(|| now + RETRY_INTERVAL);
@@ -181,7 +187,7 @@ impl Proposals {
             };
             self.forecast.begin_entry(state, time);
             let entry = self.build_entry(time, append_budget_bytes);
-            self.unapplied_entry_sizes.push_back(entry.len());
+            self.unapplied_entries.push_back((entry.len(), now));
             context.consensus.propose_entry(entry.into());
         }
     }
