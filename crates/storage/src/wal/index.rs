@@ -12,6 +12,10 @@ use tailfold_protocol::{GroupId, LogIndex};
 use super::{Record, WalError, attach_path};
 use crate::fs::{AlignedBuffer, File};
 
+/// The size of one background read or write. Small enough that a commit never queues behind much
+/// of it in the device.
+pub(super) const BULK_CHUNK_BYTES: u64 = 256 << 10;
+
 #[derive(Clone)]
 pub(super) struct WalFile {
     pub path: PathBuf,
@@ -23,7 +27,10 @@ pub(super) struct WalFile {
 impl WalFile {
     pub fn read_prefix(&self, size_bytes: u64) -> Result<AlignedBuffer, WalError> {
         let mut buffer = AlignedBuffer::new_zeroed(size_bytes as usize);
-        self.handle.read_exact_at(&mut buffer, 0).map_err(attach_path(&self.path))?;
+        for (index, chunk) in (0..).zip(buffer.chunks_mut(BULK_CHUNK_BYTES as usize)) {
+            let result = self.handle.read_exact_at(chunk, index * BULK_CHUNK_BYTES);
+            result.map_err(attach_path(&self.path))?;
+        }
         Ok(buffer)
     }
 }

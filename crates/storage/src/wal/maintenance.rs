@@ -14,13 +14,10 @@ use tailfold_protocol::{
 use super::{
     Shared, WalConfig, WalError, attach_path,
     frame::decode_frames,
-    index::{Index, WalFile},
+    index::{BULK_CHUNK_BYTES, Index, WalFile},
     recovery::get_file_path,
 };
 use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
-
-/// Small enough that a commit never queues behind much of it in the device.
-const PREWRITE_CHUNK_BYTES: u64 = 256 << 10;
 
 /// From this mean frame size a new file is allocated and not zeroed. Zeros would double the write
 /// volume just when the disk is busiest, and save little on such frames; see `journal/wal.md`.
@@ -149,10 +146,10 @@ pub(super) fn create_spare_file(
     let size_bytes = size_bytes.next_multiple_of(BLOCK_SIZE_BYTES as u64);
     let file = file_system.create_file(path, WriteMode::Direct)?;
     if needs_zeros || file.allocate_space(size_bytes).is_err() {
-        let zeros = AlignedBuffer::new_zeroed(size_bytes.min(PREWRITE_CHUNK_BYTES) as usize);
-        for offset in (0..size_bytes).step_by(PREWRITE_CHUNK_BYTES as usize) {
+        let zeros = AlignedBuffer::new_zeroed(size_bytes.min(BULK_CHUNK_BYTES) as usize);
+        for offset in (0..size_bytes).step_by(BULK_CHUNK_BYTES as usize) {
             file.write_all_at(
-                &zeros[..(size_bytes - offset).min(PREWRITE_CHUNK_BYTES) as usize],
+                &zeros[..(size_bytes - offset).min(BULK_CHUNK_BYTES) as usize],
                 offset,
             )?;
         }
