@@ -25,6 +25,9 @@ use crate::{
 const PROCESSING_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONCURRENT_CHUNK_READS: usize = 8;
+/// The lengths of the suffixes of a replay that are searched for a committed chain hash. Each step
+/// stores one, and a busy workload has long steps.
+const CHAIN_CHECK_SEARCH_INPUTS: [u64; 2] = [2, 2048];
 
 /// One workload's history as of one moment, with a resolved period.
 pub struct History {
@@ -149,6 +152,27 @@ impl History {
         self.auditor.run_job(restore).await
     }
 
+    /// Returns the offset from which a replay of `range` compares outputs. One committed chain hash
+    /// covers all earlier outputs, and a quiet workload has each of those in a different block.
+    async fn find_first_compared_offset(
+        &self,
+        range: Range<InputOffset>,
+    ) -> Result<InputOffset, Error> {
+        let start = range.start.max(self.first_offset);
+        for input_count in CHAIN_CHECK_SEARCH_INPUTS {
+            if start + 2 * input_count > range.end {
+                break;
+            }
+            let suffix = range.end.0 - input_count..range.end.0;
+            let (outputs, _) =
+                self.source.read_outputs(suffix.clone(), self.committed.output_tail).await?;
+            if outputs.iter().flatten().any(|output| output.chain_check.is_some()) {
+                return Ok(InputOffset(suffix.start));
+            }
+        }
+        Ok(start)
+    }
+
     /// Returns a replay at `range.start` that has the migrations up to `range.end`.
     pub async fn start_replay(&self) -> Result<Replay, AuditError> {
         let offset = self.range.start;
@@ -158,7 +182,12 @@ impl History {
             .as_ref()
             .map(|found| found.manifest.position.next_input_offset)
             .unwrap_or_default();
-        let reader = self.create_reader(start..offset, false);
+        let options = ReadOptions {
+            first_compared_offset: self.find_first_compared_offset(start..offset).await?,
+            output_tail: self.committed.output_tail,
+            includes_snapshots: false,
+        };
+        let reader = SpanReader::new(self.source.clone(), start..offset, options);
 
         let mut migrations = VecDeque::new();
         for Boundary { deployment, input_offset, verdict } in self.boundaries.clone() {

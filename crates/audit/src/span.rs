@@ -33,7 +33,7 @@ pub struct Span {
 
 impl WorkloadSource {
     /// Returns the outputs of a non-empty prefix of `range`, and the end of that prefix.
-    async fn read_outputs(
+    pub async fn read_outputs(
         &self,
         range: Range<u64>,
         output_tail: OutputOffset,
