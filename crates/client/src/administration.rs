@@ -37,12 +37,24 @@ pub struct ClusterStatus {
 impl ClusterStatus {
     /// Returns each replica that reports itself as its group's leader, with its node.
     pub fn list_leaders(&self) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
+        self.list_replicas().filter(|(node, replica)| replica.leader == Some(*node))
+    }
+
+    /// Returns each group's voters according to the replica that has applied the most entries.
+    /// Unlike [`Self::list_leaders`], it covers groups that are between two leaders.
+    pub fn list_voters(&self) -> BTreeMap<GroupId, &[NodeId]> {
+        let mut replicas: Vec<_> = self.list_replicas().map(|(_, replica)| replica).collect();
+        replicas.sort_by_key(|replica| replica.applied_index);
+        let mut voters = BTreeMap::new();
+        voters.extend(replicas.into_iter().map(|replica| (replica.group, &replica.voters[..])));
+        voters
+    }
+
+    fn list_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
         self.log_nodes.iter().flat_map(|(&node, status)| {
             let replicas =
                 status.iter().flat_map(|status| &status.lanes).flat_map(|lane| &lane.replicas);
-            replicas
-                .filter(move |replica| replica.leader == Some(node))
-                .map(move |replica| (node, replica))
+            replicas.map(move |replica| (node, replica))
         })
     }
 }

@@ -158,12 +158,10 @@ fn count_served_groups(status: &ClusterStatus, node: NodeId) -> usize {
     let placed = map.list_groups().filter(|group| {
         map.get_placement(*group).is_some_and(|placement| placement.replicas.contains(&node))
     });
-    let voting = status.list_leaders().filter(|(_, replica)| replica.voters.contains(&node));
+    let voting = status.list_voters().into_iter().filter(|(_, voters)| voters.contains(&node));
     let leased = (map.list_shards().zip(&status.shards))
         .filter(|(_, shard)| shard.as_ref().is_ok_and(|shard| shard.agents.contains(&node)));
-    let groups = placed
-        .chain(voting.map(|(_, replica)| replica.group))
-        .chain(leased.map(|(shard, _)| shard));
+    let groups = placed.chain(voting.map(|(group, _)| group)).chain(leased.map(|(shard, _)| shard));
     groups.collect::<BTreeSet<_>>().len()
 }
 
@@ -250,4 +248,47 @@ async fn list_nodes(client: &Client, output: OutputArguments) -> anyhow::Result<
             rows.iter().map(format_row),
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_client::LogNodeStatus;
+    use tailfold_protocol::{
+        GroupId, LogIndex, Term,
+        cluster::ClusterMap,
+        replication::{LaneStatus, ReplicaStatus},
+    };
+
+    use super::*;
+
+    fn create_node_id(index: u32) -> NodeId {
+        NodeId::new(Role::Log, index)
+    }
+
+    /// Returns a group without a leader. Each view is an applied index and the voters' node indexes.
+    fn create_status(views: [(u64, [u32; 3]); 2]) -> ClusterStatus {
+        let log_nodes = (0..).zip(views).map(|(index, (applied_index, voters))| {
+            let replica = ReplicaStatus {
+                group: GroupId::METADATA,
+                term: Term(2),
+                leader: None,
+                voters: voters.map(create_node_id).to_vec(),
+                applied_index: LogIndex(applied_index),
+                unconfirmed_reason: None,
+                corruption: None,
+            };
+            let lanes = vec![LaneStatus { available_disk_bytes: 0, replicas: vec![replica] }];
+            (create_node_id(index), Ok(LogNodeStatus { lanes }))
+        });
+        let cluster_map = ClusterMap::new(1, 3, Default::default()).into();
+        ClusterStatus { cluster_map, shards: Vec::new(), log_nodes: log_nodes.collect() }
+    }
+
+    #[test]
+    fn counts_a_voter_of_a_leaderless_group_until_its_removal_is_applied() {
+        let before_removal = create_status([(5, [0, 1, 2]), (5, [0, 1, 2])]);
+        assert_eq!(count_served_groups(&before_removal, create_node_id(0)), 1);
+        let after_removal = create_status([(5, [0, 1, 2]), (9, [1, 2, 3])]);
+        assert_eq!(count_served_groups(&after_removal, create_node_id(0)), 0);
+    }
 }
