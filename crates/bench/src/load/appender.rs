@@ -26,6 +26,8 @@ use crate::{
 
 const INITIAL_BATCH_RECORDS: usize = 8;
 const FULL_BATCH_BYTES: usize = 256 << 10;
+/// As in the Python client. A connection sends at most this much in each round trip.
+const FULL_HTTP_BODY_BYTES: usize = 2 << 20;
 /// More than the client's own buffer holds, so that the client applies the backpressure.
 const MAX_NATIVE_BATCHES: usize = 1 << 20;
 const HTTP_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -90,7 +92,8 @@ impl Appender {
     pub fn is_batch_full(&self) -> bool {
         match self.destination {
             Destination::HttpSingle(_) => !self.inputs.is_empty(),
-            _ => self.body.get_size_bytes() >= FULL_BATCH_BYTES,
+            Destination::HttpLines(_) => self.body.get_size_bytes() >= FULL_HTTP_BODY_BYTES,
+            Destination::Shard { .. } => self.body.get_size_bytes() >= FULL_BATCH_BYTES,
         }
     }
 
