@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The table `[tuning.agent]` of a node's configuration file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AgentConfig {

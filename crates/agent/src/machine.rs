@@ -28,17 +28,18 @@ const INLINE_BUDGET_NS: u64 = 4_000_000;
 /// workload therefore never delays the appends of its neighbours.
 const SATURATION_DELAY: Duration = Duration::from_millis(50);
 /// The interval of load reports and of eviction.
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Programs of old deployments are forgotten while more than this many are compiled.
 const MAX_CACHED_PROGRAMS: usize = 64;
 /// The longest wait for the leaders to move the workloads during a graceful stop.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Folds the workloads that shard leaders assign to it.
 pub struct Agent {
     host: Host,
     shards: BTreeMap<GroupId, Shard>,
     next_tick_at: MonotonicTime,
-    last_upkeep_at: MonotonicTime,
+    last_maintenance_at: MonotonicTime,
     /// Idle instances that were last used before this time are evicted to free memory.
     eviction_cutoff: MonotonicTime,
     /// The first of the consecutive polls that left more than one workload lagging.
@@ -57,7 +58,7 @@ impl Agent {
             host: Host::new(config, runtime, executor, seed),
             shards: BTreeMap::new(),
             next_tick_at: MonotonicTime(0),
-            last_upkeep_at: MonotonicTime(0),
+            last_maintenance_at: MonotonicTime(0),
             eviction_cutoff: MonotonicTime(0),
             busy_since: None,
             stop_deadline: None,
@@ -144,8 +145,8 @@ impl Agent {
         }
     }
 
-    fn run_upkeep(&mut self, now: MonotonicTime, network: &mut dyn Network) {
-        let period = now.duration_since(std::mem::replace(&mut self.last_upkeep_at, now));
+    fn run_maintenance(&mut self, now: MonotonicTime, network: &mut dyn Network) {
+        let period = now.duration_since(std::mem::replace(&mut self.last_maintenance_at, now));
         let fold_ns = std::mem::take(&mut self.host.fold_ns);
         let mut instances = Vec::new();
         for shard in self.shards.values_mut() {
@@ -225,8 +226,8 @@ impl StateMachine for Agent {
         if is_tick {
             self.next_tick_at = now + LEASE_RENEWAL_INTERVAL;
             self.host.metrics.inputs.increment(std::mem::take(&mut self.host.input_count));
-            if self.last_upkeep_at + UPKEEP_INTERVAL <= now {
-                self.run_upkeep(now, network);
+            if self.last_maintenance_at + MAINTENANCE_INTERVAL <= now {
+                self.run_maintenance(now, network);
             }
         }
         let environment = &mut Environment { now, host: &mut self.host, network };

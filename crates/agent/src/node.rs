@@ -7,6 +7,7 @@ use tailfold_transport::{Endpoint, JobPools, NodeConfig, TransportError, stop_on
 
 use crate::Agent;
 
+/// Why an agent stops or cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error(transparent)]

@@ -154,7 +154,8 @@ impl Replay {
             self.run_migrations()?;
             self.apply_input(input, committed)?;
             let offset = self.get_offset();
-            if let Some(snapshot) = snapshots.next_if(|it| it.position.next_input_offset == offset)
+            if let Some(snapshot) =
+                snapshots.next_if(|next| next.position.next_input_offset == offset)
             {
                 self.check_snapshot(snapshot)?;
             }

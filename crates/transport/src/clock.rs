@@ -7,6 +7,7 @@ use tailfold_protocol::{MonotonicTime, Now, Timestamp};
 /// process a wrong clock.
 pub const CLOCK_OFFSET_VARIABLE: &str = "TAILFOLD_CLOCK_OFFSET_S";
 
+/// Reads the monotonic clock, and the wall clock plus the offset in `TAILFOLD_CLOCK_OFFSET_S`.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     wall_offset_us: i64,

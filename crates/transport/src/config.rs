@@ -27,6 +27,7 @@ pub const TOKEN_FILE: &str = "token";
 /// The version of `node.toml` and of the files beside it.
 const FORMAT_VERSION: u32 = 1;
 
+/// The content of a node's `node.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {

@@ -40,6 +40,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A state machine that has not stopped this long after `begin_shutdown` is abandoned.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Drives one [`StateMachine`] with real sockets and clocks.
 pub struct EventLoop {
     connections: Connections,
     handle: LoopHandle,
@@ -102,7 +103,7 @@ impl EventLoop {
             let is_deferred_read_due =
                 self.next_deferred_read.is_some_and(|time| started_at >= time);
             let round_count =
-                match ready_events.iter().any(|it| it.data.u64() == DEFERRABLE_SET_TOKEN) {
+                match ready_events.iter().any(|event| event.data.u64() == DEFERRABLE_SET_TOKEN) {
                     _ if is_deferred_read_due => MAX_DEFERRED_ROUNDS,
                     is_ready => usize::from(is_ready),
                 };

@@ -20,6 +20,7 @@ const HEADER_BYTES: usize = 4;
 /// A buffer that becomes empty releases its capacity above this size.
 pub(crate) const RETAINED_BUFFER_BYTES: usize = 4 << 20;
 
+/// A violation of the framing protocol.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
     #[error("the peer does not use the Tailfold native protocol: preamble=\"{}\"", .0.escape_ascii())]

@@ -1,9 +1,9 @@
 //! An agent's work for one shard: it routes the leader's messages to the slots.
 
 mod feed;
+mod maintenance;
 mod scope;
 mod table;
-mod upkeep;
 
 use std::time::Duration;
 
@@ -177,7 +177,7 @@ impl Shard {
     }
 
     pub fn handle_compilation(&mut self) {
-        self.queues.expedite_retries();
+        self.queues.cancel_retry_delay();
     }
 
     /// Sends the steps, does queued work, and returns when more is due.
@@ -190,7 +190,7 @@ impl Shard {
             return None;
         }
         let (mut scope, slots, queues) = self.enter_scope(environment);
-        slots.settle_dirty_slots(&mut scope, queues);
+        slots.flush_dirty_slots(&mut scope, queues);
         let run_deadline = slots.run_slots(&mut scope, queues, budget_ns);
         let Scope { now, network, port, fetcher, uploader, .. } = scope;
         port.send_report(network);

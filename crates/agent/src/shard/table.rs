@@ -57,7 +57,7 @@ impl Queues {
     }
 
     /// Ends the wait of the slots that need a retry, because a module has been compiled.
-    pub fn expedite_retries(&mut self) {
+    pub fn cancel_retry_delay(&mut self) {
         self.retry_at = MonotonicTime(0);
     }
 }
@@ -95,12 +95,12 @@ impl Slots {
     }
 
     /// Sends the steps of the inputs that were folded on arrival.
-    pub fn settle_dirty_slots(&mut self, scope: &mut Scope<'_>, queues: &mut Queues) {
+    pub fn flush_dirty_slots(&mut self, scope: &mut Scope<'_>, queues: &mut Queues) {
         let mut dirty = std::mem::take(&mut queues.dirty);
         for index in dirty.drain(..) {
             let Some(slot) = self.find_slot(index) else { continue };
             slot.flags.is_dirty = false;
-            slot.settle(scope);
+            slot.flush_results(scope);
             if slot.has_work() {
                 queues.mark_runnable(slot);
             }

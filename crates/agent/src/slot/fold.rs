@@ -70,7 +70,7 @@ impl Slot {
         }
         let needs = [self.restore_instance(scope), self.fold_inputs(scope)];
         let had_instance = !matches!(self.instance, Instance::Absent);
-        self.settle(scope);
+        self.flush_results(scope);
         let is_discarded = had_instance && matches!(self.instance, Instance::Absent);
         let needs = [needs[0], needs[1], self.advance_snapshot(scope), self.fetch_history(scope)];
         let fallback = if is_discarded { Need::Retry } else { Need::Event };
@@ -80,7 +80,7 @@ impl Slot {
             .unwrap_or(fallback)
     }
 
-    /// Returns whether [`Self::run`] can have work after [`Self::settle`].
+    /// Returns whether [`Self::run`] can have work after [`Self::flush_results`].
     #[inline]
     pub fn has_work(&self) -> bool {
         match &self.instance {
@@ -113,7 +113,7 @@ impl Slot {
             upcoming.split_at(upcoming.partition_point(|boundary| boundary.input_offset == offset));
         if offset >= limit || replica.journal.get_size_bytes() >= MAX_JOURNAL_BYTES {
             self.inputs.insert_run(run);
-            // The journal may be full only of results that `settle` is about to trim.
+            // The journal may be full only of results that `flush_results` is about to trim.
             let can_trim = offset < limit && replica.journal.get_start() < self.committed_offset;
             return if can_trim { Need::Run } else { Need::Event };
         }
@@ -135,7 +135,7 @@ impl Slot {
         };
         if is_heavy {
             // The results so far must not wait for the job.
-            self.settle(scope);
+            self.flush_results(scope);
             let end = task.run.get_end();
             if let Instance::Present(mut replica) =
                 std::mem::replace(&mut self.instance, Instance::Absent)
@@ -223,7 +223,7 @@ impl Slot {
                     self.heavy_until = scope.now + HEAVY_DURATION;
                 }
             }
-            Err(error) => self.fail(scope, error),
+            Err(error) => self.handle_failure(scope, error),
         }
         self.account_bytes(scope);
     }

@@ -85,11 +85,11 @@ pub struct Slot {
     /// Whether a step was refused while later ones are in flight. Sending resumes after the last
     /// of them, so that a resend never duplicates a step that can still commit.
     is_awaiting_verdicts: bool,
-    owes_ready_notice: bool,
+    is_ready_notice_due: bool,
     has_requested_standby: bool,
     /// The offset of the next boundary, or a lower value.
     next_boundary_offset: InputOffset,
-    /// The fold time on the event loop since the last call of [`Self::settle`].
+    /// The fold time on the event loop since the last call of [`Self::flush_results`].
     inline_ns: u64,
     /// Inputs are folded in jobs until this time.
     heavy_until: MonotonicTime,
@@ -119,7 +119,7 @@ impl Slot {
             committed_offset: InputOffset(0),
             sent_offset: InputOffset(0),
             is_awaiting_verdicts: false,
-            owes_ready_notice: false,
+            is_ready_notice_due: false,
             has_requested_standby: false,
             next_boundary_offset: InputOffset(0),
             inline_ns: 0,
@@ -152,7 +152,7 @@ impl Slot {
         (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
         (self.input_tail, self.committed_offset, self.sent_offset) =
             (assignment.input_tail, offset, offset);
-        (self.owes_ready_notice, self.has_requested_standby, self.is_awaiting_verdicts) =
+        (self.is_ready_notice_due, self.has_requested_standby, self.is_awaiting_verdicts) =
             (true, false, false);
         self.snapshot.targets = Vec::new();
         self.record_position(assignment.position);
@@ -203,7 +203,7 @@ impl Slot {
     ) {
         scope.host.metrics.refused_steps.increment(1);
         if verdict == StepVerdict::Invalid {
-            self.fail(
+            self.handle_failure(
                 scope,
                 format_args!("the shard refused the step that ends at {end} as invalid"),
             );
@@ -239,7 +239,7 @@ impl Slot {
 
     /// Checks the instance against the committed position, and sends its new steps and notices.
     #[inline]
-    pub fn settle(&mut self, scope: &mut Scope<'_>) {
+    pub fn flush_results(&mut self, scope: &mut Scope<'_>) {
         self.inline_ns = 0;
         if self.unverified.is_some() {
             self.verify_position(scope);
@@ -281,21 +281,24 @@ impl Slot {
             && own != *committed
         {
             scope.host.metrics.divergences.increment(1);
-            self.fail(scope, format_args!("divergence: expected={committed:?}, actual={own:?}"));
+            self.handle_failure(
+                scope,
+                format_args!("divergence: expected={committed:?}, actual={own:?}"),
+            );
             self.unverified = Some(committed);
         }
     }
 
     #[inline]
     fn send_ready_notice(&mut self, scope: &mut Scope<'_>) {
-        if std::mem::take(&mut self.owes_ready_notice) && self.duty.is_some() {
+        if std::mem::take(&mut self.is_ready_notice_due) && self.duty.is_some() {
             scope.port.push_notice(Notice::Ready(self.index));
         }
     }
 
     /// Discards the instance, and restores it after a delay.
     #[cold]
-    fn fail(&mut self, scope: &mut Scope<'_>, cause: impl Display) {
+    fn handle_failure(&mut self, scope: &mut Scope<'_>, cause: impl Display) {
         tracing::error!(shard = %scope.port.shard, workload = %self.index, "discarding the instance: {cause}");
         self.discard_instance(scope);
         self.retry_at = scope.now + RETRY_DELAY;
@@ -338,7 +341,7 @@ impl Slot {
 
     /// Returns whether every known input is committed, so that eviction loses no work.
     pub fn is_idle(&self) -> bool {
-        self.committed_offset >= self.input_tail && !self.owes_ready_notice
+        self.committed_offset >= self.input_tail && !self.is_ready_notice_due
     }
 
     #[inline]

@@ -88,7 +88,7 @@ impl Slot {
         match create_replica() {
             Ok(replica) => self.instance = Instance::Present(replica),
             Err(error) => {
-                self.fail(scope, error);
+                self.handle_failure(scope, error);
                 return Need::Retry;
             }
         }

@@ -158,7 +158,8 @@ impl WorkloadCheck<'_> {
 
     fn check_migrations(&mut self, logs: &FinalLogs, results: &[bool], appends_us: &[Range<u64>]) {
         self.report.migration_count += results.len() as u64;
-        self.report.failed_migration_count += results.iter().filter(|it| !**it).count() as u64;
+        self.report.failed_migration_count +=
+            results.iter().filter(|is_migrated| !**is_migrated).count() as u64;
         if let Err(description) =
             check_upgrades(logs, results, &self.history.deployments_us, appends_us)
         {

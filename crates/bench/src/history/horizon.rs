@@ -47,8 +47,10 @@ impl<'a> HorizonCheck<'a> {
     }
 
     pub fn check_event(&self, event: &Event) -> Result<(), String> {
-        let earlier_count = self.saved_before_us.partition_point(|it| *it < event.invoked_us);
-        let later_offset = self.saved_after_us.partition_point(|it| *it <= event.returned_us);
+        let earlier_count =
+            self.saved_before_us.partition_point(|time_us| *time_us < event.invoked_us);
+        let later_offset =
+            self.saved_after_us.partition_point(|time_us| *time_us <= event.returned_us);
         let min_time =
             self.logs.inputs[..earlier_count].last().map_or(Timestamp(0), |input| input.timestamp);
         let max_time = self.find_timestamp(later_offset).unwrap_or(self.end_time);

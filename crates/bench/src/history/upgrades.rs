@@ -18,7 +18,8 @@ pub(super) fn check_upgrades(
     appends_us: &[Range<u64>],
 ) -> Result<(), String> {
     for (index, boundary) in logs.boundaries.iter().enumerate() {
-        let is_migrated = boundary.verdict.as_ref().map(|it| *it == MigrationVerdict::Migrated);
+        let is_migrated =
+            boundary.verdict.as_ref().map(|verdict| *verdict == MigrationVerdict::Migrated);
         let expected =
             (logs.initial_deployment + (index as u32 + 1), migration_results.get(index).copied());
         if (boundary.deployment, is_migrated) != expected {
@@ -28,7 +29,8 @@ pub(super) fn check_upgrades(
         }
     }
     for (offset, append_us) in (0..).zip(appends_us) {
-        let passed_count = logs.boundaries.partition_point(|it| it.input_offset.0 <= offset);
+        let passed_count =
+            logs.boundaries.partition_point(|boundary| boundary.input_offset.0 <= offset);
         let actual = logs.initial_deployment.0 as usize + passed_count;
         let expected = deployments_us.partition_point(|request| request.end < append_us.start)
             ..=deployments_us.partition_point(|request| request.start <= append_us.end);

@@ -21,6 +21,7 @@ use crate::AppendError;
 /// Appends are merged into one batch up to this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
 
+/// Receives the result of one [`ShardAppend`].
 pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Send>;
 
 /// Shared by appends that must not overtake each other. The first failure sets it.

@@ -39,6 +39,7 @@ use self::{
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub const DEFAULT_MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(8);
 
+/// The settings of a [`ClientCore`].
 #[derive(Clone, Debug)]
 pub struct CoreConfig {
     pub token: Option<Token>,
@@ -57,6 +58,7 @@ impl Default for CoreConfig {
     }
 }
 
+/// Routes, batches and retries the requests, appends and subscriptions of one event loop.
 pub struct ClientCore {
     timeout: Duration,
     router: Router,

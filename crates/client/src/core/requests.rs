@@ -19,8 +19,10 @@ use super::{
 
 const MAX_PENDING_REQUESTS: usize = 1 << 16;
 
+/// Receives the final result of one request.
 pub type ResponseCallback = Box<dyn FnOnce(Result<Response, Error>) + Send>;
 
+/// The replica that a request is sent to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipient {
     Leader(GroupId),

@@ -23,6 +23,7 @@ use super::{
 };
 use crate::error::describe_wrong_response;
 
+/// Identifies a subscription within one core. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SubscriptionId(pub u64);
 
@@ -37,6 +38,7 @@ pub struct OutputChunk {
 /// Receives the chunks in order. An error ends the subscription.
 pub type OutputSink = Box<dyn FnMut(Result<OutputChunk, Error>) + Send>;
 
+/// Selects the outputs of one shard that `sink` receives.
 pub struct ShardSubscription {
     pub shard: GroupId,
     pub app: AppId,

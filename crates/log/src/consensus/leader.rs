@@ -96,8 +96,9 @@ impl RaftNode {
         let is_probe = message.msg_type == MessageType::MsgAppend
             && progress.is_some_and(|progress| progress.state == ProgressState::Probe);
         is_probe
-            && (self.followers.get_mut(&wire::decode_replica_id(message.to)))
-                .is_some_and(|it| it.probed_index.replace(message.index) == Some(message.index))
+            && (self.followers.get_mut(&wire::decode_replica_id(message.to))).is_some_and(
+                |follower| follower.probed_index.replace(message.index) == Some(message.index),
+            )
     }
 
     fn resize_window(&mut self, replica: ReplicaId) {

@@ -24,7 +24,9 @@ pub(super) fn list_home_agents(
     let slot_count = if selects_by_index { index_count } else { agents.len() };
     // Operators often list zones in rotation. A stride that is a multiple of the zone count would
     // then put all further agents of a shard in one zone.
-    let stride = (shard_count..).find(|it| it % 2 != 0 && it % 3 != 0).expect("the range is open");
+    let stride = (shard_count..)
+        .find(|stride| stride % 2 != 0 && stride % 3 != 0)
+        .expect("the range is open");
     let further_slots = (dense_count..slot_count).step_by(shard_count).enumerate();
     let further_slots = further_slots
         .map(|(round, first_slot)| first_slot + (shard + round * stride) % shard_count)

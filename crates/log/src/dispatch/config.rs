@@ -30,11 +30,12 @@ impl TakeoverPolicy {
         !matches!(self, Self::LeaseOnly | Self::TwoOwnersForTests)
     }
 
-    pub(super) fn wants_standby(self, is_slow_to_restore: bool) -> bool {
+    pub(super) fn requires_standby(self, is_slow_to_restore: bool) -> bool {
         self == Self::StandbysForAll || (self == Self::StandbysByCost && is_slow_to_restore)
     }
 }
 
+/// The table `[tuning.dispatch]` of a node's configuration file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DispatchConfig {

@@ -1,7 +1,7 @@
 //! Detects agents that are silent or persistently slow.
 //!
 //! A timeout has two stages, and the second starts when the leader notices the end of the first.
-//! A leader that was itself paused or busy therefore reads its sockets before it blames an agent.
+//! A leader that was itself paused or busy therefore reads its sockets before it suspects an agent.
 
 use std::{ops::Range, time::Duration};
 

@@ -86,6 +86,7 @@ impl DispatchCounters {
     }
 }
 
+/// Assigns one shard's workloads to agents and feeds them, for one term.
 pub struct Dispatcher {
     router: Router,
     recruiter: Recruiter,

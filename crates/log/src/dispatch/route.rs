@@ -143,8 +143,8 @@ impl Route {
         let policy = roster.config.takeover_policy;
         let intended = roster.select_owner(index)?;
         let has_second_owner = self.is_stalled || policy == TakeoverPolicy::TwoOwnersForTests;
-        let wants_standby = policy.wants_standby(self.is_slow_to_restore);
-        let successor = (has_second_owner || wants_standby)
+        let requires_standby = policy.requires_standby(self.is_slow_to_restore);
+        let successor = (has_second_owner || requires_standby)
             .then(|| roster.select_successor(index, Some(intended)))
             .flatten();
 

@@ -60,7 +60,10 @@ pub struct Fetcher {
 impl Fetcher {
     /// Returns the group whose checkpoint is being fetched on `connection`.
     pub fn find_group(&self, connection: ConnectionId) -> Option<GroupId> {
-        self.fetches.iter().find(|(_, it)| it.connection == connection).map(|(group, _)| *group)
+        self.fetches
+            .iter()
+            .find(|(_, fetch)| fetch.connection == connection)
+            .map(|(group, _)| *group)
     }
 
     pub fn handle_disconnection(&mut self, connection: ConnectionId) {
@@ -168,7 +171,8 @@ impl Fetcher {
             }
             network.close(fetch.connection);
         }
-        let is_throttled = self.fetches.values().any(|it| matches!(it.stage, Stage::Ready(_)));
+        let is_throttled =
+            self.fetches.values().any(|fetch| matches!(fetch.stage, Stage::Ready(_)));
         Ok(is_throttled.then_some(self.resume_at))
     }
 

@@ -47,6 +47,7 @@ pub(crate) const TICKS_PER_SECOND: u64 = 20;
 /// The longest wait for other replicas to take over at a graceful stop.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// One event loop of a log node, with the replicas that it hosts.
 pub struct Lane {
     state: LaneState,
     replicas: BTreeMap<GroupId, Replica>,

@@ -115,7 +115,8 @@ impl Peers {
 
     pub fn has_faster_disk(&self, node: NodeId) -> bool {
         let own_latency = self.own_health.write_latency;
-        self.get_health(node).is_some_and(|it| is_much_slower(own_latency, it.write_latency))
+        self.get_health(node)
+            .is_some_and(|health| is_much_slower(own_latency, health.write_latency))
     }
 
     pub fn is_stable(&self, node: NodeId) -> bool {

@@ -187,8 +187,10 @@ impl Lane {
                 Response::Done
             }),
             Request::ForceSoleVoter => {
-                self.find_replica_to_override(session, group).and_then(|it| {
-                    it.force_sole_voter().map_err(|reason| Error::InvalidRequest(reason.into()))?;
+                self.find_replica_to_override(session, group).and_then(|replica| {
+                    replica
+                        .force_sole_voter()
+                        .map_err(|reason| Error::InvalidRequest(reason.into()))?;
                     Ok(Response::Done)
                 })
             }
@@ -207,7 +209,7 @@ impl Lane {
             return Error::InvalidRequest(format!("lane {} does not serve group {group}", lane.id));
         }
         let mut nodes = lane.get_placement(group).iter().copied();
-        Error::NotLeader { group, leader: nodes.find(|it| *it != lane.get_node_id()) }
+        Error::NotLeader { group, leader: nodes.find(|node| *node != lane.get_node_id()) }
     }
 
     fn find_replica_to_override(

@@ -1,6 +1,6 @@
 //! The commands of a shard's Raft log.
 //!
-//! An entry is a proposed [`Timestamp`] followed by concatenated [`Command`] encodings.
+//! An entry is a proposed timestamp followed by concatenated [`Command`] encodings.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use tailfold_protocol::{
     step::{SnapshotPart, StepBatch},
 };
 
+/// One change to a shard's replicated state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Has no effect beyond its entry's timestamp.

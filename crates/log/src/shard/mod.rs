@@ -35,6 +35,7 @@ use crate::{
     service::{Context, Service, Session},
 };
 
+/// The [`Service`] of a shard.
 pub struct Shard {
     state: ShardState,
     store: GroupStore,

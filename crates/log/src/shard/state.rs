@@ -14,6 +14,7 @@ use tailfold_protocol::{
 
 use super::{producers::Producers, workload::Workload};
 
+/// The replicated state of a shard that is not in its store. A checkpoint holds its encoding.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ShardState {
     /// The timestamp of the last entry. Increases strictly.

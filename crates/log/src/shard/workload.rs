@@ -22,6 +22,7 @@ use tailfold_protocol::{
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
 const MAX_PENDING_CHUNKS: usize = 16_384;
 
+/// What every replica knows about one workload.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     pub app: AppId,
@@ -59,6 +60,7 @@ struct PendingChunk {
     stored_at: Timestamp,
 }
 
+/// Why a shard did not accept a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotRefusal {
     #[error("a snapshot at the same or a later offset exists")]

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Record;
 use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES};
 
+/// The version of the WAL's file format.
 pub const WAL_FORMAT_VERSION: u32 = 1;
 const MAGIC: &[u8; 4] = b"TFWL";
 const HEADER_SIZE_BYTES: usize = 56;

@@ -51,6 +51,7 @@ pub use self::{
 };
 use crate::fs::FileSystem;
 
+/// The directory and the limits of a WAL.
 #[derive(Clone, Debug)]
 pub struct WalConfig {
     pub directory: PathBuf,
@@ -76,6 +77,7 @@ impl WalConfig {
     }
 }
 
+/// A Raft entry. The WAL does not interpret `kind` or `data`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub index: LogIndex,
@@ -85,6 +87,7 @@ pub struct Entry {
     pub data: Bytes,
 }
 
+/// One change to a group's durable Raft state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// Contiguous entries. They replace all entries from the first one's index on, and all earlier
@@ -116,6 +119,7 @@ impl Record {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
+/// What the WAL holds for one group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecoveredGroup {
     pub hard_state: Option<Bytes>,
@@ -123,6 +127,7 @@ pub struct RecoveredGroup {
     pub entries: Vec<Entry>,
 }
 
+/// The content of a WAL when it was opened.
 #[derive(Debug, Default)]
 pub struct Recovery {
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
@@ -132,6 +137,7 @@ pub struct Recovery {
     pub has_ambiguous_tail: bool,
 }
 
+/// Why the WAL cannot be opened or written.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WalError {
     #[error("WAL I/O failed on {path}: {cause}")]

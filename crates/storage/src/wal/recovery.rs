@@ -212,6 +212,7 @@ pub(super) fn recover_wal(
     Ok((shared, recovery))
 }
 
+/// One file in a [`WalReport`].
 #[derive(Debug, Serialize)]
 pub struct WalFileSummary {
     pub path: PathBuf,
@@ -220,6 +221,7 @@ pub struct WalFileSummary {
     pub sequences: Option<(u64, u64)>,
 }
 
+/// The result of [`inspect_wal`].
 #[derive(Debug)]
 pub struct WalReport {
     /// Spare files, then the retained files in log order.

@@ -19,6 +19,7 @@ use super::{
 /// The time between checks for maintenance, and between attempts to write to a full disk.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
+/// One lane's handle for submitting batches to the shared WAL.
 pub struct WalWriter {
     shared: Arc<Shared>,
     executor: Arc<dyn Executor>,
