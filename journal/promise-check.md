@@ -5,8 +5,9 @@ gateway code, apart from one line of the gateway's readiness probe. It uses only
 and its HTTP client shares no types with the gateway.
 
 A second model, which had written none of the code or the tests, extended it with upgrades and the
-horizon, reviewed the replaced tests and ran the final check. It made one change to the product: the
-fix of the stopped shard time below, with its gauge and alert. Nobody else has reviewed that fix.
+horizon, reviewed the replaced tests and ran the final check. It made four small changes to the product,
+which nobody else has reviewed: two for the stopped shard time below, and two for stalls in
+[simulation.md](simulation.md). It also corrected one false alarm of the simulation.
 
 ## What is promised, and what was recorded
 
@@ -86,7 +87,9 @@ Two clocks that disagree do not say which one is right.
 | Replace each unreachable clock with the committed time plus the monotonic time since | Chosen. It is a lower bound on the true time, every follower has it, and the result stays between two real clocks. |
 
 Before the fix, `timestamps_advance_while_one_node_is_down_and_another_clock_is_wrong` failed as soon as
-the lag passed its 0.5 s. What remains needs a third fault, a restart, and is in `docs/guarantees.md`.
+the lag passed its 0.5 s. A shard that has never committed has nothing to extrapolate. That was first
+documented as a limit, until a simulation seed lost inputs through it; such a shard now takes the first
+option. What remains needs a third fault, a restart, and is in `docs/guarantees.md`.
 
 ### Replaced tests
 

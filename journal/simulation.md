@@ -20,8 +20,8 @@ reach. Process tests take seconds for one schedule and cannot lose power.
 
 ## Faults found in the product
 
-No seed has shown a wrong answer or a lost input. The two safety faults came from the model; see
-[model-checks.md](model-checks.md). The simulation found stalls:
+One seed has shown a wrong result. Two other safety faults came from the model; see
+[model-checks.md](model-checks.md). The simulation's other findings were stalls:
 
 | Rate when found | Fault | Fix |
 |---|---|---|
@@ -39,6 +39,8 @@ No seed has shown a wrong answer or a lost input. The two safety faults came fro
 | 3 in 100,000 | An initial replica that had rejoined under a new id, and had no checkpoint yet, discarded its log at its next start | Its log starts at the initial position whatever its id |
 | 1 in 100,000 | A follower kept waiting for the checkpoint of an earlier leader | It takes the new leader's earlier checkpoint |
 | 2 in 20,000 | A group reported three voters one WAL write before a restart would have kept the third. All three nodes then failed, and one for good. (The first guess, that the promotion was uncommitted, was wrong.) | The status waits for that write. Until then the rejoin still counts as a failure. |
+| 1 in 45,000 | **Not a stall.** A new shard with two of five replicas down and one clock a year behind stamped that year. When the others returned, its time jumped a year, which expired its idempotency keys and trimmed its inputs. | A group without a committed time waits for clocks that agree |
+| 1 in 45,000 | A candidate learned each generation from a peer before the comparison reached it, and fenced every attempt | A repeated comparison asks all known voters at once |
 
 ## Limits that the simulation showed
 
@@ -47,8 +49,8 @@ No seed has shown a wrong answer or a lost input. The two safety faults came fro
 - With one of three nodes unreachable and another's clock behind, shard time stood still. This was first accepted as a
   limit, and the check exempted such runs. It was a fault; see [promise-check.md](promise-check.md). After the fix and
   without any exemption, 3 of 20,000 seeds failed, each on an input sent in the first half second. In the one that was
-  read, the clock fell behind at 92 ms. The exemption now covers only a clock that falls behind before every workload
-  has an input.
+  read, the clock fell behind at 92 ms. Exempting those runs was a second mistake: a later sweep showed that such a run
+  can save a retry twice and trim acknowledged inputs. No run is exempt now.
 - A start that must create a file is refused on a full disk.
 
 ## Faults in the simulator
@@ -62,14 +64,18 @@ Each of these first looked like a product fault.
 - A frozen process that was killed never refused the connections in its backlog.
 - With a horizon of 1 s, a probe's output was trimmed before a subscriber had noticed a dead connection.
 - The stopped minority was computed from a placement that the controller was still changing.
+- A delayed append with an unknown outcome was saved while the history was read back, so a subscriber had an output past
+  the end of the reference. The check now first waits for delayed packets and for one more probe of each workload. It
+  loses no assertion.
 
 ## Seeds
 
 | Seeds | Code | Result |
 |---|---|---|
-| 10,000 to 49,999 | Before the last nine fixes above | 8 stalls, no other violation |
-| 100,000 to 129,999 | Before the last five fixes above | 2 stalls, no other violation |
-| 1,000,000 to 1,099,999 | Commit 2290dc8, before the last four fixes above; release, 24 minutes on 6 threads | 5 stalls, no other violation |
-
-| 2,000,000 to 2,019,999 | With the clock fix and no exemption | The 3 lagging timestamps above, no other violation |
-| 2,100,000 to 2,119,999 | With key-free traffic, peer isolation and initial images; before the last fix above | 2 stalls, no other violation |
+| 10,000 to 49,999 | Early | 8 stalls, no other violation |
+| 100,000 to 129,999 | With those fixed | 2 stalls, no other violation |
+| 1,000,000 to 1,099,999 | Commit 2290dc8; release, 24 minutes on 6 threads | 5 stalls, no other violation |
+| 2,000,000 to 2,019,999 | With the extrapolated clock | The 3 lagging timestamps above, no other violation |
+| 2,100,000 to 2,119,999 | With key-free traffic, peer isolation and initial images | 2 stalls, no other violation |
+| 2,200,000 to 2,239,999 | With early dispatch | No violation |
+| 2,300,000 to 2,344,999 | With early dispatch of keyed inputs | The jump of a year (2312209), the comparison livelock (2340533) and the delayed append (2300553) |

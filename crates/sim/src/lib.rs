@@ -52,8 +52,10 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
     simulation.stop_faults()?;
 
     simulation.require_progress()?;
-    simulation.verify_histories()?;
+    // A delayed append with an unknown outcome must not change a log while it is read back.
     simulation.wait_for_delayed_packets()?;
+    simulation.require_progress()?;
+    simulation.verify_histories()?;
     simulation.require_convergence()?;
 
     simulation.stop_minority()?;

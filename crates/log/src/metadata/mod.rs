@@ -228,6 +228,7 @@ impl Service for Metadata {
             }
             Command::Change { change_id, actor, time, change } => {
                 self.state.time = self.state.time.max(time);
+                context.consensus.record_committed_time(context.now.monotonic, self.state.time);
                 // The horizon stays at the start of time, so that nothing is trimmed.
                 self.store.set_times(self.state.time, Timestamp(0), Timestamp(0));
                 let result = self.apply_change(change_id, &actor, change);
@@ -273,6 +274,7 @@ impl Service for Metadata {
     }
 
     fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
+        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
         self.has_proposed_initialization = false;
         for (.., requester) in self.proposed.drain(..) {
             let error = context.build_lost_leadership_error();

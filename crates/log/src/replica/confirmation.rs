@@ -162,6 +162,11 @@ impl Replica {
             rejoin_id: generate_replica_id(lane),
         });
         comparison.merge_summary(lane.get_node_id(), self.build_summary());
+        // Every known voter is asked at once. One that is asked later can learn the generation from
+        // a peer first, and then fences it in each attempt.
+        if let Confirmation::Comparing(previous) = &self.confirmation {
+            comparison.required.extend(&previous.required);
+        }
         self.confirmation = Confirmation::Comparing(comparison);
         // Peers record the new generation, so a restart must not resume the previous one.
         self.is_dirty = true;

@@ -111,6 +111,8 @@ impl Service for Shard {
     }
 
     fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
+        // No entry may have been applied since the state was restored from a checkpoint.
+        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
         if let Some(leader) = self.leader.take() {
             leader.close(context);
         }

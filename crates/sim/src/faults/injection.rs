@@ -133,11 +133,6 @@ impl Simulation {
     fn inject_clock_jump(&mut self, node: NodeId) {
         const HOUR_US: i64 = 3_600_000_000;
         let offset_hours = self.world.scheduler.draw_item(&[-8_760, -1, 0, 1, 8_760]);
-        // A shard without a committed time cannot tell which of two clocks is right.
-        let mut workloads = self.history.workloads.iter();
-        if offset_hours < 0 && workloads.any(|workload| workload.tails.input.0 == 0) {
-            self.history.max_time_lag = Duration::MAX;
-        }
         let other = self.draw_node();
         for node in [node].into_iter().chain((other.role != Role::Log).then_some(other)) {
             self.world.get_host(node).clock_offset_us = offset_hours * HOUR_US;
