@@ -21,7 +21,7 @@ Column = tuple[str, int, Callable[[Report], float | None]]
 
 PEAK = "--rate 250000 --agents 12"
 FLEET = "--rate 250000 --agents 100"
-LOAD_RATES = [1, 10, 50, 100, 250, 500, 750, 1000, 1250, 1500, 2000]
+LOAD_RATES = [1, 50, 250, 500, 1000, 1500, 2000, 2500]
 FAULTS = [
     "freeze-agent",
     "kill-agent",
@@ -48,8 +48,10 @@ POLICY_LOADS = {
 }
 CASES = {
     **{f"load/{rate}k": f"--rate {rate * 1000} --agents 12" for rate in LOAD_RATES},
-    "peak/zipf": "--rate 250000 --agents 300",
-    "peak/uniform": "--rate 250000 --agents 300 --distribution uniform",
+    "saturation/1250k": "--rate 1250000 --agents 12 --duration 40s",
+    "saturation/2000k": "--rate 2000000 --agents 12 --duration 40s",
+    "peak/zipf": "--rate 250000 --agents 300 --duration 70s",
+    "peak/uniform": "--rate 250000 --agents 300 --duration 70s --distribution uniform",
     "peak/one-merchant": f"{PEAK} --workloads 1",
     "peak/burst": f"{PEAK} --burst 10s",
     "peak/audit": f"{PEAK} --audit-rate 10",

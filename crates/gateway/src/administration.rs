@@ -52,24 +52,6 @@ impl RetentionChange {
                 .idempotency_key_lifetime
                 .unwrap_or(current.idempotency_key_lifetime),
         };
-        for (name, before, after, deleted) in [
-            ("audit_horizon", current.audit_horizon, retention.audit_horizon, "history"),
-            (
-                "idempotency_key_lifetime",
-                current.idempotency_key_lifetime,
-                retention.idempotency_key_lifetime,
-                "keys",
-            ),
-        ] {
-            if after < before && !self.confirm_deletion {
-                return Err(Error::InvalidRequest(format!(
-                    "shortening {name} from {} to {} permanently deletes the older {deleted}; to proceed, \
-                     pass --confirm-deletion (over HTTP: \"confirm_deletion\": true)",
-                    format_duration(before),
-                    format_duration(after),
-                )));
-            }
-        }
         let change = Change::SetRetention { retention, confirm_deletion: self.confirm_deletion };
         Ok(client.apply_change(change, actor).await?.retention.into())
     }

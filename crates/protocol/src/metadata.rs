@@ -56,7 +56,7 @@ pub enum Change {
     },
     SetPlacements(Vec<(GroupId, GroupPlacement)>),
     SetReplicaCount(u8),
-    /// A shorter audit horizon is refused unless `confirm_deletion` is set.
+    /// A shorter audit horizon or idempotency key lifetime is refused unless `confirm_deletion` is set.
     SetRetention {
         retention: Retention,
         confirm_deletion: bool,

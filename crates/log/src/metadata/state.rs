@@ -10,6 +10,7 @@ use tailfold_protocol::{
     deployment::{Deployment, GuestLimits},
     limits::{MAX_KEY_BYTES, MAX_NAME_BYTES},
     metadata::Change,
+    text::format_duration,
 };
 
 const MIN_RETENTION: Duration = Duration::from_secs(1);
@@ -164,17 +165,29 @@ fn set_retention(
     retention: Retention,
     confirm_deletion: bool,
 ) -> Result<String, Error> {
-    let (current, requested) = (map.retention.audit_horizon, retention.audit_horizon);
+    let (current, requested) = (map.retention, retention.audit_horizon);
     if requested.min(retention.idempotency_key_lifetime) < MIN_RETENTION {
         return Err(Error::InvalidRequest(format!(
             "audit_horizon and idempotency_key_lifetime must be at least {MIN_RETENTION:?}"
         )));
     }
-    if requested < current && !confirm_deletion {
-        return Err(Error::InvalidRequest(format!(
-            "shortening audit_horizon from {current:?} to {requested:?} deletes history \
-             permanently; confirm the deletion to proceed"
-        )));
+    for (name, before, after, deleted) in [
+        ("audit_horizon", current.audit_horizon, requested, "history"),
+        (
+            "idempotency_key_lifetime",
+            current.idempotency_key_lifetime,
+            retention.idempotency_key_lifetime,
+            "keys",
+        ),
+    ] {
+        if after < before && !confirm_deletion {
+            return Err(Error::InvalidRequest(format!(
+                "shortening {name} from {} to {} permanently deletes the older {deleted}; to proceed, \
+                 pass --confirm-deletion (in an API: confirm_deletion)",
+                format_duration(before),
+                format_duration(after),
+            )));
+        }
     }
     map.retention = retention;
     Ok(format!(

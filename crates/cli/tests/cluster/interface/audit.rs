@@ -123,6 +123,11 @@ async fn shortening_the_horizon_needs_confirmation() {
         "invalid_request",
         "confirm_deletion",
     );
+    fixture.send("PUT /v1/retention", r#"{"idempotency_key_lifetime":"1s"}"#).await.assert_error(
+        400,
+        "invalid_request",
+        "confirm_deletion",
+    );
     fixture
         .run_command("retention --audit-horizon 1s", "")
         .await
