@@ -25,6 +25,19 @@ The gateway is not the limit in any of them, so it was not tuned further. One ea
 cluster of three agents under the same contention, reached only 113,000/s; the gateway was nearly idle in its
 profile. Single appends at 20,000/s with Zipf keys were not sustained (16,266/s).
 
+**The benchmark's own client caused much of that latency.** The first guess was the key lookup on the log nodes,
+but it is under a tenth of their profile. Neither change below makes the product faster. Each row is one pair of
+consecutive runs.
+
+| Change to the benchmark's HTTP client | Rate | Before, p50 and p99 | After |
+|---|---|---|---|
+| Form a batch when the connection is free, instead of queueing one behind the request in flight | 250,000/s | 20, 42 ms | 10, 21 ms (native client: 8, 17 ms) |
+| Bodies of 2 MiB instead of 256 KiB, which had capped the hottest workload's connection | 250,000/s | 57, 811 ms | 47, 176 ms |
+| | 500,000/s | 55, 3,113 ms | 61, 196 ms |
+
+More gateway threads do not raise the rate of single appends: with 1,024 connections, 4, 8 and 16 threads reached
+65,500, 63,400 and 60,600/s. The default stays at 4.
+
 **A surprise in the profile.** 9% of the gateway's samples were in `memcmp`, with nothing long to compare. The
 suspect was the scope check `key.starts_with(&key_prefix)` with an empty prefix, whose `String` has a dangling
 pointer. In isolation:
@@ -64,8 +77,25 @@ Two million JSON records of 128 bytes in one workload, on `tailfold dev`:
 | `subscribe --no-follow --json` of six million outputs | 2.10 s | 66 MB |
 
 Offsets are dense, so `read` requests later pages before earlier ones arrive. It is now bound by its own
-formatting. `--key-field` is the slowest path: it builds a map of each record's fields, twice, because a file is
-checked before anything is saved. That check stays, since a half-imported payment file is worse than a slow one.
+formatting. `--key-field` is the slowest path. It parses each record twice, because a file is checked before
+anything is saved. That check stays, since a half-imported payment file is worse than a slow one.
+
+| Change, three alternating runs | Before | After |
+|---|---|---|
+| `--key-field` selects two fields in one pass instead of building a map: user CPU | 4.4, 4.1, 3.7 s | 2.6, 2.9, 2.9 s |
+| The same, elapsed | 7.4, 7.2, 5.7 s | 5.5, 6.3, 5.3 s |
+| No jitter entropy in AWS-LC, which was two thirds of a short command's profile: `read` of 20 outputs | 77, 71, 70 ms | 24, 23, 23 ms |
+| Python checks a record's two keys without a loop: `append_many` | 117, 129, 118 thousand/s | 117, 126, 136 thousand/s: no clear gain |
+
+A Python append spends 1.4 µs on encoding, 1.7 µs waiting and 1.4 µs on its receipt, so no single change gains much.
+
+## Inputs that went wrong silently
+
+| Case | Effect | Now |
+|---|---|---|
+| `--idempotency-prefix` numbered lines, and a line was inserted before a second run | Later records had keys that were new to their workloads, and were saved twice | Records are numbered in each workload, so a shift is a key conflict. A hash of the payload would need memory for each record and would miss a reformatted file |
+| A cursor was resumed with a shorter `key_prefix` | The added workloads' earlier outputs were skipped | The cursor's scope includes the prefix |
+| A key field had a trailing space, or occurred twice | Another workload received the record | Refused |
 
 Trying sample files saved in other ways pointed to a silent misreading: with a `KEY`, a file with CR line
 endings would become one record, and an indented JSON document one record per line. Both are now refused with the
