@@ -24,10 +24,11 @@ thread, and the p99 of the cluster is set by the shards that those machines lead
 count. The proposal interval depended only on a lane's byte rate, so spreading a load over more nodes *shortened* it, to
 about 1 ms, while a commit took 4 ms or more.
 
-On 300 agent machines, a fixed interval of 8 ms lowered the p99 from 55 to 44 ms, and 4 ms changed nothing. A fixed value
-would ruin fast networks, so a loaded lane now uses the power of two below its measured commit latency. The client's flush
-interval was already a quarter of its round trip, but capped at 1 ms. The table is from one load machine, with early
-dispatch. The factor changed every 10 s, and each cell gives the median p50 / p99 per second of each period, in ms.
+On 300 agent machines, a fixed interval of 8 ms lowered the p99 from 55 to 44 ms, and 4 ms changed nothing, both with
+the client cap of 8 ms described below. A fixed value would ruin fast networks, so a loaded lane now uses the power of
+two below its measured commit latency. The client's flush interval was already a quarter of its round trip, but capped
+at 1 ms. The table is from one load machine, with early dispatch. The factor changed every 10 s, and each cell gives the
+median p50 / p99 per second of each period, in ms.
 
 | Interval at least | Client cap 1 ms | Client cap 8 ms |
 |---|---|---|
@@ -61,7 +62,7 @@ closest case is 3.4 s for a lost zone, when the remaining agents shared eight co
 they restored, and were themselves suspected. With a core for each agent the same fault took 1.2 and 1.7 s.
 
 Open: at 2.5 million inputs/s, stalls of 2 to 3.9 s appeared from 34 s into a run without faults. It had two leader
-changes and 16 hedges, and the first merges fall into that time. The nodes' logs were not collected.
+changes and 16 hedges. The nodes' logs were not collected.
 
 ## What would limit 10,000 nodes
 
