@@ -32,7 +32,8 @@ def encode_line(key: str, data: bytes, idempotency_key: str) -> str:
         message = f"the record has {len(data)} bytes, limit_bytes={MAX_RECORD_BYTES}"
         raise TailfoldError("too_large", message, "not_saved")
     if not (
-        0 < len(key.encode()) <= MAX_KEY_BYTES and 0 < len(idempotency_key.encode()) <= MAX_KEY_BYTES
+        0 < len(key.encode()) <= MAX_KEY_BYTES
+        and 0 < len(idempotency_key.encode()) <= MAX_KEY_BYTES
     ):
         message = (
             f"key has {len(key.encode())} bytes and idempotency_key has "
