@@ -60,3 +60,4 @@ was also compiling (load average 50 to 150), so these are upper bounds. No run h
 | `restart-log-node` | 250,000 | 315 ms at the stop, 561 ms when the leaderships returned | 82 ms |
 
 The last row misses the 100 ms goal. Its cause was not separated from the machine's other load.
+`takeover-policy.md` has the later measurements on a quiet machine, and the fixes to catch-up.
