@@ -29,9 +29,9 @@ class Gateway:
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         self.opener.addheaders = [("Authorization", f"Bearer {cluster['token']}")]
 
-    def fetch_json(self, rank: int, suffix: str = "") -> Any:
+    def fetch_json(self, rank: int, suffix: str = "") -> dict[str, Any]:
         with self.opener.open(f"{self.url}/merchant-{rank}{suffix}") as response:
-            return json.load(response)
+            return dict(json.load(response))
 
     def fetch_timestamp(self, offset: int) -> datetime:
         return datetime.fromisoformat(
