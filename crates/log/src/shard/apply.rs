@@ -106,6 +106,7 @@ impl ShardState {
                 Command::SetRetention { map_version, retention } => {
                     if map_version > self.retention_map_version {
                         (self.retention_map_version, self.retention) = (map_version, retention);
+                        self.apply_retention(store);
                     }
                 }
                 Command::SetPlacement(placement) => self.placement = placement,
@@ -116,11 +117,15 @@ impl ShardState {
 
     fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
         self.time = compute_entry_time(self.time, proposed);
+        self.producers.expire_sessions(self.time);
+        self.apply_retention(store);
+    }
+
+    fn apply_retention(&mut self, store: &mut GroupStore) {
         let horizon_start = self.time.saturating_sub(self.retention.audit_horizon);
         self.horizon_start = self.horizon_start.max(horizon_start);
         let key_expiry = self.time.saturating_sub(self.retention.idempotency_key_lifetime);
         self.key_expiry = self.key_expiry.max(key_expiry);
-        self.producers.expire_sessions(self.time);
         store.set_times(self.time, self.horizon_start, self.key_expiry);
     }
 

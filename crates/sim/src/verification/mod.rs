@@ -161,8 +161,15 @@ impl Simulation {
     /// Permanently stops a minority of the log nodes and all agents but one. Sometimes also kills
     /// and restarts the other log processes, which must then serve without the stopped ones.
     pub fn stop_minority(&mut self) -> Result<(), Violation> {
-        let Some(map) = self.fetch_cluster_map()? else {
-            fail!(Liveness, "the metadata group does not answer")
+        // The size of a minority follows from placements that are in effect.
+        let map = loop {
+            let Some(map) = self.fetch_cluster_map()? else {
+                fail!(Liveness, "the metadata group does not answer")
+            };
+            self.require_convergence()?;
+            if self.fetch_cluster_map()?.is_some_and(|latest| latest.version == map.version) {
+                break map;
+            }
         };
         let placements = map.shards.iter().chain([&map.metadata_group]);
         let replica_count =
