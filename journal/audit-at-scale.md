@@ -1,0 +1,77 @@
+# State queries in a history of 500 million inputs
+
+## Problem
+
+The audit targets had been measured only on 20 to 48 million inputs. The first history of 501 million was
+written on a machine with a load average near 100, so the cluster was overloaded for minutes at a time.
+That accident found a fault that the short, healthy runs had hidden. All figures are from that shared
+machine, with one replica and an empty page cache.
+
+## Snapshot gaps
+
+Queries of the largest merchant had a p50 of 56 ms, a p99 of 2,371 ms and a maximum of 2,898 ms, which is
+a replay of about 3 million inputs.
+
+A shard accepts a snapshot only at a position that a step declared, and it remembered the last four. A
+busy ledger declares one every few hundred inputs. One slow commit gives it a standby, which then takes
+the snapshots. A standby that was a few thousand inputs behind had each snapshot refused. It also
+remembered only one point, so it skipped all others while it caught up.
+
+| Guess | Experiment | Largest gap, in inputs |
+|---|---|---|
+| Any overload causes gaps | 900,000 inputs/s on four cores | 15,000: wrong |
+| A hedged second owner commits the steps and takes no snapshots | A slow agent, a flapping agent, two owners | 2,000 to 10,000, and the same when every owner takes snapshots: wrong, and not kept |
+| The shard forgets points too early | 1 MB of state at 500,000 inputs/s, with 4 and with 1,024 points | 222,000 and 66,000 |
+| A longer list in the shard is enough | A standby that lags by a second, with 1,024 points | 227,000 with no refusal: wrong |
+
+Now the shard keeps 1,024 points and the standby 256. A full list keeps its newest quarter and samples the
+rest by a hash of the offset. Dropping the oldest point would only move the lag at which every snapshot
+is refused. Keeping the oldest would fill the list for good after a standby dies. With the same hash on both
+sides, the standby's sample is almost always a subset of the shard's.
+
+A second history of 513 million inputs was written under similar overload, with a backlog of 3.6 million.
+Its largest merchant had a p99 of 80 ms and a maximum of 94 ms. The first history had been deleted by then,
+so its gaps were inferred from the query times and not listed.
+
+## Outputs of quiet merchants
+
+The next slowest queries were those of the smallest merchants, which was unexpected. A merchant's inputs
+are contiguous in a segment, but outputs stay in tables of 4 MiB in commit order. A replay of 400 inputs
+that compared every output read one block from each of dozens of tables, one after another.
+
+One committed chain hash covers all earlier outputs. A query now looks for one in its last 2, then its
+last 2,048 inputs, and compares outputs from there. If it finds none, it compares all of them. `verify`,
+`explain` and `export` still compare every output of their period.
+
+| Uniform choice of merchant, 513 million inputs | p50 in ms | p99 in ms |
+|---|---|---|
+| Every output | 17, 20 | 94, 67 |
+| From the last chain hash | 14, 13, 13, 14 | 40, 31, 31, 32 |
+
+## An archive that hangs
+
+The outage test removed a directory, so reads failed at once. Freezing a real MinIO was different: each
+read held one of the shard's 32 query slots for 20 s, the client retried into further slots, and auditors
+were told that the shard had no leader. Agents fetch their backlogs through the same slots.
+
+Agents now have 16 more slots. A read times out after 2 s, which is below the 3 s after which a client
+suspects the leader. After a failure one read at a time probes the store, and the others fail at once.
+The test replaces the objects with FIFOs, and fails without these changes. A query still retries for
+30 s, so 16 queries of archived states can occupy a gateway's audit capacity during an outage.
+
+## Verification
+
+The fold was about half of the CPU time of `verify`. Its reader looked up each snapshot before it
+requested the next span, and decoded and re-encoded every output. Spans now find their snapshots in
+parallel and copy outputs as bytes. The machine was too noisy to measure this gain by itself. The rest of
+the profile is flat: SHA-256 has 16%, the guest 14%, and no other function more than 6%.
+
+## Memory while trimming
+
+With a horizon of one minute at 50,000 inputs/s, the largest log node grew by 5 to 18 MiB a minute from
+minute 7 to the end of three runs of 12 to 18 minutes. The guess was that audit queries were filling the
+block cache. A run without queries grew by 10 MiB a minute, so that is not the whole cause.
+
+The next suspect is untested. `BufferPool::take_buffer` returns any buffer that is large enough, so the
+entry buffers of the busiest shard spread to the quiet ones, and the busiest allocates new ones. That
+growth would end when every shard has buffers of the largest size, at a few hundred MiB.
