@@ -2,19 +2,31 @@
 
 use std::{
     collections::BTreeSet,
+    fs,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{self, UnixDatagram},
     },
+    sync::LazyLock,
 };
 
 use crate::ClusterError;
 
-/// Below the ephemeral range, from which Linux assigns the ports of outbound connections.
-const AUTOMATIC_PORTS: Range<u16> = 27_008..32_768;
+const AUTOMATIC_PORT_COUNT: u16 = 5760;
+const DEFAULT_FIRST_EPHEMERAL_PORT: u16 = 32_768;
 const BLOCK_SIZE: u16 = 16;
+
+/// Below the ephemeral range, from which Linux assigns the ports of outbound connections, if enough
+/// unprivileged ports are.
+static AUTOMATIC_PORTS: LazyLock<Range<u16>> = LazyLock::new(|| {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let end = (range.split_whitespace().next().and_then(|port| port.parse().ok()))
+        .filter(|port| *port >= 1024 + AUTOMATIC_PORT_COUNT)
+        .unwrap_or(DEFAULT_FIRST_EPHEMERAL_PORT);
+    end - AUTOMATIC_PORT_COUNT..end
+});
 
 /// Hands out free ports. It reserves automatic ports against other allocators on this machine
 /// until it is dropped, so a port stays available while its node restarts.
