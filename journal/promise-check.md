@@ -5,9 +5,10 @@ gateway code, apart from one line of the gateway's readiness probe. It uses only
 and its HTTP client shares no types with the gateway.
 
 A second model, which had written none of the code or the tests, extended it with upgrades and the
-horizon, reviewed the replaced tests and ran the final check. It made four small changes to the product,
-which nobody else has reviewed: two for the stopped shard time below, and two for stalls in
-[simulation.md](simulation.md). It also corrected one false alarm of the simulation.
+horizon, reviewed the replaced tests and ran the final check. It made six small changes to the product,
+which nobody else has reviewed: two for the stopped shard time below, two for stalls and one for the
+horizon in [simulation.md](simulation.md), and one to the selection of local ports. Its corrections of
+two false alarms of the simulation are also unreviewed.
 
 ## What is promised, and what was recorded
 
@@ -110,7 +111,7 @@ requirement that the corruption is reported. Each fails when its bug is planted 
 single flips, also in a header, remain covered by `never_recovers_wrong_data_after_a_flipped_bit` and by
 the simulation.
 
-## Runs
+## Runs of the first check
 
 All ran in the dev profile on the development machine, beside other builds and tests.
 
@@ -121,7 +122,53 @@ All ran in the dev profile on the development machine, beside other builds and t
 | 15 of the faults of `tailfold bench`, once each at 20,000 inputs/s over 5,000 workloads | No violation; longest stall 978 ms, in the one-way partition |
 | `kill-owner-and-standby` with 100 MB of state at 10,000 inputs/s | No violation; stall 795 ms |
 
-The code changed after these runs, so the check must be repeated on the final commit.
+## The final check
+
+The check ran on commit 6964877 and again on 1ac2e9a, after the last fix of a server. Commit 91dd884
+then changed only how a local cluster selects its ports.
+
+### Separate machines
+
+Three log nodes (4 cores each), three agents (2 cores) and one machine with the clients and two gateways
+(8 cores) were virtual machines about 3 ms apart, whose traffic passes through tunnels on their own
+cores. The build was release without LTO. A power loss dropped unsynced writes, and the marks in
+`/dev/shm` were deleted as a reboot does. Two clusters shared the machines and the faults:
+
+- **Default**, under `tailfold check-promises` and `tailfold bench --cluster --rate 30000 --workloads 40000
+  --read-back --audit-rate 2`.
+- **Buffered**, under `check-promises` with a horizon of 60 s. These machines keep every `O_DIRECT` write
+  through a power loss, so they cannot test the default WAL's sync. A preloaded library therefore refused
+  `O_DIRECT`, which leaves durability to `O_DSYNC` and `fdatasync`.
+
+| Run | Faults | Recorded inputs | Benchmark inputs | Violations | Longest stall |
+|---|---|---|---|---|---|
+| 6964877, 320 s | Power loss of each log node; an empty and an old disk; freezes of 20 s; partitions, also one-way; a clock an hour behind and a year ahead beside a failed node; loss of two agents | 1,402,440 | 9,701,276 | 0 | 3.7 s, with one agent left |
+| 6964877, 110 s | Five power losses of all log nodes, one during their start and one with all agents | 472,539 | 3,400,965 | 0 | 8.5 s, including the outage |
+| 1ac2e9a, 250 s | Power loss of each log node and twice of all; an empty and an old disk; freezes; partitions; both clock errors | 1,102,228 | 7,599,026 | 0 | 7.7 s, including the outage; under 1.5 s in the benchmark while a majority ran |
+
+The last run included 8,736 migrations, 705 refusals before the horizon and 404,279 trimmed inputs.
+
+As a control, a third cluster in the second run also had `O_DSYNC` removed. After the power losses no
+replica could vote, and `check-promises` exited with an error about unanswered requests. So the power
+loss does drop unsynced writes.
+
+### One machine
+
+Dev profile, on virtual machines with 8 cores.
+
+| Commit | The 43 process fault tests | `survives_many_random_faults`, 180 faults for each seed |
+|---|---|---|
+| 6964877 | All passed | 6 fresh seeds passed |
+| 1ac2e9a | 1 failed | 1 of 3 fresh seeds failed |
+| 91dd884 | All passed; longest stall 2.7 s | The failed seed and 9 fresh ones passed: 882,258 inputs, longest stall 1.5 s |
+
+In both failures a restarted agent found its port in use. Local clusters assumed that the ephemeral
+range starts at 32768, and on these machines it starts at 16384. They now read it.
+
+### Simulation
+
+100,000 fresh seeds passed on 1ac2e9a. That does not clear the code: 3 of the 200,000 seeds on 6964877
+showed two stalls that are **not fixed**. See [simulation.md](simulation.md).
 
 ## What this check does not show
 
@@ -129,6 +176,6 @@ The code changed after these runs, so the check must be repeated on the final co
   written separately from its WebAssembly text.
 - The limit on timestamps is 5 s, so a smaller error passes. Two simulated scenarios use 0.5 s.
 - The overload test asserts backpressure, correctness and a memory limit. Whether memory is flat and
-  throughput holds is read from a benchmark's timeline. At 3 million scheduled inputs/s, private memory
-  was still rising after 12 s (6.3 to 10.7 GiB over all processes).
+  throughput holds is read from a benchmark's timeline. Those figures are in `docs/failover.md`, and
+  this check did not repeat them.
 - Trimmed records are checked from copies that were read during the run.

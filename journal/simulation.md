@@ -20,7 +20,7 @@ reach. Process tests take seconds for one schedule and cannot lose power.
 
 ## Faults found in the product
 
-One seed has shown a wrong result. Two other safety faults came from the model; see
+Two seeds have shown a wrong result. Two other safety faults came from the model; see
 [model-checks.md](model-checks.md). The simulation's other findings were stalls:
 
 | Rate when found | Fault | Fix |
@@ -41,6 +41,17 @@ One seed has shown a wrong result. Two other safety faults came from the model; 
 | 2 in 20,000 | A group reported three voters one WAL write before a restart would have kept the third. All three nodes then failed, and one for good. (The first guess, that the promotion was uncommitted, was wrong.) | The status waits for that write. Until then the rejoin still counts as a failure. |
 | 1 in 45,000 | **Not a stall.** A new shard with two of five replicas down and one clock a year behind stamped that year. When the others returned, its time jumped a year, which expired its idempotency keys and trimmed its inputs. | A group without a committed time waits for clocks that agree |
 | 1 in 45,000 | A candidate learned each generation from a peer before the comparison reached it, and fenced every attempt | A repeated comparison asks all known voters at once |
+| 1 in 200,000 | **Not a stall.** A time query in the entry that set the horizon was checked against the previous horizon, and answered | The new horizon applies at once |
+
+## Stalls that are not fixed
+
+Both were found after the code was frozen, and each fix would change the restart rule or elections without a review or
+a model check. Neither seed showed a lost input or a wrong answer. The seeds reproduce on commit 6964877.
+
+| Seeds | Fault | Possible fix |
+|---|---|---|
+| 3077569, 3191792 | A replica proposes a generation to only one follower, and then returns with an old image that matches its mark. Followers exchange no Raft messages, so it is fenced only in the next election, and its new comparison waits for the dead leader. | Exchange the recorded generations when a link opens |
+| 3087500 | A promotion commits, one of the two earlier voters loses power before it records that, and the other's disk is then emptied. The first asks only the emptied node for a vote. The new voter knows of the commit but is below its floor, so it never campaigns. | Let a comparison carry the committed position |
 
 ## Limits that the simulation showed
 
@@ -63,7 +74,8 @@ Each of these first looked like a product fault.
   pages when it opens a file.
 - A frozen process that was killed never refused the connections in its backlog.
 - With a horizon of 1 s, a probe's output was trimmed before a subscriber had noticed a dead connection.
-- The stopped minority was computed from a placement that the controller was still changing.
+- The stopped minority was computed from a placement that the controller was still changing. This recurred in 1 of
+  200,000 seeds, which stopped two of four voters. The map must now stay the same across a convergence check.
 - A delayed append with an unknown outcome was saved while the history was read back, so a subscriber had an output past
   the end of the reference. The check now first waits for delayed packets and for one more probe of each workload. It
   loses no assertion.
@@ -79,3 +91,6 @@ Each of these first looked like a product fault.
 | 2,100,000 to 2,119,999 | With key-free traffic, peer isolation and initial images | 2 stalls, no other violation |
 | 2,200,000 to 2,239,999 | With early dispatch | No violation |
 | 2,300,000 to 2,344,999 | With early dispatch of keyed inputs | The jump of a year (2312209), the comparison livelock (2340533) and the delayed append (2300553) |
+| 2,400,000 to 2,459,999 | With those three corrected | No violation |
+| 3,000,000 to 3,199,999 | Commit 6964877 | The 3 unfixed stalls, the late horizon (3162020) and the wrong minority (3075268) |
+| 4,000,000 to 4,099,999 | Commit 1ac2e9a, the final servers; 5 minutes on 32 cores | No violation |
