@@ -27,3 +27,18 @@ change to the data path.
 - A first guess, from a profile on a busy machine, was that copying and compression dominated. A busy
   machine makes batches large by accident and hides the cost of wake-ups, so every later decision
   used an idle one.
+
+## The first release against the baseline
+
+The baseline and commit 6964877, alternately, three runs each on one idle machine with fresh seeds and no
+violation. Later commits change a horizon check and the choice of local ports, and nothing else in the servers.
+
+| Case | Baseline | Release |
+|---|---|---|
+| 1,000 inputs/s, p50 ms | 1.97, 1.65, 1.79 | 1.19, 1.19, 1.29 |
+| 250,000 inputs/s, 300 agents, 60 s: p99 ms | 17.8, 12.6, 14.6 | 7.7, 8.3, 8.8 |
+| p99.9 ms | 159, 61, 67 | 10.3, 25.5, 11.8 |
+| Cores | 17.1, 16.1, 17.3 | 13.3, 13.5, 14.4 |
+| Memory, GiB | 10.8, 10.7, 10.7 | 5.5, 5.6, 5.5 |
+| 1,250,000 inputs/s, 12 agents, 40 s: p99 ms | 126, 147, 778 | 24, 28, 25 |
+| CPU s per million | 12.4, 12.4, 11.9 | 9.0, 9.5, 9.1 |

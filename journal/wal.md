@@ -58,6 +58,15 @@ there the metadata update of a first write would be a large share of a commit.
 An earlier series, with a load average near 60 from other work, was overloaded in both variants (p50 of 504 to 1,982 ms
 zeroed, 31 to 958 ms allocated).
 
+## A stall every 30 seconds
+
+Every run longer than 30 s had one second with a p99 of 30 to 80 ms, at the same point at any rate. The first guess was
+a merge. It was the scrub, which read a 64 MiB file in one request, and all three nodes' commits queued behind it. With
+reads of 256 KiB, the p99.9 at 1,250,000 inputs/s fell from 60, 46 and 56 ms to 29, 35 and 31.
+
+The WAL was also opened with `O_SYNC` by accident, because rustix 1.1 defines `OFlags::DSYNC` as that. For 8 KiB
+overwrites on a busy machine, `O_DSYNC` lowered the p99 from 9,111, 934 and 559 µs to 4,274, 730 and 404.
+
 ## Not kept, not tried
 
 - Reading old entries back for a lagging follower was written and removed: followers get checkpoints, and the log in
