@@ -6,8 +6,11 @@
 //! 1. Random traffic under random faults.
 //! 2. All faults end. Output must resume, every replica must recover, and the complete history is
 //!    compared with a native reference fold.
-//! 3. A minority of the log nodes and all agents but one stop permanently, and the archive is
-//!    down. Output must resume, and the history is compared again.
+//! 3. A minority of the log nodes and all agents but one stop, and the archive is down. Output
+//!    must resume, and the history is compared again.
+//!
+//! Half of the seeds are targeted: they repeat these phases, and time their faults by the steps of
+//! elections, comparisons and membership changes.
 
 mod administration;
 mod check;
@@ -41,10 +44,22 @@ pub struct RunSummary {
 /// Runs the simulation that `seed` selects. Panics if production code panics.
 pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
     let mut scheduler = Scheduler::new(seed);
-    let profile = Profile::generate(&mut scheduler);
+    let profile = match seed % 4 {
+        0 | 1 => Profile::generate(&mut scheduler),
+        _ => Profile::generate_targeted(&mut scheduler),
+    };
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
+    for round_index in 0..simulation.profile.round_count {
+        if round_index > 0 {
+            simulation.stop_faults()?;
+        }
+        run_round(&mut simulation)?;
+    }
+    Ok(summarize_run(&simulation))
+}
 
+fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
     simulation.start_faults();
     simulation.run_for(simulation.profile.fault_duration)?;
@@ -62,8 +77,7 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
     simulation.set_archive_outage(true);
     simulation.require_progress()?;
     simulation.set_archive_outage(false);
-    simulation.verify_histories()?;
-    Ok(summarize_run(&simulation))
+    simulation.verify_histories()
 }
 
 fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunSummary {
@@ -87,7 +101,12 @@ fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunS
     ];
     let fault_counts =
         faults.counts.iter().map(|(kind, count)| (format!("fault {kind:?}"), *count));
-    let counts =
-        totals.into_iter().map(|(name, count)| (name.to_owned(), count)).chain(fault_counts);
+    let trigger_counts =
+        (faults.trigger_counts.iter()).map(|(kind, count)| (format!("trigger {kind:?}"), *count));
+    let counts = totals
+        .into_iter()
+        .map(|(name, count)| (name.to_owned(), count))
+        .chain(fault_counts)
+        .chain(trigger_counts);
     RunSummary { trace_hash: world.network.trace_hash, counts: counts.collect() }
 }

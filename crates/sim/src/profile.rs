@@ -41,6 +41,11 @@ pub struct Profile {
     pub fault_duration: Duration,
     pub max_fault_gap: Duration,
     pub fault_kinds: Vec<FaultKind>,
+    pub max_repair_delay: Duration,
+    /// Whether faults hit only log nodes, in bursts that follow protocol events.
+    pub is_targeted: bool,
+    /// How often the run repeats its three phases.
+    pub round_count: u32,
 }
 
 impl Profile {
@@ -70,6 +75,31 @@ impl Profile {
             fault_duration: Duration::from_secs(scheduler.draw_item(&[3, 5, 8, 12])),
             max_fault_gap: Duration::from_millis(scheduler.draw_item(&[500, 1_500, 4_000])),
             fault_kinds,
+            max_repair_delay: Duration::from_secs(6),
+            is_targeted: false,
+            round_count: 1,
+        }
+    }
+
+    /// Returns a profile with little traffic and several rounds of dense faults of the log nodes.
+    pub fn generate_targeted(scheduler: &mut Scheduler) -> Self {
+        let mut fault_kinds = FaultKind::TARGETED.to_vec();
+        let enable_probability = scheduler.draw_item(&[0.15, 0.3, 0.6]);
+        fault_kinds.retain(|_| scheduler.random.random_bool(enable_probability));
+        fault_kinds.push(scheduler.draw_item(&[FaultKind::OldImage, FaultKind::EmptiedDisk]));
+        fault_kinds.push(scheduler.draw_item(&[FaultKind::PowerLoss, FaultKind::Crash]));
+        Self {
+            shard_count: scheduler.draw_item(&[1, 1, 2]),
+            lane_count: 1,
+            agent_count: scheduler.random.random_range(1..=2),
+            workload_count: scheduler.random.random_range(1..=2),
+            max_operation_gap: Duration::from_millis(scheduler.draw_item(&[200, 2_000, 20_000])),
+            fault_duration: Duration::from_secs(scheduler.draw_item(&[1, 3, 6])),
+            max_repair_delay: Duration::from_millis(scheduler.draw_item(&[250, 1_000, 4_000])),
+            fault_kinds,
+            is_targeted: true,
+            round_count: 3,
+            ..Self::generate(scheduler)
         }
     }
 

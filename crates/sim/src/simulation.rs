@@ -85,6 +85,7 @@ impl Simulation {
                 select_earliest(self.traffic.next_operation_at, self.faults.get_next_time());
             if self.world.run_step(next_action_at.map_or(deadline, |time| time.min(deadline)))? {
                 self.handle_completions()?;
+                self.handle_protocol_events();
             } else if self.world.scheduler.now >= deadline {
                 return Ok(false);
             } else {

@@ -16,6 +16,9 @@ use crate::{
 impl Simulation {
     /// Draws a log node, half of the time a current leader.
     fn draw_log_node(&mut self) -> NodeId {
+        if let Some(node) = self.draw_event_participant() {
+            return node;
+        }
         let (groups, nodes) = (self.list_groups(), self.world.list_nodes(Role::Log));
         let scheduler = &mut self.world.scheduler;
         let leader = self
@@ -27,6 +30,9 @@ impl Simulation {
     }
 
     fn draw_node(&mut self) -> NodeId {
+        if self.profile.is_targeted {
+            return self.draw_log_node();
+        }
         let agents = self.world.list_nodes(Role::Agent);
         match self.world.scheduler.random.random_range(0..10) {
             0 => self.world.scheduler.draw_item(&Traffic::CLIENTS),
@@ -92,7 +98,11 @@ impl Simulation {
     fn replace_disk(&mut self, kind: FaultKind, node: NodeId) {
         let disk = self.world.get_host(node).disk.clone();
         if let (FaultKind::OldImage, Some(images)) = (kind, self.faults.images.get(&node)) {
-            return disk.restore_image(&self.world.scheduler.draw_item(images));
+            let scheduler = &mut self.world.scheduler;
+            // Only a recent image can match a mark.
+            let is_recent = self.profile.is_targeted && scheduler.random.random();
+            let first_index = if is_recent { images.len().saturating_sub(2) } else { 0 };
+            return disk.restore_image(&scheduler.draw_item(&images[first_index..]));
         }
         disk.restore_image(&DiskImage::default());
         if kind == FaultKind::OldImage {
@@ -133,6 +143,7 @@ impl Simulation {
     fn inject_clock_jump(&mut self, node: NodeId) {
         const HOUR_US: i64 = 3_600_000_000;
         let offset_hours = self.world.scheduler.draw_item(&[-8_760, -1, 0, 1, 8_760]);
+        tracing::info!(offset_hours, "setting the clock");
         let other = self.draw_node();
         for node in [node].into_iter().chain((other.role != Role::Log).then_some(other)) {
             self.world.get_host(node).clock_offset_us = offset_hours * HOUR_US;
@@ -142,7 +153,8 @@ impl Simulation {
     pub(super) fn inject_fault(&mut self, kind: FaultKind) -> Result<(), Violation> {
         use FaultKind::*;
         let node = match kind {
-            OldImage | EmptiedDisk | BitFlip | HostMove | ClockJump => {
+            ClockJump => self.world.scheduler.draw_item(&self.faults.wrong_clock_nodes),
+            OldImage | EmptiedDisk | BitFlip | HostMove => {
                 self.world.scheduler.draw_item(&self.faults.unreliable_nodes)
             }
             CrashDuringWrite | DeposedLeader | SlowDisk | FullDisk | WriteError | SyncError => {

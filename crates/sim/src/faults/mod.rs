@@ -1,9 +1,10 @@
 //! Random faults, each with the later action that ends it.
 //!
 //! Any number of nodes can crash, freeze or lose power at once. Faults that destroy data or falsify
-//! a clock affect only a fixed minority of the log nodes, because no protocol survives more.
+//! a clock affect only a minority of the log nodes, because no protocol survives more.
 
 mod injection;
+mod targeting;
 
 use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
@@ -11,9 +12,11 @@ use rand::{RngExt, seq::SliceRandom};
 use tailfold_protocol::{MonotonicTime, NodeId, Role};
 use tailfold_storage::fs::{DiskImage, MemoryFileSystem};
 
+use self::targeting::Trigger;
 use crate::{
     check::{CLOCK_TOLERANCE, Violation},
     simulation::Simulation,
+    world::EventKind,
 };
 
 macro_rules! define_fault_kinds {
@@ -65,12 +68,44 @@ define_fault_kinds! {
 }
 
 impl FaultKind {
+    /// The faults that affect elections, comparisons and memberships. Repetition adds weight.
+    pub const TARGETED: &[Self] = {
+        use FaultKind::*;
+        &[
+            Crash,
+            CrashDuringWrite,
+            PowerLoss,
+            PowerLoss,
+            ClusterCrash,
+            ClusterPowerLoss,
+            GracefulRestart,
+            Freeze,
+            PeerIsolation,
+            Partition,
+            Partition,
+            OneWayPartition,
+            OneWayPartition,
+            ConnectionReset,
+            SlowDisk,
+            OldImage,
+            OldImage,
+            EmptiedDisk,
+            BitFlip,
+            HostMove,
+            HostMove,
+            ClockJump,
+            ClockJump,
+            MembershipChange,
+            MembershipChange,
+        ]
+    };
+
     fn can_destroy_data(self) -> bool {
         matches!(self, Self::OldImage | Self::EmptiedDisk | Self::BitFlip)
     }
 }
 
-enum Repair {
+pub enum Repair {
     Start(NodeId),
     Resume(NodeId),
     ResumeDeposedLeader(NodeId),
@@ -86,10 +121,14 @@ pub struct FaultSchedule {
     /// From this time, an acknowledgement triggers the next fault, while its writes are most recent.
     armed_at: Option<MonotonicTime>,
     repairs: Vec<(MonotonicTime, Repair)>,
+    trigger: Trigger,
+    /// The nodes whose data can be destroyed in this round.
     unreliable_nodes: Vec<NodeId>,
+    wrong_clock_nodes: Vec<NodeId>,
     images: BTreeMap<NodeId, Vec<DiskImage>>,
     other_mark_disks: BTreeMap<NodeId, MemoryFileSystem>,
     pub counts: BTreeMap<FaultKind, u64>,
+    pub trigger_counts: BTreeMap<EventKind, u64>,
     pub deployment_count: u32,
 }
 
@@ -103,6 +142,11 @@ impl FaultSchedule {
         if self.armed_at.is_some_and(|time| time <= now) {
             self.next_fault_at = self.next_fault_at.map(|_| now);
         }
+    }
+
+    /// Leaves `repair` to the next [`Simulation::stop_faults`].
+    pub fn defer_repair(&mut self, repair: Repair) {
+        self.repairs.push((MonotonicTime(u64::MAX), repair));
     }
 
     pub fn get_next_time(&self) -> Option<MonotonicTime> {
@@ -121,7 +165,13 @@ impl Simulation {
         nodes.shuffle(&mut scheduler.random);
         let can_shrink = self.profile.fault_kinds.contains(&FaultKind::MembershipChange);
         nodes.truncate(if can_shrink { 1 } else { usize::from(self.profile.replica_count) / 2 });
-        self.faults.unreliable_nodes = nodes;
+        if self.faults.wrong_clock_nodes.is_empty() {
+            self.faults.wrong_clock_nodes = nodes.clone();
+        }
+        // The previous round's damage has been repaired, unless it is a bit that nothing has read.
+        if !self.faults.counts.contains_key(&FaultKind::BitFlip) {
+            self.faults.unreliable_nodes = nodes;
+        }
         self.faults.next_fault_at = Some(scheduler.now);
         self.world.network.delay_probability = self.profile.packet_delay_probability;
         let max_skew_us = CLOCK_TOLERANCE.as_micros() as i64 / 2;
@@ -159,6 +209,9 @@ impl Simulation {
             self.faults.next_fault_at = Some(now + gap);
             self.faults.armed_at = scheduler.random.random_bool(0.5).then_some(now + gap * 3 / 4);
             let kind = scheduler.draw_item(&self.profile.fault_kinds);
+            if self.profile.is_targeted {
+                self.arm_trigger();
+            }
             // A replica that is rejoining has no vote, so it counts toward the failed minority.
             let is_reliable = |node| !self.faults.unreliable_nodes.contains(&node);
             if kind.can_destroy_data() && self.world.monitor.list_rejoining_nodes().any(is_reliable)
@@ -232,7 +285,8 @@ impl Simulation {
     fn schedule_repair(&mut self, repair: Repair) {
         let scheduler = &mut self.world.scheduler;
         let min_delay = Duration::from_millis(scheduler.draw_item(&[1, 200]));
-        let time = scheduler.now + scheduler.draw_duration(min_delay, Duration::from_secs(6));
+        let time =
+            scheduler.now + scheduler.draw_duration(min_delay, self.profile.max_repair_delay);
         self.faults.repairs.push((time, repair));
     }
 }

@@ -16,6 +16,7 @@ use tailfold_protocol::{
 
 use crate::{
     check::{AppendState, Violation, ensure, fail},
+    faults::Repair,
     guest::Behavior,
     simulation::{MAX_STALL, Simulation},
     traffic::Traffic,
@@ -158,8 +159,8 @@ impl Simulation {
         }
     }
 
-    /// Permanently stops a minority of the log nodes and all agents but one. Sometimes also kills
-    /// and restarts the other log processes, which must then serve without the stopped ones.
+    /// Stops a minority of the log nodes and all agents but one, until [`Self::stop_faults`].
+    /// Sometimes also restarts the other log processes, which must serve without the stopped ones.
     pub fn stop_minority(&mut self) -> Result<(), Violation> {
         // The size of a minority follows from placements that are in effect.
         let map = loop {
@@ -183,16 +184,19 @@ impl Simulation {
         agents.sort_by_key(|agent| map.nodes[agent].is_draining);
         let remaining_log_nodes = log_nodes.split_off((replica_count - 1) / 2);
         for node in log_nodes.into_iter().chain(agents.split_off(1)) {
-            tracing::info!(time = self.world.scheduler.now.0, %node, "stopping permanently");
+            tracing::info!(time = self.world.scheduler.now.0, %node, "stopping");
             match self.world.scheduler.random.random_range(0..3) {
                 0 => self.world.kill_process(node),
                 1 => self.world.cut_power(node),
                 _ => self.world.freeze_process(node),
             }
+            self.faults.defer_repair(Repair::Resume(node));
+            self.faults.defer_repair(Repair::Start(node));
         }
         if self.world.scheduler.random.random_bool(0.1) {
             // One more log node reaches no agent, so it must hand over the shards that it leads.
-            self.block_paths(&remaining_log_nodes[..1], &agents, false);
+            let paths = self.block_paths(&remaining_log_nodes[..1], &agents, false);
+            self.faults.defer_repair(Repair::UnblockPaths(paths));
         }
         for node in remaining_log_nodes {
             // A restart would expose latent damage, which makes this a second failed replica.

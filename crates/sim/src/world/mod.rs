@@ -1,5 +1,6 @@
 //! Runs the production state machines of a whole cluster on one thread, in virtual time.
 
+mod events;
 mod host;
 mod network;
 mod scheduler;
@@ -15,11 +16,13 @@ use tailfold_protocol::{
 use tailfold_storage::fs::MemoryFileSystem;
 
 use self::{
+    events::EventDetector,
     host::Machine,
     network::{LoopNetwork, SimulatedNetwork},
     scheduler::{LoopId, Task},
 };
 pub use self::{
+    events::{EventKind, ProtocolEvent},
     host::{DATA_DIRECTORY, Host, ProcessConfig, get_true_time},
     scheduler::Scheduler,
 };
@@ -36,6 +39,7 @@ pub struct World {
     pub hosts: BTreeMap<NodeId, Host>,
     pub config: ProcessConfig,
     pub monitor: ReplicaMonitor,
+    pub event_detector: EventDetector,
     pub step_count: u64,
     next_expiry_at: MonotonicTime,
 }
@@ -49,13 +53,14 @@ impl World {
             tailfold_log::write_bootstrap_marker(disk, DATA_DIRECTORY.as_ref())
                 .expect("a new disk is writable");
         }
-        let (network, monitor) = Default::default();
+        let (network, monitor, event_detector) = Default::default();
         Self {
             scheduler,
             network,
             hosts,
             config,
             monitor,
+            event_detector,
             step_count: 0,
             next_expiry_at: MonotonicTime(0),
         }
@@ -267,7 +272,8 @@ impl World {
         let mut has_event = false;
         while let Some(event) = self.network.receive_event(&mut self.scheduler, connection, true) {
             tracing::trace!(?event);
-            if let Event::Message { message, .. } = &event {
+            if let Event::Message { peer, message, .. } = &event {
+                self.event_detector.observe_message(*peer, id.node, message);
                 self.monitor.observe_message(message)?;
             }
             let network = &mut LoopNetwork {
