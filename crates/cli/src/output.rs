@@ -23,11 +23,20 @@ impl OutputArguments {
         value: &T,
         format_text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
-        let text = if self.json { serde_json::to_string(value)? } else { format_text(value) };
-        match write_stdout(format!("{}\n", text.trim_end_matches('\n')).as_bytes()) {
+        match self.write_result(value, format_text) {
             Err(error) if error.is::<StdoutClosed>() => Ok(()),
             result => result,
         }
+    }
+
+    /// Like [`Self::print_result`], but a closed pipe is an error.
+    pub fn write_result<T: Serialize>(
+        self,
+        value: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        let text = if self.json { serde_json::to_string(value)? } else { format_text(value) };
+        write_stdout(format!("{}\n", text.trim_end_matches('\n')).as_bytes())
     }
 }
 

@@ -6,7 +6,8 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
+    os::fd::AsFd,
     path::Path,
 };
 
@@ -27,6 +28,14 @@ pub enum RecordFormat {
     Raw,
 }
 
+/// An input that can be read again.
+struct RegularFile {
+    file: File,
+    /// Redirected stdin can start in the middle of its file.
+    start_bytes: u64,
+    size_bytes: u64,
+}
+
 pub struct RecordReader {
     source: BufReader<Box<dyn Read + Send>>,
     name: String,
@@ -34,20 +43,36 @@ pub struct RecordReader {
     line: Vec<u8>,
     decoded: Vec<u8>,
     line_number: u64,
-    size_bytes: Option<u64>,
+    regular_file: Option<RegularFile>,
     position_bytes: u64,
 }
 
 impl RecordReader {
     /// Opens `path`, or stdin if it is `None` or `-`.
     pub fn open(path: Option<&Path>, format: RecordFormat) -> anyhow::Result<Self> {
-        let Some(path) = path.filter(|path| *path != Path::new("-")) else {
-            return Ok(Self::new(Box::new(io::stdin()), "stdin".into(), None, format));
+        let (file, name) = match path.filter(|path| *path != Path::new("-")) {
+            Some(path) => (File::open(path), path.display().to_string()),
+            None => (io::stdin().as_fd().try_clone_to_owned().map(File::from), "stdin".into()),
         };
-        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        let size_bytes =
-            Some(file.metadata()?).filter(|file| file.is_file()).map(|file| file.len());
-        Ok(Self::new(Box::new(file), path.display().to_string(), size_bytes, format))
+        let mut file = file.with_context(|| format!("cannot open {name}"))?;
+        let (metadata, mut regular_file) = (file.metadata()?, None);
+        if metadata.is_file() {
+            let start_bytes = file.stream_position()?;
+            let size_bytes = metadata.len().saturating_sub(start_bytes);
+            regular_file = Some(RegularFile { file: file.try_clone()?, start_bytes, size_bytes });
+        }
+        Ok(Self::new(Box::new(file), name, regular_file, format))
+    }
+
+    /// Reads a regular file again, up to the current position. Data that is added to the file later
+    /// is not read, because the first pass has not checked it.
+    pub fn rewind_file(&mut self) -> io::Result<()> {
+        let regular_file = self.regular_file.take().ok_or(io::ErrorKind::NotSeekable)?;
+        let mut file = regular_file.file.try_clone()?;
+        file.seek(SeekFrom::Start(regular_file.start_bytes))?;
+        let source = Box::new(file.take(self.position_bytes));
+        *self = Self::new(source, self.name.clone(), Some(regular_file), self.format);
+        Ok(())
     }
 
     /// Returns a reader of one record, the value of the command-line option `name`.
@@ -58,16 +83,26 @@ impl RecordReader {
     fn new(
         source: Box<dyn Read + Send>,
         name: String,
-        size_bytes: Option<u64>,
+        regular_file: Option<RegularFile>,
         format: RecordFormat,
     ) -> Self {
         let source = BufReader::with_capacity(1 << 20, source);
         let (line, decoded) = (Vec::new(), Vec::new());
-        Self { source, name, format, line, decoded, line_number: 0, size_bytes, position_bytes: 0 }
+        Self {
+            source,
+            name,
+            format,
+            line,
+            decoded,
+            line_number: 0,
+            regular_file,
+            position_bytes: 0,
+        }
     }
 
-    /// Returns the next record, or `None` at the end. Errors name the file and the line.
-    pub fn read_record(&mut self) -> anyhow::Result<Option<&[u8]>> {
+    /// Returns the next record and its line number, or `None` at the end. Errors name the file and
+    /// the line.
+    pub fn read_record(&mut self) -> anyhow::Result<Option<(&[u8], u64)>> {
         let has_record = match self.format {
             RecordFormat::Raw => self.read_whole_input(),
             RecordFormat::Lines | RecordFormat::Base64 => self.read_nonblank_line(),
@@ -76,12 +111,12 @@ impl RecordReader {
             return Ok(None);
         }
         if self.format != RecordFormat::Base64 {
-            return Ok(Some(&self.line));
+            return Ok(Some((&self.line, self.line_number)));
         }
         self.decoded.clear();
         let result = BASE64_STANDARD.decode_vec(self.line.trim_ascii(), &mut self.decoded);
         result.with_context(|| format!("{}: invalid base64", self.format_location()))?;
-        Ok(Some(&self.decoded))
+        Ok(Some((&self.decoded, self.line_number)))
     }
 
     /// Returns the file and line of the last record, for error messages.
@@ -98,7 +133,7 @@ impl RecordReader {
 
     /// Returns `None` for a pipe.
     pub fn get_size_bytes(&self) -> Option<u64> {
-        self.size_bytes
+        self.regular_file.as_ref().map(|file| file.size_bytes)
     }
 
     pub fn get_position_bytes(&self) -> u64 {
@@ -172,7 +207,7 @@ mod tests {
         let source = Box::new(io::Cursor::new(content.to_vec()));
         let mut reader = RecordReader::new(source, "test".into(), None, format);
         std::iter::from_fn(|| {
-            reader.read_record().map(|record| record.map(<[u8]>::to_vec)).transpose()
+            reader.read_record().map(|record| record.map(|(data, _)| data.to_vec())).transpose()
         })
         .collect()
     }

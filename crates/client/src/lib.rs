@@ -37,6 +37,7 @@ pub mod core;
 mod cursor;
 mod driver;
 mod error;
+mod key_lookup;
 mod map_cache;
 mod producer;
 mod reads;

@@ -12,6 +12,8 @@ pub const MAX_NAME_BYTES: usize = 64;
 pub const MAX_MODULE_BYTES: usize = 8 << 20;
 /// The largest encoded batch in one append request.
 pub const MAX_APPEND_BATCH_BYTES: usize = 2 << 20;
+/// The largest encoded batch in one lookup of idempotency keys.
+pub const MAX_KEY_QUERY_BATCH_BYTES: usize = 16 << 10;
 /// The most append requests that one producer may have unacknowledged in one shard.
 pub const MAX_UNACKNOWLEDGED_BATCHES: usize = 256;
 /// The largest snapshot chunk.

@@ -45,6 +45,34 @@ pub enum AppendOutcome {
     KeyConflict { offset: InputOffset },
 }
 
+/// Returns the hash by which a shard compares the payloads of two uses of an idempotency key.
+#[inline]
+pub fn hash_payload(data: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(data)
+}
+
+/// A lookup of an idempotency key of the workload `(app, key)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyQuery<'a> {
+    pub app: AppId,
+    pub key: &'a str,
+    #[serde(with = "serde_bytes")]
+    pub idempotency_key: &'a [u8],
+    /// From [`hash_payload`].
+    pub payload_hash: u64,
+}
+
+define_batch!(KeyQueryBatch of KeyQuery);
+
+/// The result for one [`KeyQuery`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyStatus {
+    /// The key was never used, or had expired, at `shard_time`.
+    Unused { shard_time: Timestamp },
+    /// The input at `offset` has the key.
+    Used { offset: InputOffset, timestamp: Timestamp, has_same_payload: bool },
+}
+
 /// A committed input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputRecord<'a> {

@@ -10,7 +10,10 @@ use crate::{
     ProducerId, RequestId, Timestamp, WorkloadIndex,
     cluster::Retention,
     deployment::{Boundary, Deployment},
-    records::{AppendBatch, AppendOutcome, InputBatch, KeyedOutputBatch, OutputBatch},
+    records::{
+        AppendBatch, AppendOutcome, InputBatch, KeyQueryBatch, KeyStatus, KeyedOutputBatch,
+        OutputBatch,
+    },
     step::{Position, SnapshotRecord},
 };
 
@@ -38,6 +41,8 @@ pub enum ShardRequest {
     AddCredit { subscription: RequestId, credit_bytes: u32 },
     /// Has no response.
     Unsubscribe { subscription: RequestId },
+    /// Returns `Keys`, with one status for each query.
+    FindKeys(KeyQueryBatch),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -122,6 +127,7 @@ pub enum ShardResponse {
         outputs: KeyedOutputBatch,
         next_sequence: OutputSequence,
     },
+    Keys(Vec<KeyStatus>),
 }
 
 /// A workload's committed position and the nodes that serve it.

@@ -1,7 +1,5 @@
 //! `tailfold completions`: prints a shell completion script.
 
-use std::io::Write;
-
 use clap::CommandFactory;
 
 #[derive(clap::Args)]
@@ -15,5 +13,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut script = Vec::new();
     let mut command = crate::CommandLine::command();
     clap_complete::generate(arguments.shell, &mut command, "tailfold", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    crate::output::write_stdout(&script)
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tailfold_audit::{Auditor, DryRunOptions, DryRunReport, Output};
 use tailfold_gateway::deploy::deploy_source;
 use tailfold_runtime::{Runtime, RuntimeConfig};
@@ -21,7 +21,8 @@ pub struct Arguments {
     app: String,
     /// A WebAssembly module in binary or text format
     module: PathBuf,
-    /// Replay real inputs on the module and show which outputs would differ, without deploying
+    /// Replay real inputs on the module and show which outputs would differ, without deploying. Exits with
+    /// status 1 if a migration would fail
     #[arg(long)]
     dry_run: bool,
     /// A workload for the dry run; can be repeated [default: the --workloads with the most inputs]
@@ -57,7 +58,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         };
         let report = Auditor::new(runtime).run_candidate(&client, &app, source, options).await?;
         drop(spinner);
-        return output.print_result(&report, format_dry_run);
+        output.print_result(&report, format_dry_run)?;
+        let failed_count = report.failed_migrations.len();
+        ensure!(failed_count == 0, "{failed_count} migrations would fail");
+        return Ok(());
     }
     let deployment = deploy_source(&client, runtime, &app, source, limits, None).await;
     let report = deployment.with_context(|| format!("cannot deploy {}", module.display()))?;

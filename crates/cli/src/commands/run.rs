@@ -69,7 +69,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (mut printer, mut outputs) = (arguments.printer.create_printer(), Vec::new());
     let (mut rejection_count, mut max_gas, mut unflushed_bytes) = (0, 0, 0);
     let mut fold_records = || {
-        while let Some(data) = reader.read_record()? {
+        while let Some((data, _)) = reader.read_record()? {
             let position = workload.get_position();
             let input = InputRecord { offset: position.next_input_offset, timestamp, data };
             outputs.clear();

@@ -61,7 +61,11 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
             let grant =
                 Grant { name: name.clone(), role, app, key_prefix: key_prefix.unwrap_or_default() };
             let token = client.create_token(grant, None).await?.0;
-            output.print_result(&CreatedToken { name, token }, |created| created.token.clone())
+            let created = CreatedToken { name: name.clone(), token };
+            // This is the only copy of the token, so a closed pipe is a failure.
+            output.write_result(&created, |created| created.token.clone()).map_err(|error| {
+                anyhow::anyhow!("the token was created but not printed: {error:#}; run `tailfold token revoke {name}`")
+            })
         }
         Command::List(_) => {
             let grants = list_grants(&*client.fetch_cluster_map().await?);

@@ -4,7 +4,7 @@ use tailfold_protocol::{
     AppId, Error, Role,
     access::{Action, Scope},
     cluster::ClusterMap,
-    limits::MAX_APPEND_BATCH_BYTES,
+    limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES},
     shard::{Append, ShardRequest, WorkloadQuery, WorkloadRef},
 };
 
@@ -30,6 +30,14 @@ pub fn check_request(
             session.authorize_action(map, Action::Append, Scope::Workloads { app, key_prefix })
         }
         ShardRequest::Append(append) => check_append(context, state, session, append),
+        ShardRequest::FindKeys(queries) => {
+            Error::check_size("the batch", queries.get_size_bytes(), MAX_KEY_QUERY_BATCH_BYTES)?;
+            queries.iter().try_for_each(|query| {
+                let query = query?;
+                session.authorize_workloads(map, Action::Append, query.app, query.key)?;
+                check_shard(context, query.app, query.key)
+            })
+        }
         ShardRequest::Read { workload: WorkloadRef::Key { app, key }, query } => {
             session.authorize_workloads(map, select_action(query), *app, key)?;
             check_shard(context, *app, key)

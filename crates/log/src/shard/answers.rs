@@ -5,12 +5,13 @@ use std::time::Duration;
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     access::Grant,
-    records::{InputBatch, OutputBatch},
+    records::{InputBatch, KeyQuery, KeyStatus, OutputBatch},
     shard::{ShardRequest, ShardResponse, SubscriptionStart, WorkloadQuery, WorkloadRef},
 };
 use tailfold_storage::{GroupStore, Query};
 
 use super::{
+    apply::hash_idempotency_key,
     reads::{PendingRead, WaitCondition},
     state::ShardState,
     status::Describer,
@@ -36,6 +37,10 @@ pub fn select_answer(
                 WorkloadRef::Index(index) => state.get_workload(*index).map(|_| *index),
             };
             return select_workload_answer(describer, index, query);
+        }
+        ShardRequest::FindKeys(queries) => {
+            let statuses = queries.iter().map(|query| find_key_status(state, store, &query?));
+            ShardResponse::Keys(statuses.collect::<Result<_, _>>()?)
         }
         ShardRequest::ListDeployments { app } => {
             ShardResponse::Deployments(state.list_deployments(*app).to_vec())
@@ -65,6 +70,21 @@ pub fn select_answer(
         | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
     };
     Ok(Answer::Response(response))
+}
+
+fn find_key_status(
+    state: &ShardState,
+    store: &GroupStore,
+    query: &KeyQuery<'_>,
+) -> Result<KeyStatus, Error> {
+    let unused = KeyStatus::Unused { shard_time: state.time };
+    let Some(index) = state.find_workload(query.app, query.key) else { return Ok(unused) };
+    let key_hash = hash_idempotency_key(index, query.idempotency_key);
+    Ok(store.find_key(key_hash, state.key_expiry)?.map_or(unused, |record| KeyStatus::Used {
+        offset: record.offset,
+        timestamp: record.timestamp,
+        has_same_payload: record.payload_hash == query.payload_hash,
+    }))
 }
 
 fn select_workload_answer(

@@ -8,7 +8,10 @@ use tailfold_protocol::{
     Error, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
     codec::{decode_prefix, decode_sequence},
     deployment::MigrationVerdict,
-    records::{AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
+    records::{
+        AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
+        hash_payload,
+    },
     shard::{Append, AppendResult},
     step::{SnapshotPart, Step, StepBatch, StepVerdict},
 };
@@ -183,7 +186,7 @@ impl ShardState {
         let workload = &mut self.workloads[index.0 as usize];
         if !record.idempotency_key.is_empty() {
             let key_hash = hash_idempotency_key(index, record.idempotency_key);
-            let payload_hash = xxhash_rust::xxh3::xxh3_64(record.data);
+            let payload_hash = hash_payload(record.data);
             if let Some(original) = store.find_key(key_hash, self.key_expiry)? {
                 let KeyRecord { offset, timestamp, .. } = original;
                 return Ok(if original.payload_hash == payload_hash {

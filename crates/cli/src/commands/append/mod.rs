@@ -4,6 +4,7 @@
 //! channels connect the three, so memory does not depend on the number of records.
 
 mod fields;
+mod prefix;
 mod source;
 
 use std::path::PathBuf;
@@ -80,7 +81,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let output = arguments.output;
     let client = arguments.cluster.connect_client().await?;
     let app = client.find_application(&arguments.app).await?;
-    let source = RecordSource::open(arguments, app)?;
+    let source = RecordSource::open(arguments, &client, app)?;
     let progress = create_byte_bar("Appending", source.get_size_bytes());
     let (batch_sender, batches) = mpsc::channel(1);
     let reader_client = client.clone();
@@ -103,17 +104,19 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (is_interrupted, summary) =
         tokio::join!(submit_batches(&client, batches, pending_sender), collect_results);
     drop(progress);
-    if summary.saved_count > 0 || summary.first_failure.is_none() {
+    // After a failure or an interruption, the reader may be blocked on stdin.
+    let is_stopped = is_interrupted || summary.first_failure.is_some();
+    let read_result = if is_stopped { Ok(()) } else { reader.await? };
+    if summary.saved_count > 0 || (summary.first_failure.is_none() && read_result.is_ok()) {
         output.print_result(&summary, Summary::format_text)?;
     }
-    // In both of these cases the reader may be blocked on stdin.
     summary.check_failure()?;
     ensure!(
         !is_interrupted,
         "interrupted; the first {} records are saved, and no later one",
         summary.saved_count
     );
-    reader.await?.map_err(|error| anyhow!("{error:#}; this line and all later ones are not saved"))
+    read_result
 }
 
 /// Submits batches until the input ends, the collector closes `pending`, or SIGINT arrives. Returns

@@ -1,14 +1,12 @@
 //! Turns the input of `tailfold append` into batches of keyed records.
 
-use std::{collections::HashMap, io::Write};
-
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tailfold_client::{Client, RecordBatch};
 use tailfold_gateway::lines::LineDecoder;
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
 use tokio::sync::mpsc;
 
-use super::{Arguments, fields::select_fields};
+use super::{Arguments, fields::select_fields, prefix::PrefixKeys};
 use crate::{
     progress::create_byte_bar,
     record_reader::{RecordFormat, RecordReader},
@@ -28,8 +26,8 @@ pub(super) struct RecordSource {
 }
 
 impl RecordSource {
-    /// Checks a regular file completely, so that an invalid line leaves nothing saved.
-    pub(super) fn open(arguments: Arguments, app: AppId) -> anyhow::Result<Self> {
+    /// Checks a regular file completely, so that an invalid or changed line leaves nothing saved.
+    pub(super) fn open(arguments: Arguments, client: &Client, app: AppId) -> anyhow::Result<Self> {
         ensure!(
             arguments.idempotency_key.is_none()
                 || arguments.data.is_some()
@@ -43,28 +41,39 @@ impl RecordSource {
                 || arguments.key_field.is_some(),
             "--format base64 and --format raw need a workload KEY"
         );
-        let parser = RecordParser {
-            arguments,
-            app,
-            decoder: LineDecoder::default(),
-            key_generator: KeyGenerator::default(),
+        let reader = match &arguments.data {
+            Some(data) => RecordReader::from_argument("--data", data),
+            None => RecordReader::open(arguments.file.as_deref(), arguments.format)?,
         };
-        let mut source = Self { reader: parser.open_reader()?, parser };
-        if let Some(size_bytes) = source.get_size_bytes() {
-            let progress = create_byte_bar("Checking", Some(size_bytes));
-            let mut read_record = || {
-                source
-                    .read_record(|record| record.check_limits())
-                    .map(|has_record| has_record.then(|| source.reader.get_position_bytes()))
-            };
-            while let Some(position_bytes) = read_record().context("nothing is saved")? {
-                if position_bytes - progress.position() >= FULL_BATCH_BYTES as u64 {
-                    progress.set_position(position_bytes);
-                }
-            }
-            source.reader = source.parser.open_reader()?;
+        let prefix = arguments.idempotency_prefix.clone();
+        let prefix_keys = prefix.map(|prefix| PrefixKeys::new(client.clone(), app, prefix));
+        let parser = RecordParser { arguments, app, decoder: LineDecoder::default(), prefix_keys };
+        let mut source = Self { reader, parser };
+        if source.get_size_bytes().is_some() {
+            source.check_file().context("nothing is saved")?;
         }
         Ok(source)
+    }
+
+    /// Reads the whole file and rewinds it.
+    fn check_file(&mut self) -> anyhow::Result<()> {
+        let progress = create_byte_bar("Checking", self.get_size_bytes());
+        while self.read_record(|record| record.check_limits())? {
+            let position_bytes = self.reader.get_position_bytes();
+            if position_bytes - progress.position() >= FULL_BATCH_BYTES as u64 {
+                progress.set_position(position_bytes);
+            }
+            if let Some(keys) = self.parser.prefix_keys.as_mut().filter(|keys| keys.is_queue_full())
+            {
+                keys.check_queued_records()?;
+            }
+        }
+        self.reader.rewind_file()?;
+        let Some(keys) = &mut self.parser.prefix_keys else { return Ok(()) };
+        let is_renumbered = keys.check_numbering(true)?;
+        keys.restart_numbering(!is_renumbered);
+        drop(progress);
+        if is_renumbered { self.check_file() } else { Ok(()) }
     }
 
     pub(super) fn get_size_bytes(&self) -> Option<u64> {
@@ -90,6 +99,14 @@ impl RecordSource {
                     break result;
                 }
             };
+            if let (Some(keys), Some(first_line)) =
+                (&mut self.parser.prefix_keys, line_numbers.first())
+            {
+                keys.check_numbering(false)
+                    .with_context(|| format!("nothing from line {first_line} on is saved"))?;
+            }
+            let result = result
+                .map_err(|error| anyhow!("{error:#}; this line and all later ones are not saved"));
             let batch = Batch {
                 records,
                 line_numbers,
@@ -106,10 +123,10 @@ impl RecordSource {
         &mut self,
         consume: impl FnOnce(&AppendRecord<'_>) -> Result<(), Error>,
     ) -> anyhow::Result<bool> {
-        let Some(line) = self.reader.read_record()? else {
+        let Some((line, line_number)) = self.reader.read_record()? else {
             return Ok(false);
         };
-        let result = self.parser.parse_record(line, consume);
+        let result = self.parser.parse_record(line, line_number, consume);
         result.with_context(|| self.reader.format_location())?;
         Ok(true)
     }
@@ -119,37 +136,24 @@ struct RecordParser {
     arguments: Arguments,
     app: AppId,
     decoder: LineDecoder,
-    key_generator: KeyGenerator,
+    prefix_keys: Option<PrefixKeys>,
 }
 
 impl RecordParser {
-    fn open_reader(&self) -> anyhow::Result<RecordReader> {
-        match &self.arguments.data {
-            Some(data) => Ok(RecordReader::from_argument("--data", data)),
-            None => RecordReader::open(self.arguments.file.as_deref(), self.arguments.format),
-        }
-    }
-
     fn parse_record(
         &mut self,
         line: &[u8],
+        line_number: u64,
         consume: impl FnOnce(&AppendRecord<'_>) -> Result<(), Error>,
     ) -> anyhow::Result<()> {
-        let Arguments {
-            key,
-            key_field,
-            idempotency_key,
-            idempotency_field,
-            idempotency_prefix,
-            ..
-        } = &self.arguments;
+        let Arguments { key, key_field, idempotency_key, idempotency_field, .. } = &self.arguments;
         let consume = |record: &AppendRecord<'_>| {
             if key.is_none() {
                 check_key_whitespace(record.key)?;
             }
-            let idempotency_key = match (record.idempotency_key, idempotency_prefix) {
-                ([], Some(prefix)) => self.key_generator.generate_key(prefix, record.key),
-                (idempotency_key, _) => idempotency_key,
+            let idempotency_key = match &mut self.prefix_keys {
+                Some(keys) => keys.assign_key(record, line_number),
+                None => record.idempotency_key,
             };
             Ok(consume(&AppendRecord { idempotency_key, ..*record })?)
         };
@@ -178,28 +182,4 @@ fn check_key_whitespace(key: &str) -> anyhow::Result<()> {
         "the workload key {key:?} starts or ends with whitespace; remove it, or pass this key as KEY"
     );
     Ok(())
-}
-
-/// Generates the idempotency keys of `--idempotency-prefix`.
-///
-/// Records are numbered within their workload. If a line was inserted or deleted since an earlier
-/// run, the later records of that workload reuse keys with other payloads, which is an error.
-/// Numbered by line, they would get unused keys and be saved twice without one.
-#[derive(Default)]
-struct KeyGenerator {
-    record_counts: HashMap<Box<str>, u64>,
-    idempotency_key: Vec<u8>,
-}
-
-impl KeyGenerator {
-    fn generate_key(&mut self, prefix: &str, workload_key: &str) -> &[u8] {
-        let record_count = match self.record_counts.get_mut(workload_key) {
-            Some(record_count) => record_count,
-            None => self.record_counts.entry(workload_key.into()).or_default(),
-        };
-        *record_count += 1;
-        self.idempotency_key.clear();
-        write!(self.idempotency_key, "{prefix}:{record_count}").expect("a Vec accepts every write");
-        &self.idempotency_key
-    }
 }

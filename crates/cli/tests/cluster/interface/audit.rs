@@ -83,10 +83,11 @@ async fn upgrade_keeps_limits_and_reports_a_failed_migration() {
     let report = fixture.send("POST /v1/apps/echo/dry-run", candidate.clone()).await.parse_json();
     assert_eq!(report["failed_migrations"][0]["key"], "m1", "{report}");
     fixture.write_file("candidate.wat", candidate);
-    assert_eq!(
-        fixture.run_command("deploy echo candidate.wat --dry-run --json", "").await.parse_json(),
-        report
-    );
+    let reply = fixture.run_command("deploy echo candidate.wat --dry-run --json", "").await;
+    reply.assert_command_failure("1 migrations would fail");
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&reply.text).unwrap(), report);
+    fixture.write_file("echo.wat", ECHO_MODULE);
+    fixture.run_command("deploy echo echo.wat --dry-run", "").await.get_text();
 
     let deployed = fixture.run_command("deploy echo candidate.wat --json", "").await.parse_json();
     assert_eq!(

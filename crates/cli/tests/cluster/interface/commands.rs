@@ -1,8 +1,14 @@
 //! `append`, `read`, `subscribe` and `deploy`.
 
-use serde_json::json;
+use std::{
+    net::Shutdown,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+};
 
-use super::fixture::{Fixture, WORKLOAD};
+use serde_json::json;
+use tailfold_protocol::Role;
+
+use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
 
 #[tokio::test]
 async fn appends_and_reads_a_file_of_many_batches() {
@@ -91,18 +97,37 @@ async fn refuses_a_cursor_of_another_key_prefix() {
 }
 
 #[tokio::test]
-async fn repeated_import_detects_or_tolerates_moved_lines() {
-    let fixture = Fixture::start().await;
-    let import = async |records: &[(&str, &str)]| {
-        let format_line = |(key, text): &(_, _)| format!("{}\n", json!({"key": key, "text": text}));
-        let lines: String = records.iter().map(format_line).collect();
-        fixture.run_command("append echo --idempotency-prefix import --json", &lines).await
-    };
-    import(&[("m1", "a"), ("m2", "b"), ("m1", "c")]).await.parse_json();
-    let summary = import(&[("m3", "d"), ("m1", "a"), ("m2", "b"), ("m1", "c")]).await.parse_json();
-    assert_eq!(["saved_count", "duplicate_count"].map(|field| &summary[field]), [4, 3]);
-    import(&[("m2", "b"), ("m1", "c")]).await.assert_command_failure("another payload");
-    assert_eq!(fixture.run_command("read echo m1 --inputs", "").await.get_text(), "a\nc\n");
+async fn closed_stdout_changes_the_exit_status_only_for_a_lost_token() {
+    let mut fixture = Fixture::start().await;
+    fixture.append("a").await;
+    fixture.wait_until_processed().await;
+    fixture.write_file("candidate.wat", ECHO_MODULE.replace("(i32.const 33)", "(i32.const 97)"));
+    fixture.cluster.kill_node(fixture.cluster.list_nodes(Role::Log)[0]).unwrap();
+    for (arguments, expected_error) in [
+        ("append echo m1 --data b", None),
+        ("read echo m1 --follow", None),
+        ("subscribe echo --cursor-file cursor", None),
+        ("state echo m1", None),
+        ("explain echo m1", None),
+        ("completions bash", None),
+        ("status", None),
+        ("status --check", Some("problems")),
+        ("deploy echo candidate.wat --dry-run", Some("1 migrations would fail")),
+        ("token create lost --role producer", Some("tailfold token revoke lost")),
+    ] {
+        // Unlike a dropped pipe end, a shutdown also holds while another test's fork has a copy.
+        let (socket, _) = UnixStream::pair().unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        let writer = OwnedFd::from(socket);
+        let reply =
+            fixture.run_configured_command(arguments, "", |command| command.stdout(writer)).await;
+        match expected_error {
+            Some(message) => reply.assert_command_failure(message),
+            None => assert_eq!((reply.status, &*reply.stderr), (0, ""), "{arguments}"),
+        }
+    }
+    let reply = fixture.run_command("subscribe echo --cursor-file cursor --limit 2", "").await;
+    assert_eq!(reply.get_text(), "m1\ta\nm1\tb\n");
 }
 
 #[tokio::test]

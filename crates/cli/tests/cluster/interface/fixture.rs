@@ -89,6 +89,16 @@ impl Fixture {
 
     /// Runs `tailfold` in the parent of the cluster directory, where it needs no `--cluster`.
     pub async fn run_command(&self, arguments: &str, stdin: &str) -> Reply {
+        self.run_configured_command(arguments, stdin, |command| command).await
+    }
+
+    /// Like [`Self::run_command`]; `configure` can replace the standard streams.
+    pub async fn run_configured_command(
+        &self,
+        arguments: &str,
+        stdin: &str,
+        configure: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Reply {
         let mut command = Command::new(BINARY);
         command
             .args(arguments.split_whitespace())
@@ -99,9 +109,11 @@ impl Fixture {
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .kill_on_drop(true);
-        let mut child = command.spawn().unwrap();
-        // A command that fails early does not read its input.
-        let _ = child.stdin.take().unwrap().write_all(stdin.as_bytes()).await;
+        let mut child = configure(&mut command).spawn().unwrap();
+        if let Some(mut pipe) = child.stdin.take() {
+            // A command that fails early does not read its input.
+            let _ = pipe.write_all(stdin.as_bytes()).await;
+        }
         let output = tokio::time::timeout(RESPONSE_TIMEOUT, child.wait_with_output())
             .await
             .unwrap()

@@ -8,3 +8,4 @@ mod fixture;
 mod https;
 mod operations;
 mod records;
+mod repeated_appends;

@@ -1,0 +1,230 @@
+//! Generates the idempotency keys of `--idempotency-prefix`, and compares them with earlier runs.
+//!
+//! Records are numbered within their workload. An inserted line shifts the later numbers, so the
+//! workload's last records get unused keys and would be saved twice. A record is therefore sent
+//! only after a lookup has shown that the records of earlier runs are a prefix of its workload's.
+//!
+//! With `--file`, version 0.1.0 numbered a workload's N records from N + 1. A workload that has
+//! such keys keeps that numbering.
+
+use std::{collections::HashMap, io::Write, sync::Arc};
+
+use anyhow::{bail, ensure};
+use tailfold_client::{Client, block_on};
+use tailfold_protocol::{
+    AppId, Timestamp,
+    records::{AppendRecord, KeyQuery, KeyQueryBatch, KeyStatus, hash_payload},
+};
+
+const FULL_LOOKUP_BYTES: usize = 1 << 20;
+const SEARCHED_WORKLOADS_PER_LOOKUP: usize = 2048;
+/// The search for keys past a workload's last record covers a distance of 2 to this power.
+const MAX_SEARCH_EXPONENT: u32 = 20;
+
+struct Workload {
+    key: Arc<str>,
+    /// The number that precedes that of the first record.
+    base_number: u64,
+    record_count: u64,
+    has_used_key: bool,
+    /// The latest shard time at which a record's key was unused.
+    unused_at: Option<Timestamp>,
+}
+
+impl Workload {
+    /// Returns whether a later record's key was in use while an earlier one's was not. A key that
+    /// was saved since then belongs to a concurrent run, which saved the earlier records too.
+    fn is_after_gap(&self, status: KeyStatus) -> bool {
+        matches!(status, KeyStatus::Used { timestamp, .. } if Some(timestamp) <= self.unused_at)
+    }
+
+    /// Takes the status of the next record's key.
+    fn record_status(&mut self, status: KeyStatus) -> anyhow::Result<()> {
+        ensure!(!self.is_after_gap(status), describe_gap(&self.key));
+        match status {
+            KeyStatus::Used { .. } => self.has_used_key = true,
+            KeyStatus::Unused { shard_time } => {
+                self.unused_at = self.unused_at.max(Some(shard_time))
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The record of a queued lookup.
+struct QueuedRecord {
+    line_number: u64,
+    /// `None` if the record has its own idempotency key.
+    workload_index: Option<usize>,
+}
+
+pub(super) struct PrefixKeys {
+    client: Client,
+    app: AppId,
+    prefix: String,
+    workloads: Vec<Workload>,
+    workload_indexes: HashMap<Arc<str>, usize>,
+    /// The workloads before this index were searched for keys past their last record.
+    searched_count: usize,
+    idempotency_key: Vec<u8>,
+    queries: KeyQueryBatch,
+    queued_records: Vec<QueuedRecord>,
+    /// Whether an earlier pass has checked the whole input.
+    is_checked: bool,
+}
+
+impl PrefixKeys {
+    pub(super) fn new(client: Client, app: AppId, prefix: String) -> Self {
+        Self {
+            client,
+            app,
+            prefix,
+            workloads: Vec::new(),
+            workload_indexes: HashMap::new(),
+            searched_count: 0,
+            idempotency_key: Vec::new(),
+            queries: KeyQueryBatch::default(),
+            queued_records: Vec::new(),
+            is_checked: false,
+        }
+    }
+
+    /// Returns the idempotency key of `record`, which is its own if it has one, and queues its lookup.
+    pub(super) fn assign_key<'a>(
+        &'a mut self,
+        record: &AppendRecord<'a>,
+        line_number: u64,
+    ) -> &'a [u8] {
+        let workload_index =
+            record.idempotency_key.is_empty().then(|| self.find_or_add_workload(record.key));
+        let idempotency_key = workload_index.map_or(record.idempotency_key, |index| {
+            let workload = &mut self.workloads[index];
+            workload.record_count += 1;
+            let number = workload.base_number + workload.record_count;
+            format_key(&mut self.idempotency_key, &self.prefix, number)
+        });
+        if !self.is_checked {
+            let payload_hash = hash_payload(record.data);
+            self.queries.push(&KeyQuery {
+                app: self.app,
+                key: record.key,
+                idempotency_key,
+                payload_hash,
+            });
+            self.queued_records.push(QueuedRecord { line_number, workload_index });
+        }
+        idempotency_key
+    }
+
+    fn find_or_add_workload(&mut self, key: &str) -> usize {
+        if let Some(index) = self.workload_indexes.get(key) {
+            return *index;
+        }
+        let key = Arc::<str>::from(key);
+        self.workload_indexes.insert(key.clone(), self.workloads.len());
+        self.workloads.push(Workload {
+            key,
+            base_number: 0,
+            record_count: 0,
+            has_used_key: false,
+            unused_at: None,
+        });
+        self.workloads.len() - 1
+    }
+
+    pub(super) fn is_queue_full(&self) -> bool {
+        self.queries.get_size_bytes() >= FULL_LOOKUP_BYTES
+    }
+
+    /// Fails if a queued record differs from an earlier run's. Blocks.
+    pub(super) fn check_queued_records(&mut self) -> anyhow::Result<()> {
+        let statuses = self.run_queries()?;
+        for (QueuedRecord { line_number, workload_index }, status) in
+            self.queued_records.drain(..).zip(statuses)
+        {
+            if let Some(index) = workload_index {
+                self.workloads[index].record_status(status)?;
+            }
+            if let KeyStatus::Used { offset, has_same_payload: false, .. } = status {
+                bail!(
+                    "line {line_number} differs from an earlier run: its idempotency key was used for another payload \
+                     at offset {offset}; restore the earlier lines and put new ones at the end, or use another \
+                     --idempotency-prefix for an unrelated input"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the queued records, and searches each new workload without a used key for keys past
+    /// its last record. Returns whether a workload was renumbered, which needs another check and
+    /// happens only if `is_input_complete`. Blocks.
+    pub(super) fn check_numbering(&mut self, is_input_complete: bool) -> anyhow::Result<bool> {
+        self.check_queued_records()?;
+        let first_index = std::mem::replace(&mut self.searched_count, self.workloads.len());
+        let indexes = (first_index..self.workloads.len())
+            .filter(|index| !self.workloads[*index].has_used_key);
+        let indexes: Vec<_> = indexes.collect();
+        let distances: Vec<u64> = [0]
+            .into_iter()
+            .chain((0..=MAX_SEARCH_EXPONENT).map(|exponent| 1 << exponent))
+            .collect();
+        let mut is_renumbered = false;
+        for indexes in indexes.chunks(SEARCHED_WORKLOADS_PER_LOOKUP) {
+            for Workload { key, record_count, .. } in
+                indexes.iter().map(|index| &self.workloads[*index])
+            {
+                for distance in &distances {
+                    let number = record_count + 1 + distance;
+                    let idempotency_key =
+                        format_key(&mut self.idempotency_key, &self.prefix, number);
+                    self.queries.push(&KeyQuery {
+                        app: self.app,
+                        key,
+                        idempotency_key,
+                        payload_hash: 0,
+                    });
+                }
+            }
+            for (index, statuses) in indexes.iter().zip(self.run_queries()?.chunks(distances.len()))
+            {
+                let workload = &mut self.workloads[*index];
+                match statuses.iter().position(|status| workload.is_after_gap(*status)) {
+                    None => {}
+                    Some(0) if is_input_complete => {
+                        workload.base_number = workload.record_count;
+                        is_renumbered = true;
+                    }
+                    Some(_) => bail!(describe_gap(&workload.key)),
+                }
+            }
+        }
+        Ok(is_renumbered)
+    }
+
+    /// Starts another pass over the same input. With `is_checked`, that pass queues no lookups.
+    pub(super) fn restart_numbering(&mut self, is_checked: bool) {
+        self.is_checked = is_checked;
+        for workload in &mut self.workloads {
+            (workload.record_count, workload.unused_at) = (0, None);
+        }
+    }
+
+    fn run_queries(&mut self) -> anyhow::Result<Vec<KeyStatus>> {
+        Ok(block_on(self.client.find_keys(&std::mem::take(&mut self.queries)))?)
+    }
+}
+
+fn format_key<'a>(buffer: &'a mut Vec<u8>, prefix: &str, number: u64) -> &'a [u8] {
+    buffer.clear();
+    write!(buffer, "{prefix}:{number}").expect("a Vec accepts every write");
+    buffer
+}
+
+fn describe_gap(workload_key: &str) -> String {
+    format!(
+        "an earlier run with this --idempotency-prefix saved records of workload {workload_key:?} that cannot be \
+         matched to this input: its first keys have expired, or version 0.1.0 read a --file that is not this \
+         one; compare the input with `tailfold read --inputs`, and append the missing lines with another prefix"
+    )
+}

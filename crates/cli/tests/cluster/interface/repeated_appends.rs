@@ -1,0 +1,131 @@
+//! Second runs of `append --idempotency-prefix`. A record `xa` is the payload `a` for workload `x`.
+
+use serde_json::json;
+
+use super::fixture::{Fixture, Reply};
+use crate::support::wait_until;
+
+const COMMAND: &str = "append echo --idempotency-prefix import --json";
+
+fn format_lines(records: &str) -> String {
+    let format_line =
+        |record: &str| format!("{}\n", json!({"key": record[..1], "text": record[1..]}));
+    records.split(' ').map(format_line).collect()
+}
+
+async fn append_content(fixture: &Fixture, content: &str) -> Reply {
+    fixture.write_file("records.jsonl", content);
+    fixture.run_command(&format!("{COMMAND} --file records.jsonl"), "").await
+}
+
+async fn append_file(fixture: &Fixture, records: &str) -> Reply {
+    append_content(fixture, &format_lines(records)).await
+}
+
+/// Appends `payloads` to the workload `key` with consecutive keys from `import:first_number`.
+async fn append_numbered(fixture: &Fixture, key: &str, first_number: u64, payloads: &str) {
+    for (number, payload) in (first_number..).zip(payloads.chars()) {
+        let arguments =
+            format!("append echo {key} --data {payload} --idempotency-key import:{number}");
+        fixture.run_command(&arguments, "").await.get_text();
+    }
+}
+
+/// Returns the concatenated inputs of the workloads `x`, `y` and `z`.
+async fn read_inputs(fixture: &Fixture) -> Vec<String> {
+    let mut inputs = Vec::new();
+    for key in ["x", "y", "z"] {
+        let reply = fixture.run_command(&format!("read echo {key} --inputs"), "").await;
+        inputs.push(reply.get_text().replace('\n', ""));
+    }
+    inputs
+}
+
+#[tokio::test]
+async fn saves_only_new_records_and_keeps_identical_lines() {
+    let mut fixture = Fixture::start().await;
+    let producer =
+        fixture.run_command("token create importer --role producer --app echo", "").await;
+    let admin_token = std::mem::replace(&mut fixture.token, producer.get_text().trim().into());
+    append_file(&fixture, "xa xa yb").await.get_text();
+    let reformatted = format!("\u{feff}\r\n{}", format_lines("xa xa yb").replace('\n', "\r\n\r\n"));
+    assert_eq!(append_content(&fixture, &reformatted).await.parse_json()["duplicate_count"], 3);
+    assert_eq!(fixture.run_command(COMMAND, &reformatted).await.parse_json()["duplicate_count"], 3);
+    assert_eq!(append_file(&fixture, "zc xa xa xa yb yd").await.parse_json()["duplicate_count"], 3);
+    fixture.token = admin_token;
+    assert_eq!(read_inputs(&fixture).await, ["aaa", "bd", "c"]);
+}
+
+#[tokio::test]
+async fn saves_nothing_after_an_inserted_removed_or_changed_line() {
+    let fixture = Fixture::start().await;
+    append_file(&fixture, "xa xb xc").await.get_text();
+    for records in ["yn xa xn xb xc", "yn xa xc", "yn xa xn xc xd", "yn xa xa xb xc"] {
+        append_file(&fixture, records)
+            .await
+            .assert_command_failure("nothing is saved: line 3 differs");
+        let reply = fixture.run_command(COMMAND, &format_lines(records)).await;
+        reply.assert_command_failure("nothing from line 1 on is saved: line 3 differs");
+    }
+    // The changed line follows several batches of new records, and stdin is the file.
+    let content = format_lines("yn").repeat(200_000) + &format_lines("xn xa xb xc");
+    let file = std::fs::File::open(fixture.write_file("large.jsonl", content)).unwrap();
+    let reply = fixture.run_configured_command(COMMAND, "", |command| command.stdin(file)).await;
+    reply.assert_command_failure("nothing is saved: line 200001 differs");
+    assert_eq!(read_inputs(&fixture).await, ["abc", "", ""]);
+}
+
+#[tokio::test]
+async fn resumes_a_file_that_version_0_1_0_partly_appended() {
+    let fixture = Fixture::start().await;
+    let records = "xa xa xb xc yd ye zf";
+    append_numbered(&fixture, "x", 5, "aa").await;
+    append_numbered(&fixture, "y", 3, "de").await;
+    for changed in
+        ["xa xn xa xb xc zf", "xa xb xc zf", "xa xa zf", "xa xn xb xc zf", "xa xa xb xc xa zf"]
+    {
+        append_file(&fixture, changed).await.assert_command_failure("nothing is saved");
+    }
+    fixture.run_command(COMMAND, &format_lines(records)).await.assert_command_failure("0.1.0");
+    assert_eq!(read_inputs(&fixture).await, ["aa", "de", ""]);
+    for expected_duplicate_count in [4, 7] {
+        assert_eq!(
+            append_file(&fixture, records).await.parse_json()["duplicate_count"],
+            expected_duplicate_count
+        );
+    }
+    assert_eq!(read_inputs(&fixture).await, ["aabc", "de", "f"]);
+}
+
+#[tokio::test]
+async fn saves_nothing_if_only_the_first_keys_have_expired() {
+    let fixture = Fixture::start().await;
+    // A record without a key is equivalent to one whose key has expired.
+    fixture.run_command("append echo x --data a", "").await.get_text();
+    append_numbered(&fixture, "x", 2, "bc").await;
+    append_file(&fixture, "xa xb xc").await.assert_command_failure("expired");
+    assert_eq!(read_inputs(&fixture).await, ["abc", "", ""]);
+}
+
+#[tokio::test]
+async fn concurrent_runs_save_each_record_once() {
+    let fixture = Fixture::start().await;
+    fixture.write_file("records.jsonl", format_lines("xa yb").repeat(50_000));
+    let arguments = format!("{COMMAND} --file records.jsonl");
+    let delayed_run = async {
+        let has_started =
+            async || fixture.get("/v1/apps/echo/workloads/x").await.parse_json()["input_tail"] != 0;
+        wait_until("a run has saved a record", has_started).await.unwrap();
+        fixture.run_command(&arguments, "").await
+    };
+    let replies = tokio::join!(
+        fixture.run_command(&arguments, ""),
+        fixture.run_command(&arguments, ""),
+        delayed_run
+    );
+    let replies = <[Reply; 3]>::from(replies);
+    let duplicate_counts =
+        replies.map(|reply| reply.parse_json()["duplicate_count"].as_u64().unwrap());
+    assert_eq!(duplicate_counts.iter().sum::<u64>(), 200_000);
+    assert!(read_inputs(&fixture).await == ["a".repeat(50_000), "b".repeat(50_000), String::new()]);
+}
