@@ -37,6 +37,21 @@ so the marker proves nothing. The cost is that a new cluster waits for all its i
 **A deleted replica leaves a tombstone** with the membership that removed it. Otherwise an old image
 could complete its comparison with former peers that answer "no data".
 
+**Followers announce their generation and committed position to each other.** Three of 200,000
+simulation seeds stalled because a fact was known to one follower only, and followers exchanged
+nothing before an election. In two, a follower fenced a forgotten generation only after the leader
+had died. In the third, only a replica below its floor knew that its promotion had committed.
+
+| Option | Verdict |
+|---|---|
+| Send each peer the generation that is recorded for it | A replica that is comparing takes its own proposal for a fence, and starts over each time |
+| Add the committed position to the comparison's reply | Fixes only the third seed, and changes the wire format |
+| A new message with both facts | Needs wire version 2, which rules out a rolling upgrade |
+| A vote response with term 0 | Chosen. It already carries both facts, and version 0.1.0 checks its generation and then ignores it. |
+
+Two scripted scenarios reproduce the stalls and fail on their first seed without the announcement.
+The restart model includes it.
+
 ## Wrong guesses
 
 The model check and the simulator found these; the scripted tests found none of them.

@@ -176,6 +176,7 @@ pub enum RaftBody {
         last_position: LogPosition,
         committed: LogPosition,
     },
+    /// With term 0 it answers no request, and only announces `committed` and the sender's generation.
     VoteResponse {
         is_pre_vote: bool,
         is_granted: bool,

@@ -3,7 +3,7 @@
 use raft::eraftpb::MessageType;
 use tailfold_protocol::{
     LogIndex, Term,
-    replication::{FollowerStatus, RaftBody, RaftMessage},
+    replication::{EntryKind, FollowerStatus, LogPosition, RaftBody, RaftMessage, ReplicaId},
 };
 
 use super::{
@@ -22,8 +22,14 @@ impl RaftNode {
     /// Handles a message for this replica. Returns the index of the checkpoint that the replica
     /// must fetch, if the leader no longer holds the entries that it lacks.
     pub fn handle_message(&mut self, mut message: RaftMessage) -> Option<LogIndex> {
-        // The crate treats a message without a term as a local command.
-        if message.term == Term(0) || !self.observe_response(&message) {
+        if !self.observe_response(&message) {
+            return None;
+        }
+        // The crate would treat a message without a term as a local command.
+        if message.term == Term(0) {
+            if let RaftBody::VoteResponse { committed, .. } = message.body {
+                self.adopt_committed_position(committed);
+            }
             return None;
         }
         let mut missing_index = None;
@@ -52,6 +58,28 @@ impl RaftNode {
             (self.leaderless_ticks, self.has_seen_leader) = (0, true);
         }
         missing_index
+    }
+
+    /// Returns a message that reports the committed position and affects no term or election.
+    pub fn build_announcement(&self, to: ReplicaId) -> RaftMessage {
+        let committed = self.get_committed_position();
+        let body = RaftBody::VoteResponse { is_pre_vote: true, is_granted: false, committed };
+        RaftMessage { from: self.get_replica_id(), to, term: Term(0), body }
+    }
+
+    /// Commits up to `position` if the log holds that entry.
+    fn adopt_committed_position(&mut self, position: LogPosition) {
+        let previous_index = self.get_commit_index();
+        if self.is_leader() || !self.raft.raft_log.maybe_commit(position.index.0, position.term.0) {
+            return;
+        }
+        let entry_count = (position.index.0 - previous_index.0) as usize;
+        // An election counts its votes against one membership.
+        if (self.get_log().list_entries_after(previous_index).take(entry_count))
+            .any(|entry| entry.kind == EntryKind::Membership)
+        {
+            self.step_down();
+        }
     }
 
     /// Passes the pending messages to `send`. `status` goes into heartbeat responses.

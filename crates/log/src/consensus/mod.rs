@@ -173,6 +173,11 @@ impl RaftNode {
         LogIndex(self.raft.raft_log.committed)
     }
 
+    fn get_committed_position(&self) -> LogPosition {
+        let (index, term) = self.raft.raft_log.commit_info();
+        LogPosition { term: Term(term), index: LogIndex(index) }
+    }
+
     pub fn get_applied_index(&self) -> LogIndex {
         LogIndex(self.raft.raft_log.applied)
     }
@@ -194,11 +199,13 @@ impl RaftNode {
             may_have_counted |= membership.voters.contains(&self.get_replica_id())
                 && membership.version.index < last_position.index;
         }
-        let index = self.get_commit_index();
-        let committed = self.get_log().get_term(index).map(|term| LogPosition { term, index });
         ReplicaSummary {
             term: self.get_term(),
-            last_position: committed.filter(|_| !may_have_counted).unwrap_or(last_position),
+            last_position: if may_have_counted {
+                last_position
+            } else {
+                self.get_committed_position()
+            },
             version: self.membership.version,
             voters,
         }

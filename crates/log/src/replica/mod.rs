@@ -7,6 +7,7 @@
 //! - Each write carries the whole hard state, atomically with its entries, so the stored commit
 //!   index never exceeds the stored log.
 
+mod announcements;
 mod apply;
 mod checkpoints;
 mod clock;
@@ -179,6 +180,7 @@ impl Replica {
             lane.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
         }
         self.tick_confirmation(lane);
+        self.tick_announcements(lane);
         self.tick_membership(lane);
         self.tick_leadership(lane);
         self.tick_checkpoints(lane);

@@ -22,6 +22,8 @@ use crate::world::DATA_DIRECTORY;
 pub struct ReplicaMonitor {
     /// The commits and refusals of steps that agents have been told of.
     pub step_verdict_count: u64,
+    /// The Raft messages that were delivered since a scenario set this.
+    pub recorded_messages: Option<Vec<(GroupId, RaftMessage)>>,
     /// Nodes that are exchanging their replica id, and the entry that ends the exchange.
     rejoins: BTreeMap<(GroupId, NodeId), LogIndex>,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
@@ -92,6 +94,9 @@ impl ReplicaMonitor {
         group: GroupId,
         message: &RaftMessage,
     ) -> Result<(), Violation> {
+        if let Some(messages) = &mut self.recorded_messages {
+            messages.push((group, message.clone()));
+        }
         let RaftMessage { from, term, body, .. } = message;
         if matches!(body, RaftBody::Append { .. } | RaftBody::Heartbeat { .. }) {
             let leader = *self.leaders.entry((group, *term)).or_insert(*from);

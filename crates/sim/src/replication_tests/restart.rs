@@ -2,6 +2,10 @@
 
 use std::path::PathBuf;
 
+use tailfold_protocol::{
+    codec::decode_value,
+    replication::{EntryKind, LogEntry, Membership, RaftBody},
+};
 use tailfold_storage::fs::{DiskImage, MemoryFileSystem};
 
 use super::*;
@@ -17,6 +21,36 @@ impl Simulation {
             self.send_to_replica(group, node, request.clone())?.expect("the override is accepted");
         }
         Ok(())
+    }
+
+    /// Runs until `node` has received a matching Raft message of the shard.
+    fn wait_for_message(
+        &mut self,
+        node: NodeId,
+        is_match: impl Fn(&RaftBody) -> bool,
+    ) -> Result<(), Violation> {
+        self.world.monitor.recorded_messages = Some(Vec::new());
+        let was_received = self.run_until(MAX_STALL, |simulation| {
+            let mut messages = simulation.world.monitor.recorded_messages.iter().flatten();
+            messages.any(|(group, message)| {
+                *group == SHARD && message.to.get_node() == node && is_match(&message.body)
+            })
+        })?;
+        assert!(was_received, "{node} received no matching message");
+        self.world.monitor.recorded_messages = None;
+        Ok(())
+    }
+
+    /// Flips one bit in each file under `directory`.
+    fn damage_files(&mut self, node: NodeId, directory: &str) {
+        let disk = self.world.get_host(node).disk.clone();
+        let is_damaged =
+            |(path, size_bytes): &(PathBuf, u64)| path.starts_with(directory) && *size_bytes > 0;
+        let files: Vec<_> = disk.list_files().into_iter().filter(is_damaged).collect();
+        assert!(!files.is_empty());
+        files
+            .iter()
+            .for_each(|(path, size_bytes)| disk.flip_bit(path, 8 * (size_bytes / 2).min(112)));
     }
 
     /// Requires that `node` can form a majority with one other node of three.
@@ -114,20 +148,77 @@ fn an_image_that_matches_the_mark_of_an_earlier_host_is_fenced() {
 }
 
 #[test]
+fn a_generation_that_only_a_follower_recorded_is_fenced_before_the_leader_fails() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [leader, moved] = [nodes[0], nodes[1]];
+        simulation.world.kill_process(moved);
+        let host = simulation.world.get_host(moved);
+        let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
+        simulation.block_paths(&[moved], &[leader], false);
+        simulation.start_node(moved)?;
+        simulation.run_for(SECOND)?;
+
+        simulation.world.kill_process(moved);
+        simulation.world.get_host(moved).disk.restore_image(&image);
+        simulation.world.get_host(moved).mark_disk = marks;
+        simulation.heal_network();
+        simulation.start_node(moved)?;
+        simulation.require_convergence()?;
+        simulation.world.kill_process(leader);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_promotion_takes_effect_when_only_a_replica_below_its_floor_knows_of_the_commit() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [leader, follower, promoted] = [nodes[0], nodes[1], nodes[2]];
+        simulation.world.kill_process(promoted);
+        simulation.damage_files(promoted, "/data/groups/0");
+        simulation.start_node(promoted)?;
+        let is_promotion = |entry: &LogEntry| {
+            entry.kind == EntryKind::Membership
+                && decode_value::<Membership>(&entry.data).unwrap().learners.is_empty()
+        };
+        simulation.wait_for_message(follower, |body| {
+            matches!(body, RaftBody::Append { entries, .. } if entries.iter().any(is_promotion))
+        })?;
+        // The follower receives the promotion and a later entry, but never their commit.
+        simulation.block_paths(&[follower], &[leader], true);
+        simulation.run_for(APPEND_INTERVAL)?;
+        let applied_index = simulation.fetch_status(leader)?.unwrap().applied_index;
+        simulation.world.kill_process(promoted);
+        simulation.append_one_input(APPEND_INTERVAL)?;
+        simulation.heal_network();
+        simulation.block_paths(&[leader], &[follower], true);
+        simulation.wait_for_message(
+            leader,
+            |body| matches!(body, RaftBody::AppendResponse { index, .. } if *index > applied_index),
+        )?;
+        simulation.world.cut_power(follower);
+        // The promoted replica receives the commit, but not the later entry.
+        simulation.start_node(promoted)?;
+        simulation.wait_for_message(promoted, |body| {
+            matches!(body, RaftBody::Heartbeat { commit_index, .. } if *commit_index > applied_index)
+        })?;
+        simulation.world.cut_power(leader);
+        simulation.run_for(APPEND_INTERVAL)?;
+        simulation.world.cut_power(promoted);
+
+        simulation.heal_network();
+        simulation.world.get_host(leader).disk.restore_image(&DiskImage::default());
+        nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
+        simulation.require_convergence()
+    });
+}
+
+#[test]
 fn every_damaged_file_of_a_node_is_repaired_from_its_peers() {
     for (directory, should_restart) in
         [("/data/wal", true), ("/data/groups", true), ("/data/groups", false)]
     {
         run_scenario(3, 3, |simulation, nodes| {
-            let disk = simulation.world.get_host(nodes[0]).disk.clone();
-            let is_damaged = |(path, size_bytes): &(PathBuf, u64)| {
-                path.starts_with(directory) && *size_bytes > 0
-            };
-            let files: Vec<_> = disk.list_files().into_iter().filter(is_damaged).collect();
-            assert!(!files.is_empty());
-            files
-                .iter()
-                .for_each(|(path, size_bytes)| disk.flip_bit(path, 8 * (size_bytes / 2).min(112)));
+            simulation.damage_files(nodes[0], directory);
             if should_restart {
                 simulation.world.kill_process(nodes[0]);
                 simulation.start_node(nodes[0])?;

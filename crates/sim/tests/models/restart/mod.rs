@@ -72,6 +72,10 @@ pub enum Action {
         replica: usize,
         peer: usize,
     },
+    Announce {
+        sender: usize,
+        receiver: usize,
+    },
     /// A write that the model omits otherwise, such as that of a peer's new generation.
     WriteHardState(usize),
     CaptureImage(usize),
@@ -140,6 +144,11 @@ impl Model for RestartModel {
                 }
                 Role::Follower | Role::CatchingUp { .. } => {}
             }
+            if !matches!(role, Role::Comparing(_) | Role::Leader { .. }) {
+                let receivers = (0..node_count).filter(|peer| *peer != index);
+                actions
+                    .extend(receivers.map(|receiver| Action::Announce { sender: index, receiver }));
+            }
             if matches!(role, Role::Follower | Role::Candidate { .. })
                 && is_voter(&index)
                 && disk.term < self.max_term
@@ -183,6 +192,9 @@ impl Model for RestartModel {
                 state.membership_change_count += 1;
             }
             Action::Compare { replica, peer } => self.compare_with_peer(&mut state, replica, peer),
+            Action::Announce { sender, receiver } => {
+                self.announce_state(&mut state, sender, receiver)
+            }
             Action::WriteHardState(index) => self.complete_write(&mut state.nodes[index]),
             Action::CaptureImage(index) => {
                 let node = &mut state.nodes[index];

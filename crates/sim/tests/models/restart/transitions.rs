@@ -121,6 +121,24 @@ impl RestartModel {
         }
     }
 
+    pub fn announce_state(&self, state: &mut State, sender: usize, receiver: usize) {
+        let Disk { log, commit_index, .. } = state.nodes[sender].disk;
+        if !self.admit_message(state, sender, receiver) {
+            return;
+        }
+        let Node { disk, role, .. } = &mut state.nodes[receiver];
+        let index = usize::from(commit_index);
+        let has_entry = commit_index <= disk.log.last_index
+            && disk.log.entries[index].term == log.entries[index].term;
+        if has_entry && !matches!(role, Role::Leader { .. }) {
+            let previous_voters = disk.get_voters();
+            disk.commit_index = disk.commit_index.max(commit_index);
+            if matches!(role, Role::Candidate { .. }) && disk.get_voters() != previous_voters {
+                *role = Role::Follower;
+            }
+        }
+    }
+
     pub fn compare_with_peer(&self, state: &mut State, replica: usize, peer: usize) {
         let Role::Comparing(mut comparison) = state.nodes[replica].role else { return };
         let Node { disk, role, .. } = state.nodes[peer];
