@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer. See 'Dead node'."
 
+      - alert: TailfoldAgentOrGatewayDown
+        expr: max by (node) (tailfold_agent_up or tailfold_gateway_up) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} does not answer. See 'Dead node'."
+
       - alert: TailfoldReplicasUnconfirmed
         expr: sum by (instance) (tailfold_unconfirmed_replicas) > 0
         for: 10m

@@ -3,22 +3,23 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use bytes::Bytes;
 use tailfold_protocol::{Error, deployment::Deployment};
 use tailfold_runtime::{Program, Runtime};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
-use crate::AuditError;
+use crate::{
+    AuditError,
+    admission::{Admission, RequestLimit},
+};
 
 /// State queries and explanations.
 const MAX_CONCURRENT_QUERIES: usize = 16;
 /// Verifications, exports and dry runs. They have their own limit because they can run for hours.
 const MAX_CONCURRENT_SCANS: usize = 4;
 const MAX_REPLAY_THREADS: usize = 8;
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRAM_CACHE_COUNT: usize = 32;
 
 /// A program and the instrumented module that it was compiled from.
@@ -30,8 +31,8 @@ pub(crate) struct LoadedProgram {
 
 struct Resources {
     runtime: Runtime,
-    query_permits: Semaphore,
-    scan_permits: Semaphore,
+    query_limit: RequestLimit,
+    scan_limit: RequestLimit,
     thread_permits: Arc<Semaphore>,
     /// Oldest first.
     programs: Mutex<VecDeque<LoadedProgram>>,
@@ -47,8 +48,11 @@ impl Auditor {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self(Arc::new(Resources {
             runtime,
-            query_permits: Semaphore::new(MAX_CONCURRENT_QUERIES),
-            scan_permits: Semaphore::new(MAX_CONCURRENT_SCANS),
+            query_limit: RequestLimit::new("state queries", MAX_CONCURRENT_QUERIES),
+            scan_limit: RequestLimit::new(
+                "verifications, exports and dry runs",
+                MAX_CONCURRENT_SCANS,
+            ),
             thread_permits: Semaphore::new((core_count / 2).clamp(2, MAX_REPLAY_THREADS)).into(),
             programs: Mutex::default(),
         }))
@@ -58,12 +62,12 @@ impl Auditor {
         self.0.runtime.clone()
     }
 
-    pub(crate) async fn admit_query(&self) -> Result<SemaphorePermit<'_>, Error> {
-        acquire_permit(&self.0.query_permits, "state queries").await
+    pub(crate) async fn admit_query(&self) -> Result<Arc<Admission>, Error> {
+        self.0.query_limit.admit_request().await
     }
 
-    pub(crate) async fn admit_scan(&self) -> Result<SemaphorePermit<'_>, Error> {
-        acquire_permit(&self.0.scan_permits, "verifications, exports and dry runs").await
+    pub(crate) async fn admit_scan(&self) -> Result<Arc<Admission>, Error> {
+        self.0.scan_limit.admit_request().await
     }
 
     /// Runs `job` on one of a limited number of threads.
@@ -86,7 +90,11 @@ impl Auditor {
         module: impl Future<Output = Result<Bytes, Error>>,
     ) -> Result<LoadedProgram, AuditError> {
         let lock_cache = || self.0.programs.lock().expect("no panic holds the lock");
-        let is_match = |loaded: &&LoadedProgram| loaded.program.get_deployment() == deployment;
+        // `created_at` differs between shards.
+        let is_match = |loaded: &&LoadedProgram| {
+            let cached = loaded.program.get_deployment();
+            Deployment { created_at: deployment.created_at, ..cached.clone() } == *deployment
+        };
         if let Some(loaded) = lock_cache().iter().find(is_match) {
             return Ok(loaded.clone());
         }
@@ -103,15 +111,5 @@ impl Auditor {
         }
         programs.push_back(loaded.clone());
         Ok(loaded)
-    }
-}
-
-async fn acquire_permit<'a>(
-    permits: &'a Semaphore,
-    kind: &str,
-) -> Result<SemaphorePermit<'a>, Error> {
-    match tokio::time::timeout(ADMISSION_TIMEOUT, permits.acquire()).await {
-        Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
-        Err(_) => Err(Error::Overloaded(format!("too many {kind} are running; retry later"))),
     }
 }

@@ -54,7 +54,7 @@ impl Auditor {
         source: Bytes,
         options: DryRunOptions,
     ) -> Result<DryRunReport, AuditError> {
-        let _permit = self.admit_scan().await?;
+        let admission = &self.admit_scan().await?;
         let app = client.find_application(app).await?;
         let (runtime, limits) = (self.get_runtime(), options.limits);
         let candidate = &self
@@ -72,7 +72,7 @@ impl Auditor {
 
         let input_limit = options.input_limit;
         let run_key = |key| async move {
-            let source = WorkloadSource { client: client.clone(), app, key };
+            let source = WorkloadSource::new(client, app, key, admission);
             source.retry_after_trim(|| self.run_workload(&source, candidate, input_limit)).await
         };
         let mut results = stream::iter(keys).map(run_key).buffered(CONCURRENT_WORKLOADS);

@@ -89,8 +89,8 @@ impl Auditor {
         period: Period,
         input_limit: u32,
     ) -> Result<Explanation, AuditError> {
-        let _permit = self.admit_query().await?;
-        let source = WorkloadSource::open(client, app, key).await?;
+        let admission = self.admit_query().await?;
+        let source = WorkloadSource::open(client, app, key, &admission).await?;
         source.retry_after_trim(|| self.explain_once(&source, period, input_limit.max(1))).await
     }
 

@@ -58,8 +58,8 @@ impl Auditor {
         period: Period,
         writer: impl Write + Send + 'static,
     ) -> Result<WorkloadVerification, AuditError> {
-        let _permit = self.admit_scan().await?;
-        let source = WorkloadSource::open(client, app, key).await?;
+        let admission = self.admit_scan().await?;
+        let source = WorkloadSource::open(client, app, key, &admission).await?;
         check_key(client, source.app, key).await?;
         let start_replay = || async {
             let history = History::open(self, &source, period).await?;
@@ -84,7 +84,7 @@ impl Auditor {
         for id in deployment_ids {
             let loaded = history.load_program(id).await?;
             frames.push(Frame::Module {
-                deployment: loaded.program.get_deployment().clone(),
+                deployment: history.get_deployment(id)?.clone(),
                 module: loaded.module,
             });
         }

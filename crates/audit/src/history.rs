@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_protocol::{
-    DeploymentId, Error, InputOffset,
+    DeploymentId, Error, InputOffset, Timestamp,
     deployment::{Boundary, Deployment},
     shard::{WorkloadInfo, WorkloadQuery},
     step::{Position, SnapshotRecord},
@@ -35,7 +35,7 @@ pub struct History {
     pub source: WorkloadSource,
     /// The requested period, as input offsets.
     pub range: Range<InputOffset>,
-    /// The offset of the oldest state that may be requested.
+    /// The offset of the oldest state that is known to be inside the horizon.
     pub first_offset: InputOffset,
     pub committed: Position,
     pub boundaries: Vec<Boundary>,
@@ -58,7 +58,13 @@ impl History {
         let is_latest = (period.from, period.to) == (StatePoint::Latest, StatePoint::Latest);
         let (horizon_offset, from_count, to_count) = tokio::try_join!(
             async {
-                if is_latest { Ok(InputOffset(u64::MAX)) } else { source.count_inputs(None).await }
+                if is_latest {
+                    return Ok(Some(InputOffset(u64::MAX)));
+                }
+                match source.without_archive_retries().count_inputs(None).await {
+                    Err(error) if error.is_archive_unavailable() => Ok(None),
+                    result => result.map(Some),
+                }
             },
             count_inputs(period.from),
             async {
@@ -82,8 +88,7 @@ impl History {
         };
 
         let last = committed.next_input_offset;
-        let first = horizon_offset.min(last);
-        let resolve_point = |point, input_count: Option<InputOffset>| match point {
+        let resolve_point = |first, point, input_count: Option<InputOffset>| match point {
             StatePoint::Earliest => Ok(first),
             StatePoint::Latest => Ok(last),
             StatePoint::Time(_) => Ok(input_count.expect("each time was counted")),
@@ -95,7 +100,22 @@ impl History {
             }
             StatePoint::Offset(requested) => Ok(requested),
         };
-        let range = resolve_point(period.from, from_count)?..resolve_point(period.to, to_count)?;
+        let resolve_range = |first| {
+            Ok::<_, AuditError>(
+                resolve_point(first, period.from, from_count)?
+                    ..resolve_point(first, period.to, to_count)?,
+            )
+        };
+        let first = match (horizon_offset, resolve_range(InputOffset(0))) {
+            (Some(offset), _) => offset,
+            (None, Ok(range)) if range == (last..last) => last,
+            (None, Ok(range)) if range.start <= range.end => {
+                find_offset_inside_horizon(source, range.start).await?
+            }
+            (None, _) => source.count_inputs(None).await?,
+        };
+        let first = first.min(last);
+        let range = resolve_range(first)?;
         if range.start > range.end {
             let message = format!(
                 "the period ends before it starts: from_offset={}, to_offset={}",
@@ -118,10 +138,23 @@ impl History {
         })
     }
 
-    pub async fn load_program(&self, id: DeploymentId) -> Result<LoadedProgram, AuditError> {
-        let WorkloadSource { client, app, key } = &self.source;
+    /// Resets the history to what it was at `time`, which precedes the first input.
+    pub fn rewind_before_first_input(&mut self, time: Timestamp) {
+        let installed = self.deployments.iter().rfind(|deployment| deployment.created_at <= time);
+        let deployment = installed.unwrap_or(&self.deployments[0]);
+        (self.initial_deployment, self.committed) =
+            (deployment.id, Position::new_initial(deployment));
+        self.boundaries.clear();
+    }
+
+    pub fn get_deployment(&self, id: DeploymentId) -> Result<&Deployment, Error> {
         let deployment = self.deployments.iter().find(|deployment| deployment.id == id);
-        let deployment = deployment.ok_or_else(|| Error::NotFound(format!("deployment {id}")))?;
+        deployment.ok_or_else(|| Error::NotFound(format!("deployment {id}")))
+    }
+
+    pub async fn load_program(&self, id: DeploymentId) -> Result<LoadedProgram, AuditError> {
+        let WorkloadSource { client, app, key, .. } = &self.source;
+        let deployment = self.get_deployment(id)?;
         let module = client.read_module(client.locate_shard(*app, key), *app, id);
         self.auditor.load_program(deployment, module).await
     }
@@ -225,6 +258,28 @@ impl History {
             return Ok(());
         }
         replay.check_position(&self.committed, "the shard")
+    }
+}
+
+/// Returns the offset from which a replay to `offset` starts, if that is inside the horizon.
+/// Otherwise returns the first offset of the horizon, which is more likely to need the archive.
+async fn find_offset_inside_horizon(
+    source: &WorkloadSource,
+    offset: InputOffset,
+) -> Result<InputOffset, Error> {
+    let snapshot = source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
+    let start = snapshot.map(|found| found.manifest.position.next_input_offset).unwrap_or_default();
+    // The state at `start` was live until the next input.
+    let inputs = match source.read_inputs(start, 1).await {
+        Err(Error::Trimmed { .. }) => return source.count_inputs(None).await,
+        result => result?,
+    };
+    let Some(input) = inputs.iter().next().transpose()? else { return Ok(start) };
+    match source.without_archive_retries().count_inputs(Some(input.timestamp)).await {
+        Err(Error::BeforeHorizon { .. }) => source.count_inputs(None).await,
+        Err(error) if !error.is_archive_unavailable() => Err(error),
+        // The shard checks the time before it reads the archive.
+        _ => Ok(start),
     }
 }
 

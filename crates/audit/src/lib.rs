@@ -9,6 +9,7 @@
 //!   an answer.
 //! - A refusal depends on the audit horizon, not on what is still stored.
 
+mod admission;
 mod auditor;
 mod dry_run;
 mod error;

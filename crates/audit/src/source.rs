@@ -1,15 +1,21 @@
 //! Reads of one workload's committed history from a cluster.
 
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
 use bytes::Bytes;
 use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, ChunkOffset, Error, InputOffset, Timestamp,
+    AppId, ChunkOffset, Error, InputOffset, OutputOffset, Timestamp,
     deployment::Deployment,
+    records::{InputBatch, OutputBatch},
     shard::{ShardResponse, WorkloadQuery},
     step::SnapshotRecord,
 };
 
-use crate::AuditError;
+use crate::{AuditError, admission::Admission};
 
 const MAX_ATTEMPT_COUNT: usize = 4;
 
@@ -19,35 +25,77 @@ pub struct WorkloadSource {
     pub client: Client,
     pub app: AppId,
     pub key: String,
+    /// Weak, because a pipelined read can outlive its request.
+    admission: Weak<Admission>,
 }
 
-fn create_response_error() -> Error {
-    Error::Unavailable("a log node sent a response of the wrong type".into())
+/// Sends a query and returns the content of its response, which must be of the given variant.
+macro_rules! run_query {
+    ($source:expr, $query:expr, $variant:ident) => {
+        match $source.send_query($query).await? {
+            ShardResponse::$variant(content) => Ok(content),
+            _ => Err(Error::Unavailable("a log node sent a response of the wrong type".into())),
+        }
+    };
 }
 
 impl WorkloadSource {
-    pub async fn open(client: &Client, app: &str, key: &str) -> Result<Self, Error> {
-        Ok(Self {
-            client: client.clone(),
-            app: client.find_application(app).await?,
-            key: key.into(),
-        })
+    pub fn new(client: &Client, app: AppId, key: String, admission: &Arc<Admission>) -> Self {
+        Self { client: client.clone(), app, key, admission: Arc::downgrade(admission) }
+    }
+
+    pub async fn open(
+        client: &Client,
+        app: &str,
+        key: &str,
+        admission: &Arc<Admission>,
+    ) -> Result<Self, Error> {
+        Ok(Self::new(client, client.find_application(app).await?, key.into(), admission))
+    }
+
+    /// Returns a source whose reads fail at once if the archive is unavailable.
+    pub fn without_archive_retries(&self) -> Self {
+        Self { admission: Weak::new(), ..self.clone() }
     }
 
     /// Counts the inputs stamped at or before `time`, or before the audit horizon for `None`.
     pub async fn count_inputs(&self, time: Option<Timestamp>) -> Result<InputOffset, Error> {
-        self.client.find_offset_at_time(self.app, &self.key, time).await
+        run_query!(self, WorkloadQuery::OffsetAtTime { time }, Offset)
     }
 
     pub async fn list_deployments(&self) -> Result<Vec<Deployment>, Error> {
         self.client.list_deployments(self.client.locate_shard(self.app, &self.key), self.app).await
     }
 
+    pub async fn read_inputs(&self, from: InputOffset, limit: u32) -> Result<InputBatch, Error> {
+        run_query!(self, WorkloadQuery::Inputs { from, limit }, Inputs)
+    }
+
+    pub async fn read_output_page(
+        &self,
+        from: OutputOffset,
+        limit: u32,
+    ) -> Result<OutputBatch, Error> {
+        run_query!(self, WorkloadQuery::Outputs { from, limit, wait: Duration::ZERO }, Outputs)
+    }
+
+    pub async fn read_outputs_of_inputs(
+        &self,
+        from: InputOffset,
+        limit: u32,
+    ) -> Result<OutputBatch, Error> {
+        run_query!(self, WorkloadQuery::OutputsOfInputs { from, limit }, Outputs)
+    }
+
+    pub async fn find_snapshot(
+        &self,
+        query: WorkloadQuery,
+    ) -> Result<Option<SnapshotRecord>, Error> {
+        run_query!(self, query, Snapshot)
+    }
+
     pub async fn read_chunk(&self, offset: ChunkOffset) -> Result<Bytes, Error> {
-        match self.send_query(WorkloadQuery::Chunk { offset }).await? {
-            ShardResponse::Bytes(chunk) => Ok(chunk),
-            _ => Err(create_response_error()),
-        }
+        run_query!(self, WorkloadQuery::Chunk { offset }, Bytes)
     }
 
     /// Repeats `attempt` if trimming or thinning removed data while it ran. The next attempt
@@ -68,20 +116,15 @@ impl WorkloadSource {
         attempt().await
     }
 
-    fn send_query(
-        &self,
-        query: WorkloadQuery,
-    ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
-        self.client.read_workload(self.app, &self.key, query)
-    }
-
-    pub async fn find_snapshot(
-        &self,
-        query: WorkloadQuery,
-    ) -> Result<Option<SnapshotRecord>, Error> {
-        match self.send_query(query).await? {
-            ShardResponse::Snapshot(snapshot) => Ok(snapshot),
-            _ => Err(create_response_error()),
+    async fn send_query(&self, query: WorkloadQuery) -> Result<ShardResponse, Error> {
+        let Self { client, app, key, admission } = self;
+        let can_retry =
+            || admission.upgrade().is_some_and(|admission| admission.try_start_archive_retries());
+        match client.without_archive_retries().read_workload(*app, key, query.clone()).await {
+            Err(error) if error.is_archive_unavailable() && can_retry() => {
+                client.read_workload(*app, key, query).await
+            }
+            result => result,
         }
     }
 }

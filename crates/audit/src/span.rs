@@ -1,6 +1,6 @@
 //! Reads a range of one workload's history in order, with several requests in flight.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
@@ -39,7 +39,7 @@ impl WorkloadSource {
         output_tail: OutputOffset,
     ) -> Result<(OutputBatch, u64), Error> {
         let (from, mut limit) = (InputOffset(range.start), (range.end - range.start) as u32 + 1);
-        let mut page = self.client.read_outputs_of_inputs(self.app, &self.key, from, limit).await?;
+        let mut page = self.read_outputs_of_inputs(from, limit).await?;
         let (mut outputs, mut previous_input) = (OutputBatch::default(), range.start);
         loop {
             let (mut next_offset, mut end, mut remainder) = (output_tail, None, &page.0[..]);
@@ -60,10 +60,7 @@ impl WorkloadSource {
                 return Ok((outputs, end.unwrap_or(range.end)));
             }
             limit = limit.saturating_mul(2);
-            page = self
-                .client
-                .read_outputs(self.app, &self.key, next_offset, limit, Duration::ZERO)
-                .await?;
+            page = self.read_output_page(next_offset, limit).await?;
         }
     }
 
@@ -101,11 +98,8 @@ impl WorkloadSource {
                 false => Ok(Vec::new()),
             }
         };
-        let (mut inputs, (mut outputs, output_end), mut snapshots) = tokio::try_join!(
-            self.client.read_inputs(self.app, &self.key, from, limit),
-            read_outputs,
-            list_snapshots
-        )?;
+        let (mut inputs, (mut outputs, output_end), mut snapshots) =
+            tokio::try_join!(self.read_inputs(from, limit), read_outputs, list_snapshots)?;
         let last_input =
             inputs.iter().last().ok_or_else(|| Error::NotFound(format!("input {from}")))??;
         let input_end = last_input.offset.0 + 1;

@@ -37,7 +37,8 @@ impl StateReport {
 }
 
 impl Auditor {
-    /// Replays the state at `point`. A workload without inputs has its module's initial state.
+    /// Replays the state at `point`. Before its first input, a workload has the initial state of the
+    /// deployment that was the latest at that time.
     pub async fn fetch_state(
         &self,
         client: &Client,
@@ -46,10 +47,18 @@ impl Auditor {
         point: StatePoint,
         query_argument: &[u8],
     ) -> Result<StateReport, AuditError> {
-        let _permit = self.admit_query().await?;
-        let source = WorkloadSource::open(client, app, key).await?;
+        let admission = self.admit_query().await?;
+        let source = WorkloadSource::open(client, app, key, &admission).await?;
         let period = Period { from: point, to: point };
-        let attempt = || async { History::open(self, &source, period).await?.start_replay().await };
+        let attempt = || async {
+            let mut history = History::open(self, &source, period).await?;
+            if let StatePoint::Time(time) = point
+                && history.range.end.0 == 0
+            {
+                history.rewind_before_first_input(time);
+            }
+            history.start_replay().await
+        };
         let mut replay = source.retry_after_trim(attempt).await?;
         let argument = query_argument.to_vec();
         self.run_job(move || StateReport::from_workload(&mut replay.workload, &argument)).await
@@ -62,12 +71,13 @@ impl Auditor {
         app: &str,
         key: Option<&str>,
     ) -> Result<Vec<DeploymentReport>, AuditError> {
-        let source = WorkloadSource::open(client, app, key.unwrap_or_default()).await?;
+        let app = client.find_application(app).await?;
+        let shard = client.locate_shard(app, key.unwrap_or_default());
         let info = match key {
-            Some(key) => client.describe_workload(source.app, key).await?,
+            Some(key) => client.describe_workload(app, key).await?,
             None => None,
         };
-        let reports = source.list_deployments().await?.into_iter().map(|deployment| {
+        let reports = client.list_deployments(shard, app).await?.into_iter().map(|deployment| {
             let mut boundaries = info.iter().flat_map(|info| &info.boundaries);
             let boundary = boundaries.find(|boundary| boundary.deployment == deployment.id);
             let is_initial =

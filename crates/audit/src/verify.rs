@@ -20,7 +20,7 @@ impl Auditor {
         key: Option<&str>,
         report_progress: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<Verification, AuditError> {
-        let _permit = self.admit_scan().await?;
+        let admission = &self.admit_scan().await?;
         let app = client.find_application(app).await?;
         let keys = match key {
             Some(key) => vec![check_key(client, app, key).await?],
@@ -30,7 +30,7 @@ impl Auditor {
         };
         let report_progress = &report_progress;
         let verify_key = |key| async move {
-            let source = WorkloadSource { client: client.clone(), app, key };
+            let source = WorkloadSource::new(client, app, key, admission);
             match source.retry_after_trim(|| self.verify_workload(&source, report_progress)).await {
                 Err(AuditError::Mismatch { offset, description }) => {
                     let mismatches = vec![Mismatch { key: source.key, offset, description }];

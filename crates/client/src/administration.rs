@@ -103,7 +103,7 @@ impl Client {
     }
 
     async fn wait_for_deployment(&self, app: AppId, id: DeploymentId) -> Result<Deployment, Error> {
-        let deadline = Instant::now() + self.timeout;
+        let deadline = Instant::now() + self.retry_policy.timeout;
         let mut pending_shards: Vec<_> = self.shared.layout.list_shards().collect();
         loop {
             let request_list =
@@ -201,7 +201,7 @@ impl Client {
     /// Asks every shard and every log node. Returns within about two seconds, with an error for
     /// each one that did not answer.
     pub async fn fetch_cluster_status(&self) -> ClusterStatus {
-        let client = self.with_timeout(STATUS_TIMEOUT.min(self.timeout));
+        let client = self.with_timeout(STATUS_TIMEOUT.min(self.retry_policy.timeout));
         let cluster_map = self.get_cluster_map();
         let shard_responses: Vec<_> =
             cluster_map.list_shards().map(|shard| client.fetch_shard_status(shard)).collect();

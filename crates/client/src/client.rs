@@ -1,12 +1,13 @@
 //! The handle: its threads, its copy of the cluster map and untyped requests.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
 use tailfold_protocol::{
-    AppId, Error, GroupId,
+    AppId, Error, GroupId, NodeId,
     cluster::ClusterMap,
     limits::MAX_APPEND_BATCH_BYTES,
     message::{Request, Response},
@@ -18,7 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
     ClientConfig, ConnectError,
-    core::{ClientCore, CoreConfig, Recipient},
+    core::{ClientCore, CoreConfig, Recipient, RetryPolicy},
     driver::Driver,
     error::describe_stopped_client,
     map_cache::MapCache,
@@ -28,11 +29,12 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) timeout: Duration,
+    pub(crate) retry_policy: RetryPolicy,
 }
 
 pub(crate) struct Shared {
     pub(crate) cluster_id: String,
+    address_overrides: BTreeMap<NodeId, String>,
     /// Only its fields that never change are used: the numbers of shards and lanes.
     pub(crate) layout: Arc<ClusterMap>,
     pub(crate) drivers: Vec<Driver>,
@@ -77,16 +79,26 @@ impl Client {
                 .map(|_| Semaphore::new(budget_bytes).into())
                 .collect(),
             next_subscription_id: AtomicU64::new(0),
+            address_overrides: config.node.address_overrides,
             layout,
             map_cache,
         };
-        Ok(Self { shared: Arc::new(shared), timeout })
+        Ok(Self { shared: Arc::new(shared), retry_policy: timeout.into() })
     }
 
     /// Returns a handle whose reads and administrative requests use `timeout`. Appends and
     /// subscriptions keep [`ClientConfig::timeout`].
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout }
+        Self {
+            shared: self.shared.clone(),
+            retry_policy: RetryPolicy { timeout, ..self.retry_policy },
+        }
+    }
+
+    /// Returns a handle whose reads fail at once if they need the archive and it is unavailable.
+    pub fn without_archive_retries(&self) -> Self {
+        let retry_policy = RetryPolicy { retries_archive_errors: false, ..self.retry_policy };
+        Self { shared: self.shared.clone(), retry_policy }
     }
 
     /// Returns the newest map received. Nodes send each change as they learn it.
@@ -119,6 +131,11 @@ impl Client {
         self.shared.layout.locate_shard(app, key)
     }
 
+    /// Returns the configured address that replaces the advertised one of `node`, if any.
+    pub fn get_address_override(&self, node: NodeId) -> Option<&str> {
+        self.shared.address_overrides.get(&node).map(String::as_str)
+    }
+
     pub(crate) fn get_driver(&self, group: GroupId) -> &Driver {
         let lane = self.shared.layout.get_lane(group);
         &self.shared.drivers[usize::from(lane.0) % self.shared.drivers.len()]
@@ -133,10 +150,10 @@ impl Client {
         let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;
         let (sender, receiver) = oneshot::channel();
         let client = self.clone();
-        let timeout = self.timeout;
+        let retry_policy = self.retry_policy;
         self.get_driver(group).send_command(move |core, now| {
             let callback = Box::new(move |result| drop(sender.send(result)));
-            core.submit_request(now, recipient, request, timeout, callback);
+            core.submit_request(now, recipient, request, retry_policy, callback);
         });
         async move {
             let response = receiver.await.map_err(|_| describe_stopped_client())??;

@@ -88,6 +88,26 @@ pub(crate) fn move_nodes(
     Ok(())
 }
 
+/// Tells clients and gateways where each moved gateway listens, because `status` probes it.
+pub(crate) fn override_gateway_addresses(configs: &mut [NodeConfig]) -> Result<(), ClusterError> {
+    let gateways = configs.iter().filter(|config| config.id.role == Role::Gateway);
+    let addresses: Vec<_> = gateways
+        .map(|config| (config.id, config.listen_address.clone(), config.advertised_address.clone()))
+        .collect();
+    for config in
+        configs.iter_mut().filter(|config| matches!(config.id.role, Role::Client | Role::Gateway))
+    {
+        for (gateway, listen_address, advertised_address) in &addresses {
+            if config.address_overrides.get(gateway).unwrap_or(advertised_address) != listen_address
+            {
+                config.address_overrides.insert(*gateway, listen_address.clone());
+                config.save()?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Gives the first nodes of each role a metrics port that is free now.
 pub(crate) fn assign_metrics_ports(
     configs: &mut [NodeConfig],

@@ -21,7 +21,7 @@ use tailfold_transport::{
 
 use crate::{
     ClusterDirectory, ClusterError, LocalOptions, PortAllocator,
-    layout::{assign_metrics_ports, move_nodes},
+    layout::{assign_metrics_ports, move_nodes, override_gateway_addresses},
     process::NodeProcess,
     readiness::{PROBE_TIMEOUT, probe_groups, probe_node},
 };
@@ -106,6 +106,7 @@ impl LocalCluster {
             }
         }
         configs.iter().for_each(|config| ports.exclude_address(&config.listen_address));
+        override_gateway_addresses(&mut configs)?;
         assign_metrics_ports(&mut configs, &mut ports)?;
         let nodes = configs.into_iter().filter(|config| config.id.role != Role::Client);
         Ok(Self {

@@ -66,7 +66,7 @@ function findQuantile(counts, bounds, quantile) {
 
 function showReport(report) {
   replaceContent("health", report.problems.length === 0
-    ? createElement("p.notice.healthy", {}, createElement("strong", {}, "Healthy. "), "Every shard has a leader and every log node answers.")
+    ? createElement("p.notice.healthy", {}, createElement("strong", {}, "Healthy. "), "Every shard has a leader and every node answers.")
     : report.problems.map(({ cause, action }) =>
       createElement("p.notice.failure", {}, createElement("strong", {}, cause), createElement("br"), action)));
 

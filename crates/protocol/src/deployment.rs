@@ -37,6 +37,8 @@ pub struct Deployment {
     /// The hash of the module as the user submitted it.
     pub source_hash: Digest,
     pub limits: GuestLimits,
+    /// When the group that holds this copy committed it. In a shard, the deployment governs the
+    /// inputs stamped from this time on.
     pub created_at: Timestamp,
 }
 

@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GroupId, NodeId, Timestamp, codec::DecodeError};
 
+/// Starts the cause of an [`Error::Unavailable`] that is due to the archive. Wire version 1 has no
+/// variant for that error.
+pub const ARCHIVE_UNAVAILABLE: &str = "the archive is unavailable";
+
 /// The refusal of one request. An error other than `OutcomeUnknown` means that this transmission
 /// had no effect; an earlier transmission of the same request may have had one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -45,6 +49,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns whether a shard refused a read only because it needs the archive.
+    pub fn is_archive_unavailable(&self) -> bool {
+        matches!(self, Self::Unavailable(cause) if cause.starts_with(ARCHIVE_UNAVAILABLE))
+    }
+
     /// Returns `TooLarge` if `size_bytes` exceeds `limit_bytes`.
     #[inline]
     pub fn check_size(name: &str, size_bytes: usize, limit_bytes: usize) -> Result<(), Self> {

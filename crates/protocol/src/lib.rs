@@ -21,6 +21,6 @@ pub mod step;
 pub mod text;
 pub mod time;
 
-pub use error::Error;
+pub use error::{ARCHIVE_UNAVAILABLE, Error};
 pub use ids::*;
 pub use time::{MonotonicTime, Now, Timestamp};

@@ -5,6 +5,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use tailfold_protocol::ARCHIVE_UNAVAILABLE;
+
 /// Why an operation of a group store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -29,7 +31,7 @@ pub enum StorageError {
     #[error("invalid archive configuration: {0}")]
     InvalidArchiveConfig(String),
     /// Retry later.
-    #[error("the archive is unavailable: object={object}: {reason}")]
+    #[error("{ARCHIVE_UNAVAILABLE}: object={object}: {reason}")]
     ArchiveUnavailable { object: String, reason: String },
 }
 

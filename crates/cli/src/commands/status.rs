@@ -2,8 +2,8 @@
 
 use anyhow::ensure;
 use tailfold_gateway::status::{
-    AgentReport, ClusterReport, NodeState, Problem, WorkloadReport, fetch_cluster_report,
-    fetch_workload_report, format_list, list_workload_reports,
+    AgentReport, ClusterReport, GatewayReport, NodeState, Problem, WorkloadReport,
+    fetch_cluster_report, fetch_workload_report, format_list, list_workload_reports,
 };
 use tailfold_protocol::NodeId;
 
@@ -67,6 +67,7 @@ fn format_cluster(report: &ClusterReport) -> String {
         ),
         ("Shards", format!("{available_count} of {} available", report.shards.len())),
         ("Agents", format_agents(&report.agents)),
+        ("Gateways", format_gateways(&report.gateways)),
         ("Workloads", totals.workload_count.to_string()),
         (
             "Inputs",
@@ -114,11 +115,24 @@ fn format_cluster(report: &ClusterReport) -> String {
 
 fn format_agents(agents: &[AgentReport]) -> String {
     let unleased = agents.iter().filter(|agent| agent.leased_shard_count == 0);
-    let unleased: Vec<_> = unleased.map(|agent| agent.id).collect();
-    let summary = format!("{} of {} hold a lease", agents.len() - unleased.len(), agents.len());
-    match unleased.is_empty() {
+    format_node_count(agents.len(), "hold a lease", unleased.map(|agent| agent.id))
+}
+
+fn format_gateways(gateways: &[GatewayReport]) -> String {
+    let unavailable = gateways.iter().filter(|gateway| gateway.state != NodeState::Up);
+    format_node_count(gateways.len(), "up", unavailable.map(|gateway| gateway.id))
+}
+
+fn format_node_count(
+    node_count: usize,
+    condition: &str,
+    exceptions: impl Iterator<Item = NodeId>,
+) -> String {
+    let exceptions: Vec<_> = exceptions.collect();
+    let summary = format!("{} of {node_count} {condition}", node_count - exceptions.len());
+    match exceptions.is_empty() {
         true => summary,
-        false => format!("{summary}; down, drained or not recruited: {}", format_list(&unleased)),
+        false => format!("{summary}; down or drained: {}", format_list(&exceptions)),
     }
 }
 

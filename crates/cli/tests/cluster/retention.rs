@@ -22,7 +22,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
-use tokio::task::block_in_place;
+use tokio::task::{JoinSet, block_in_place};
 
 use crate::support::{BINARY, acquire_cluster_permit, run_json_command, wait_until};
 
@@ -312,6 +312,72 @@ async fn continues_with_takeovers_while_archive_reads_hang() -> Result<()> {
     for read in reads {
         let error = read.await.expect_err("the object is unreadable").to_string();
         assert!(error.contains("the archive is unavailable"), "{error}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_for_recent_states_while_queries_wait_for_the_archive() -> Result<()> {
+    /// The number of a gateway's queries that can wait for the archive.
+    const WAITING_QUERY_COUNT: usize = 16;
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let [mounted, unmounted] = ["mounted", "unmounted"].map(|name| directory.path().join(name));
+    fs::create_dir(&mounted)?;
+    let archive = create_archive_config(format!("file://{}", mounted.display()), None);
+    let mut fixture = Fixture::start(Duration::from_secs(86_400), archive).await?;
+    let digests = fixture.archive_history("merchant").await?;
+    fs::rename(&mounted, &unmounted)?;
+    // A restart empties the block caches.
+    fixture.cluster.kill_nodes();
+    block_in_place(|| {
+        fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready())
+    })?;
+    fixture.append_payments("merchant", 10).await?;
+    fixture.check_new_outputs("merchant").await?;
+    let recent_digest = fixture.fetch_digest("merchant", StatePoint::Latest).await?.to_string();
+    let recent_time = jiff::Timestamp::now();
+    wait_until("the time is past", async || {
+        fixture
+            .fetch_digest("unused", StatePoint::Time(Timestamp(recent_time.as_microsecond())))
+            .await
+            .is_ok()
+    })
+    .await?;
+    fixture.append_payments("merchant", 10).await?;
+    fixture.check_new_outputs("merchant").await?;
+
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let url = format!(
+        "{}/v1/apps/{}/workloads/merchant/state",
+        fixture.cluster.get_url(),
+        GUEST.get_app_name()
+    );
+    let fetch_state = |query: &str| {
+        let request = http.get(format!("{url}?{query}")).bearer_auth(fixture.cluster.get_token().0);
+        async {
+            let response = request.send().await?;
+            anyhow::Ok((response.status().as_u16(), response.text().await?))
+        }
+    };
+    let (old_offset, old_digest) = digests[0];
+    let mut old_queries: JoinSet<_> =
+        (0..50).map(|_| fetch_state(&format!("offset={old_offset}"))).collect();
+    while old_queries.len() > WAITING_QUERY_COUNT {
+        let (status, body) = old_queries.join_next().await.expect("the set is not empty")??;
+        assert!(status == 503 && body.contains("the archive is unavailable"), "{body}");
+    }
+    for query in ["", "offset=12010", &format!("time={recent_time:.6}")] {
+        let (_, body) = fetch_state(query).await?;
+        assert!(
+            body.contains(if query.is_empty() { "\"offset\":12020" } else { &recent_digest }),
+            "{query}: {body}"
+        );
+    }
+    fs::rename(&unmounted, &mounted)?;
+    for result in old_queries.join_all().await {
+        let (_, body) = result?;
+        assert!(body.contains(&old_digest.to_string()), "{body}");
     }
     Ok(())
 }

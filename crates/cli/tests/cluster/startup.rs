@@ -112,6 +112,9 @@ async fn dev_reopens_its_directory_and_stops_its_nodes() -> Result<()> {
         start_dev(path, &format!("--agents 2 --base-port {}", base_ports[1])).await?;
     ensure!(reopened.token == file.token && reopened.url != file.url && reopened.nodes.len() == 6);
     ensure!(process_input(path).await? == 1);
+    let status = format!("status --check --cluster {}", path.display());
+    wait_until("every moved node answers", async || run_json_command(&status).await.is_ok())
+        .await?;
     dev.kill().await?;
     wait_until("the nodes die with dev", async || {
         !reopened.nodes.iter().any(|node| is_running(node.pid))

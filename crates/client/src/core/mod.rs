@@ -24,7 +24,7 @@ use tailfold_protocol::{
 
 pub use self::{
     batch::{AppendCallback, FailureFlag, ShardAppend},
-    requests::{Recipient, ResponseCallback},
+    requests::{Recipient, ResponseCallback, RetryPolicy},
     subscriptions::{OutputChunk, OutputSink, ShardSubscription, SubscriptionId},
 };
 use self::{
@@ -99,10 +99,10 @@ impl ClientCore {
         now: Now,
         recipient: Recipient,
         request: Request,
-        timeout: Duration,
+        policy: impl Into<RetryPolicy>,
         callback: ResponseCallback,
     ) {
-        self.requests.submit_request(now.monotonic, recipient, request, timeout, callback);
+        self.requests.submit_request(now.monotonic, recipient, request, policy.into(), callback);
     }
 
     /// Appends records that all belong to `shard`, after those submitted earlier. The caller

@@ -30,6 +30,19 @@ pub enum Recipient {
     Replica(GroupId, NodeId),
 }
 
+/// For how long and after which errors a request is resent. A `Duration` converts to the default.
+#[derive(Clone, Copy, Debug)]
+pub struct RetryPolicy {
+    pub timeout: Duration,
+    pub retries_archive_errors: bool,
+}
+
+impl From<Duration> for RetryPolicy {
+    fn from(timeout: Duration) -> Self {
+        Self { timeout, retries_archive_errors: true }
+    }
+}
+
 struct PendingRequest {
     recipient: Recipient,
     message: Message,
@@ -43,6 +56,7 @@ struct PendingRequest {
     retry_time: MonotonicTime,
     failure_count: u32,
     last_error: Option<Error>,
+    retries_archive_errors: bool,
     is_change: bool,
     may_have_taken_effect: bool,
 }
@@ -102,7 +116,7 @@ impl Requests {
         now: MonotonicTime,
         recipient: Recipient,
         request: Request,
-        timeout: Duration,
+        RetryPolicy { timeout, retries_archive_errors }: RetryPolicy,
         callback: ResponseCallback,
     ) {
         if self.sent.len() + self.delayed.len() + self.submitted.len() >= MAX_PENDING_REQUESTS {
@@ -128,6 +142,7 @@ impl Requests {
             retry_time: now,
             failure_count: 0,
             last_error: None,
+            retries_archive_errors,
             may_have_taken_effect: false,
         });
     }
@@ -142,7 +157,8 @@ impl Requests {
         match result {
             Err(error)
                 if matches!(request.recipient, Recipient::Leader(_))
-                    && is_transient(&error, request.failure_count) =>
+                    && is_transient(&error, request.failure_count)
+                    && (request.retries_archive_errors || !error.is_archive_unavailable()) =>
             {
                 request.report_failure(context, Some(&error));
                 request.may_have_taken_effect |= matches!(error, Error::OutcomeUnknown(_));

@@ -12,8 +12,9 @@ use tailfold_protocol::{
 use utoipa::ToSchema;
 
 use super::{
-    Problem, WorkloadReport,
-    diagnosis::{diagnose_cluster, list_replicas},
+    GatewayReport, Problem, WorkloadReport,
+    diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
+    gateways::probe_gateways,
 };
 
 const MAX_LAGGING_WORKLOAD_COUNT: usize = 10;
@@ -30,6 +31,7 @@ pub struct ClusterReport {
     pub applications: Vec<ApplicationReport>,
     pub log_nodes: Vec<LogNodeReport>,
     pub agents: Vec<AgentReport>,
+    pub gateways: Vec<GatewayReport>,
     pub shards: Vec<ShardReport>,
     /// Up to ten workloads with waiting inputs, longest without progress first.
     pub lagging_workloads: Vec<WorkloadReport>,
@@ -78,9 +80,9 @@ pub struct ApplicationReport {
 pub enum NodeState {
     Up,
     Draining,
-    /// A log node that does not answer.
+    /// A log node or gateway that does not answer.
     Unreachable,
-    /// An agent that serves no shard: it is down, or no shard has recruited it.
+    /// An agent that serves no shard: it is down, or the leaders of its shards cannot reach it.
     NoLease,
 }
 
@@ -133,7 +135,7 @@ pub struct ShardReport {
 /// Returns within about two seconds, also if no node answers. Fails if the token is refused.
 pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Error> {
     let time = tailfold_transport::Clock::from_environment().read_time().wall;
-    let status = client.fetch_cluster_status().await;
+    let (status, gateways) = tokio::join!(client.fetch_cluster_status(), probe_gateways(client));
     let node_errors = status.log_nodes.values().filter_map(|answer| answer.as_ref().err());
     let mut errors =
         status.shards.iter().filter_map(|answer| answer.as_ref().err()).chain(node_errors);
@@ -156,7 +158,10 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
     lagging_workloads.sort_by_key(|workload| Reverse(workload.stall_ms));
     lagging_workloads.truncate(MAX_LAGGING_WORKLOAD_COUNT);
     let totals = answered_shards().fold(Counts::default(), Counts::add_shard);
-    let problems = diagnose_cluster(&status, time, &lagging_workloads);
+    let agents = describe_agents(&status);
+    let mut problems = diagnose_cluster(&status, time, &lagging_workloads);
+    problems.extend(diagnose_agents(&status, &agents));
+    problems.extend(gateways.iter().filter_map(diagnose_gateway));
     let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
     Ok(ClusterReport {
         time: time.to_string(),
@@ -165,7 +170,8 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
         totals,
         applications: list_application_reports(map),
         log_nodes,
-        agents: describe_agents(&status),
+        agents,
+        gateways,
         shards,
         lagging_workloads,
         latency_bounds_ms: (0..LATENCY_BUCKET_COUNT).map(compute_bound_ms).collect(),

@@ -9,7 +9,7 @@ use tailfold_protocol::{
     shard::WorkloadInfo,
 };
 
-use super::WorkloadReport;
+use super::{AgentReport, GatewayReport, NodeState, WorkloadReport};
 
 /// Longer than a takeover or an election.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
@@ -150,6 +150,34 @@ pub(super) fn diagnose_cluster(
     }
     problems.extend(status.log_nodes.keys().flat_map(|node| diagnose_log_node(status, *node)));
     problems
+}
+
+/// Every agent is a home agent of some shard, whose leader keeps a lease with it also while idle.
+pub(super) fn diagnose_agents(status: &ClusterStatus, agents: &[AgentReport]) -> Option<Problem> {
+    let unleased = agents.iter().filter(|agent| agent.state == NodeState::NoLease);
+    let unleased: Vec<_> = unleased.map(|agent| agent.id).collect();
+    // The leases of a shard that does not answer are unknown.
+    (!unleased.is_empty() && status.shards.iter().all(Result::is_ok)).then(|| {
+        Problem::new(
+            format!("No shard leader has an answer from {}.", format_list(&unleased)),
+            "Restart each agent, or check that the log nodes can connect to it. If its machine is gone, run \
+             `tailfold node remove NODE`.",
+        )
+    })
+}
+
+pub(super) fn diagnose_gateway(gateway: &GatewayReport) -> Option<Problem> {
+    let GatewayReport { id, address, state: NodeState::Unreachable, error: Some(error), .. } =
+        gateway
+    else {
+        return None;
+    };
+    Some(Problem::new(
+        format!("{id} does not answer at {address}: {error}."),
+        format!(
+            "Restart it, or check that this machine can connect to it. If its machine is gone, run `tailfold node remove {id}`."
+        ),
+    ))
 }
 
 fn diagnose_divergence(diverged_at: Timestamp, now: Timestamp) -> Option<Problem> {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod diagnosis;
+mod gateways;
 mod series;
 mod workload;
 
@@ -10,5 +11,6 @@ pub use cluster::{
     fetch_cluster_report, list_application_reports,
 };
 pub use diagnosis::{Problem, format_list};
+pub use gateways::GatewayReport;
 pub(crate) use series::render_cluster_metrics;
 pub use workload::{WorkloadReport, fetch_workload_report, list_workload_reports};

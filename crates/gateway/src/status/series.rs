@@ -1,9 +1,11 @@
 //! The cluster report as Prometheus series.
 //!
 //! The counters come from replicated state, so they survive restarts and leader changes. A shard
-//! that does not answer has only `tailfold_shard_up`. Labels are shard ids and log node ids.
+//! that does not answer has only `tailfold_shard_up`. Labels are shard ids and node ids.
 
 use std::fmt::{Display, Write};
+
+use tailfold_protocol::NodeId;
 
 use super::{ClusterReport, Counts, NodeState, ShardReport};
 
@@ -81,14 +83,12 @@ pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
     for (labels, shard) in shards.iter().filter(|(_, shard)| shard.counts.is_some()) {
         write_latency(&mut exposition, labels, &shard.latency_counts, &report.latency_bounds_ms);
     }
+    exposition.start_family("agent_up", "gauge", "Whether the agent holds a lease or is drained.");
+    report.agents.iter().for_each(|node| write_liveness(&mut exposition, node.id, node.state));
+    exposition.start_family("gateway_up", "gauge", "Whether the gateway answers or is drained.");
+    report.gateways.iter().for_each(|node| write_liveness(&mut exposition, node.id, node.state));
     exposition.start_family("log_node_up", "gauge", "Whether the log node answers.");
-    for node in &report.log_nodes {
-        exposition.write_sample(
-            "",
-            format_args!("node=\"{}\"", node.id),
-            u8::from(node.state != NodeState::Unreachable),
-        );
-    }
+    report.log_nodes.iter().for_each(|node| write_liveness(&mut exposition, node.id, node.state));
     exposition.start_family(
         "log_node_disk_available_bytes",
         "gauge",
@@ -100,6 +100,11 @@ pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
         }
     }
     exposition.text
+}
+
+fn write_liveness(exposition: &mut Exposition, node: NodeId, state: NodeState) {
+    let is_up = matches!(state, NodeState::Up | NodeState::Draining);
+    exposition.write_sample("", format_args!("node=\"{node}\""), u8::from(is_up));
 }
 
 /// Writes every second bucket, so bounds double. The last input bucket has no upper bound. The

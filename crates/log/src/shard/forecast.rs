@@ -56,6 +56,11 @@ impl Forecast {
         self.entries.push_back(entry);
     }
 
+    /// Returns the shard time of the entry that was started last.
+    pub fn get_entry_time(&self) -> Timestamp {
+        self.last_time
+    }
+
     /// Adds a command to the entry that was started last.
     pub fn push_command(&mut self, command: Command) {
         let entry = self.entries.back_mut().expect("begin_entry precedes push_command");

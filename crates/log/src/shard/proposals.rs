@@ -202,6 +202,12 @@ impl Proposals {
     }
 
     fn build_entry(&mut self, time: Timestamp, append_budget_bytes: usize) -> Vec<u8> {
+        for (command, _) in &mut self.steps.commands {
+            // A time that this shard has already passed would change the answers for past states.
+            if let Command::Deploy { deployment, .. } = command {
+                deployment.created_at = self.forecast.get_entry_time();
+            }
+        }
         let mut entry = Vec::new();
         let record_command = &mut |command, waiter| {
             self.proposed_waiters.extend(waiter);

@@ -70,6 +70,31 @@ async fn answers_for_past_states_and_explains_them() {
 }
 
 #[tokio::test]
+async fn state_at_a_time_before_the_first_input_never_changes() {
+    let fixture = Fixture::start().await;
+    let get_state = async |query: &str| fixture.get(&format!("{WORKLOAD}/state?{query}")).await;
+    let mut past_states = Vec::new();
+    for deployment in 1..=2 {
+        let live_state = get_state("").await.parse_json();
+        assert_eq!(live_state["deployment"], deployment);
+        let query = format!("time={:.6}", jiff::Timestamp::now());
+        wait_until("the time is past", async || get_state(&query).await.status == 200)
+            .await
+            .unwrap();
+        past_states.push((query, live_state));
+        let module = ECHO_MODULE.replace("count\\\"", &format!("coun{deployment}\\\""));
+        fixture.send("PUT /v1/apps/echo", module).await.parse_json();
+    }
+    past_states.push(("offset=0".into(), get_state("").await.parse_json()));
+    for _ in 0..2 {
+        for (query, expected_state) in &past_states {
+            assert_eq!(get_state(query).await.parse_json(), *expected_state, "{query}");
+        }
+        fixture.append("a").await;
+    }
+}
+
+#[tokio::test]
 async fn upgrade_keeps_limits_and_reports_a_failed_migration() {
     let fixture = Fixture::start().await;
     let deployed =

@@ -30,7 +30,9 @@ async fn restart_gateway(
     fixture.cluster.update_config(gateway, update).unwrap();
     fixture.cluster.start_node(gateway, &[]).unwrap();
     let config = fixture.cluster.get_config(gateway).unwrap().clone();
-    let is_listening = async || TcpStream::connect(&config.advertised_address).is_ok();
+    let is_listening = async || {
+        fixture.run_command("status --json", "").await.parse_json()["gateways"][0]["state"] == "up"
+    };
     wait_until("the gateway listens", is_listening).await.unwrap();
     config
 }

@@ -83,13 +83,37 @@ async fn status_explains_a_stall_without_agents() {
     );
 
     fixture.cluster.start_node(agents[0], &[]).unwrap();
-    fixture.wait_until_processed().await;
-    assert!(
-        fixture.run_command("status echo m1 --check", "").await.get_text().contains("up to date")
-    );
-    let expected_text = format!("not recruited: {}\n", agents[1]);
-    let is_named = async || fixture.run_command("status", "").await.text.contains(&expected_text);
-    wait_until("the dead agent is named", is_named).await.unwrap();
+    let is_up_to_date = async || {
+        fixture.run_command("status echo m1 --check", "").await.text.contains("up to date")
+    };
+    wait_until("one agent has processed the input", is_up_to_date).await.unwrap();
+}
+
+#[tokio::test]
+async fn status_reports_a_frozen_or_dead_agent_or_gateway_until_it_is_removed() {
+    let mut fixture = Fixture::start().await;
+    let wait_for_status = async |fixture: &Fixture, expected_status, expected_text: &str| {
+        let is_reported = async || {
+            let reply = fixture.run_command("status --check", "").await;
+            reply.status == expected_status && reply.text.contains(expected_text)
+        };
+        wait_until(&format!("status prints {expected_text:?}"), is_reported).await.unwrap();
+    };
+    for (role, expected_text) in [
+        (Role::Agent, "Problem: No shard leader has an answer from agent-0."),
+        (Role::Gateway, "Problem: gateway-0 does not answer"),
+    ] {
+        let node = NodeId::new(role, 0);
+        wait_for_status(&fixture, 0, "healthy").await;
+        fixture.cluster.signal_node(node, Signal::STOP).unwrap();
+        wait_for_status(&fixture, 1, expected_text).await;
+        fixture.cluster.signal_node(node, Signal::CONT).unwrap();
+        wait_for_status(&fixture, 0, "healthy").await;
+        fixture.cluster.kill_node(node).unwrap();
+        wait_for_status(&fixture, 1, expected_text).await;
+        fixture.run_command(&format!("node remove {node}"), "").await.get_text();
+        wait_for_status(&fixture, 0, "healthy").await;
+    }
 }
 
 #[tokio::test]

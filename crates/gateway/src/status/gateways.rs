@@ -1,0 +1,66 @@
+//! Probes each gateway at its API address. No other node connects to a gateway.
+
+use std::{io, time::Duration};
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tailfold_client::Client;
+use tailfold_protocol::{NodeId, Role, cluster::NodeInfo};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+use utoipa::ToSchema;
+
+use super::NodeState;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The content type and the major version of a TLS alert record.
+const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
+
+/// One gateway, as the reporter sees it.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct GatewayReport {
+    #[schema(value_type = String)]
+    pub id: NodeId,
+    pub state: NodeState,
+    pub zone: String,
+    pub address: String,
+    /// Why the gateway did not answer.
+    pub error: Option<String>,
+}
+
+pub(super) async fn probe_gateways(client: &Client) -> Vec<GatewayReport> {
+    let map = client.get_cluster_map();
+    let probes: Vec<_> =
+        map.list_nodes(Role::Gateway).map(|(id, info)| probe_gateway(client, id, info)).collect();
+    join_all(probes).await
+}
+
+async fn probe_gateway(client: &Client, id: NodeId, info: &NodeInfo) -> GatewayReport {
+    let address = client.get_address_override(id).unwrap_or(&info.address);
+    let result = timeout(PROBE_TIMEOUT, request_health(address)).await;
+    let error = result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())).err();
+    let state = match (info.is_draining, &error) {
+        (true, _) => NodeState::Draining,
+        (false, Some(_)) => NodeState::Unreachable,
+        (false, None) => NodeState::Up,
+    };
+    let error = error.map(|error| error.to_string());
+    GatewayReport { id, state, zone: info.zone.clone(), address: address.into(), error }
+}
+
+/// Sends no token. An HTTPS gateway answers plain HTTP with a TLS alert, which shows that it runs
+/// whichever authority signed its certificate.
+async fn request_health(address: &str) -> io::Result<()> {
+    let mut socket = TcpStream::connect(address).await?;
+    let request = format!("GET /healthz HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
+    socket.write_all(request.as_bytes()).await?;
+    let mut prefix = [0; 5];
+    socket.read_exact(&mut prefix).await?;
+    if &prefix == b"HTTP/" || prefix.starts_with(&TLS_ALERT_PREFIX) {
+        return Ok(());
+    }
+    Err(io::Error::other("the response is neither HTTP nor TLS"))
+}
