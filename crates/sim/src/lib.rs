@@ -30,6 +30,8 @@ use std::collections::BTreeMap;
 pub use check::{Check, Violation};
 pub use scenarios::run_old_disk_scenario;
 
+use rand::RngExt;
+
 use crate::{check::AppendState, profile::Profile, simulation::Simulation, world::Scheduler};
 
 /// What a run without violations did.
@@ -65,6 +67,9 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.run_for(simulation.profile.fault_duration)?;
     simulation.traffic.next_operation_at = None;
     simulation.stop_faults()?;
+    if simulation.profile.is_targeted && simulation.world.scheduler.random.random_bool(0.4) {
+        simulation.require_progress_without_one_node()?;
+    }
 
     simulation.require_progress()?;
     // A delayed append with an unknown outcome must not change a log while it is read back.

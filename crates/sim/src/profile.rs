@@ -94,7 +94,7 @@ impl Profile {
             agent_count: scheduler.random.random_range(1..=2),
             workload_count: scheduler.random.random_range(1..=2),
             max_operation_gap: Duration::from_millis(scheduler.draw_item(&[200, 2_000, 20_000])),
-            fault_duration: Duration::from_secs(scheduler.draw_item(&[1, 3, 6])),
+            fault_duration: Duration::from_secs(scheduler.draw_item(&[1, 4, 7])),
             max_repair_delay: Duration::from_millis(scheduler.draw_item(&[250, 1_000, 4_000])),
             fault_kinds,
             is_targeted: true,

@@ -15,7 +15,7 @@ use crate::{
 
 impl Simulation {
     /// Draws a log node, half of the time a current leader.
-    fn draw_log_node(&mut self) -> NodeId {
+    pub fn draw_log_node(&mut self) -> NodeId {
         if let Some(node) = self.draw_event_participant() {
             return node;
         }
@@ -72,6 +72,24 @@ impl Simulation {
             .iter()
             .for_each(|(source, destination)| self.world.network.block_path(*source, *destination));
         paths
+    }
+
+    /// Blocks about half of the paths from and to `node`, until [`Self::stop_faults`].
+    pub fn block_random_paths(&mut self, node: NodeId) {
+        for other in self.list_servers() {
+            for (source, destination) in [(node, other), (other, node)] {
+                if self.world.scheduler.random.random() {
+                    self.block_link(source, destination, true);
+                }
+            }
+        }
+    }
+
+    /// Blocks one link until [`Self::stop_faults`].
+    fn block_link(&mut self, source: NodeId, destination: NodeId, is_one_way: bool) {
+        let paths = self.block_paths(&[source], &[destination], is_one_way);
+        tracing::info!(paths = format_paths(&paths), "blocked");
+        self.faults.defer_repair(Repair::UnblockPaths(paths));
     }
 
     fn inject_partition(&mut self, kind: FaultKind, node: NodeId) {
@@ -197,6 +215,11 @@ impl Simulation {
                     .repairs
                     .push((resume_at + Duration::from_millis(300), Repair::UnblockPaths(paths)));
             }
+            // The group continues, and a comparison across this link turns into a rejoin.
+            Partition | OneWayPartition if std::mem::take(&mut self.faults.should_block_link) => {
+                let peer = self.draw_log_node();
+                self.block_link(node, peer, kind == OneWayPartition);
+            }
             Isolation | Partition | OneWayPartition => self.inject_partition(kind, node),
             PeerIsolation => self.inject_peer_isolation(node),
             ConnectionReset => {
@@ -224,6 +247,15 @@ impl Simulation {
             }
             HostMove => {
                 self.crash_node(node, false);
+                if self.profile.is_targeted
+                    && let Some(image) =
+                        self.faults.other_host_images.insert(node, disk.capture_image())
+                    && self.can_destroy_data()
+                    && self.world.scheduler.random.random()
+                {
+                    tracing::info!("restoring the image that this host last had");
+                    disk.restore_image(&image);
+                }
                 std::mem::swap(
                     &mut self.world.get_host(node).mark_disk,
                     self.faults.other_mark_disks.entry(node).or_default(),

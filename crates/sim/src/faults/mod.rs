@@ -127,6 +127,9 @@ pub struct FaultSchedule {
     wrong_clock_nodes: Vec<NodeId>,
     images: BTreeMap<NodeId, Vec<DiskImage>>,
     other_mark_disks: BTreeMap<NodeId, MemoryFileSystem>,
+    other_host_images: BTreeMap<NodeId, DiskImage>,
+    /// Whether the next partition is a single link that stays blocked.
+    should_block_link: bool,
     pub counts: BTreeMap<FaultKind, u64>,
     pub trigger_counts: BTreeMap<EventKind, u64>,
     pub deployment_count: u32,
@@ -173,6 +176,7 @@ impl Simulation {
             self.faults.unreliable_nodes = nodes;
         }
         self.faults.next_fault_at = Some(scheduler.now);
+        self.faults.should_block_link = self.profile.is_targeted;
         self.world.network.delay_probability = self.profile.packet_delay_probability;
         let max_skew_us = CLOCK_TOLERANCE.as_micros() as i64 / 2;
         let added_write_latency = Duration::from_millis(scheduler.draw_item(&[0, 0, 10]));
@@ -208,14 +212,12 @@ impl Simulation {
                 scheduler.draw_duration(Duration::from_millis(30), self.profile.max_fault_gap);
             self.faults.next_fault_at = Some(now + gap);
             self.faults.armed_at = scheduler.random.random_bool(0.5).then_some(now + gap * 3 / 4);
-            let kind = scheduler.draw_item(&self.profile.fault_kinds);
+            let mut kind = scheduler.draw_item(&self.profile.fault_kinds);
             if self.profile.is_targeted {
+                kind = self.select_targeted_kind(kind);
                 self.arm_trigger();
             }
-            // A replica that is rejoining has no vote, so it counts toward the failed minority.
-            let is_reliable = |node| !self.faults.unreliable_nodes.contains(&node);
-            if kind.can_destroy_data() && self.world.monitor.list_rejoining_nodes().any(is_reliable)
-            {
+            if kind.can_destroy_data() && !self.can_destroy_data() {
                 return Ok(());
             }
             for node in &self.faults.unreliable_nodes {
@@ -233,6 +235,14 @@ impl Simulation {
             self.inject_fault(kind)?;
         }
         Ok(())
+    }
+
+    /// A replica that is rejoining has no vote, so it counts toward the failed minority.
+    fn can_destroy_data(&self) -> bool {
+        self.world
+            .monitor
+            .list_rejoining_nodes()
+            .all(|node| self.faults.unreliable_nodes.contains(&node))
     }
 
     fn apply_repair(&mut self, repair: Repair) -> Result<(), Violation> {

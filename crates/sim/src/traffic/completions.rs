@@ -63,6 +63,11 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let cursor =
             self.traffic.cursors.get_mut(&(client, shard)).expect("a subscription has a cursor");
+        // A subscription from `Earliest` starts at the horizon without an error.
+        let has_skipped = matches!(cursor.start, SubscriptionStart::Earliest)
+            && self.profile.short_audit_horizon.is_some()
+            && chunk.next_sequence.0 > chunk.outputs.iter().count() as u64;
+        self.traffic.skip_count += u64::from(has_skipped);
         cursor.start = SubscriptionStart::At(chunk.next_sequence);
         for output in chunk.outputs.iter() {
             let output = output.expect("a node sends well-formed batches");

@@ -1,5 +1,6 @@
 //! The checks that follow the faults: progress and the recovery of every replica.
 
+mod early_outage;
 mod histories;
 
 use std::time::Duration;
@@ -91,6 +92,21 @@ impl Simulation {
         )
     }
 
+    /// Returns `None` if the node has no replica of `group` or does not answer.
+    fn fetch_replica_status(
+        &mut self,
+        group: GroupId,
+        node: NodeId,
+    ) -> Result<Option<ReplicaStatus>, Violation> {
+        let recipient = Recipient::Replica(group, node);
+        Ok(match self.send_request(recipient, Request::GetLaneStatus, POLL_INTERVAL)? {
+            Ok(Response::LaneStatus(status)) => {
+                status.replicas.into_iter().find(|replica| replica.group == group)
+            }
+            _ => None,
+        })
+    }
+
     /// Describes each replica that is not a confirmed, intact voter of the desired membership.
     pub fn list_replica_problems(&mut self) -> Result<Vec<String>, Violation> {
         let map = self.fetch_cluster_map()?;
@@ -102,17 +118,7 @@ impl Simulation {
                 map.get_placement(group).expect("every group has a placement").replicas.clone();
             placement.sort();
             for node in &placement {
-                let result = self.send_request(
-                    Recipient::Replica(group, *node),
-                    Request::GetLaneStatus,
-                    POLL_INTERVAL,
-                )?;
-                let mut status = match result {
-                    Ok(Response::LaneStatus(status)) => {
-                        status.replicas.into_iter().find(|replica| replica.group == group)
-                    }
-                    _ => None,
-                };
+                let mut status = self.fetch_replica_status(group, *node)?;
                 let is_healthy = status.as_mut().is_some_and(|status| {
                     status.voters.sort();
                     let is_intact =
@@ -185,10 +191,12 @@ impl Simulation {
         let remaining_log_nodes = log_nodes.split_off((replica_count - 1) / 2);
         for node in log_nodes.into_iter().chain(agents.split_off(1)) {
             tracing::info!(time = self.world.scheduler.now.0, %node, "stopping");
-            match self.world.scheduler.random.random_range(0..3) {
+            let kind_count = if self.profile.is_targeted { 5 } else { 3 };
+            match self.world.scheduler.random.random_range(0..kind_count) {
                 0 => self.world.kill_process(node),
                 1 => self.world.cut_power(node),
-                _ => self.world.freeze_process(node),
+                2 => self.world.freeze_process(node),
+                _ => self.block_random_paths(node),
             }
             self.faults.defer_repair(Repair::Resume(node));
             self.faults.defer_repair(Repair::Start(node));

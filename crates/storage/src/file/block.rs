@@ -63,3 +63,55 @@ pub(crate) fn decode_block(handle: &BlockHandle, stored: &[u8]) -> Result<Vec<u8
         _ => Err(format!("block decompression failed: offset={}", handle.offset)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*, sample::Index};
+
+    use super::*;
+    use crate::record::{Record, RecordCodec, RecordId};
+
+    fn decode_records(mut block: &[u8]) -> Option<Vec<Record<'_>>> {
+        let mut codec = RecordCodec::default();
+        std::iter::from_fn(|| (!block.is_empty()).then(|| codec.decode_record(&mut block).ok()))
+            .collect()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 2000, failure_persistence: None, ..Default::default() })]
+
+        #[test]
+        fn returns_the_written_records_and_detects_any_mutation(
+            fields in vec((any::<(u32, u64, u64, u64)>(), vec(0..2u8, 0..200)), 1..20),
+            mutated_index: Index,
+            mask in 1..=u8::MAX,
+        ) {
+            let records: Vec<_> = (fields.iter())
+                .map(|&((workload, key, order, sequence), ref payload)| {
+                    Record { id: RecordId { workload, key, order }, sequence, payload }
+                })
+                .collect();
+            let (mut codec, mut raw) = (RecordCodec::default(), Vec::new());
+            records.iter().for_each(|record| codec.encode_record(record, &mut raw));
+            let mut stored = compress_block(&raw, 1, &mut Vec::new()).to_vec();
+            let mut handle = BlockHandle {
+                offset: 0,
+                stored_bytes: stored.len() as u32,
+                raw_bytes: raw.len() as u32,
+                checksum: xxh3_64(&stored),
+            };
+            let block = decode_block(&handle, &stored).unwrap();
+            prop_assert_eq!(decode_records(&block), Some(records));
+
+            *mutated_index.get_mut(&mut stored) ^= mask;
+            prop_assert!(decode_block(&handle, &stored).is_err());
+
+            // With a matching checksum, the decoders see the mutation and must not panic.
+            handle.checksum = xxh3_64(&stored);
+            if let Ok(block) = decode_block(&handle, &stored) {
+                prop_assert_eq!(block.len(), raw.len());
+                decode_records(&block);
+            }
+        }
+    }
+}
