@@ -105,7 +105,7 @@ pub enum GroupMessage {
         generation: u64,
         message: RaftMessage,
     },
-    /// From an unconfirmed replica, which proposes `generation` as its next one.
+    /// From an unconfirmed replica, which proposes `generation` as its next one unless it is 0.
     Compare { replica: ReplicaId, generation: u64, nonce: u64 },
     /// The reply to `Compare`.
     Summary { nonce: u64, summary: ReplicaSummary },

@@ -32,6 +32,9 @@ use crate::lane::{LaneState, Mark};
 /// A comparison that takes longer also asks to rejoin under a new id.
 const REJOIN_DELAY_TICKS: u64 = 40;
 const RECOMPARISON_INTERVAL_TICKS: u64 = 20;
+/// A repeated comparison proposes nothing. A peer that has since returned with an old image knows the
+/// generation without its nonce, and would refuse it.
+const NO_PROPOSED_GENERATION: u64 = 0;
 const MAX_RECORDED_PEERS: usize = 16;
 
 pub enum Confirmation {
@@ -176,7 +179,7 @@ impl Replica {
         self.complete_comparison();
         let is_due =
             self.is_leaderless() && self.tick_count.is_multiple_of(RECOMPARISON_INTERVAL_TICKS);
-        let comparison = match &mut self.confirmation {
+        let (generation, comparison) = match &mut self.confirmation {
             Confirmation::Comparing(comparison) => {
                 if self.tick_count == comparison.start_tick + 1 {
                     // An old image forgets the generations that it proposed. With the clock, a late
@@ -185,7 +188,7 @@ impl Replica {
                         comparison.generation.max(lane.now.wall.0.max(0) as u64);
                     self.is_dirty = true;
                 }
-                comparison
+                (comparison.generation, comparison)
             }
             Confirmation::CatchingUp { comparison, .. } if is_due => {
                 if comparison.list_missing_nodes().next().is_none() {
@@ -193,14 +196,13 @@ impl Replica {
                     comparison.floor = LogPosition::default();
                     comparison.merge_summary(lane.get_node_id(), self.raft.build_summary());
                 }
-                comparison
+                (NO_PROPOSED_GENERATION, comparison)
             }
             _ => return,
         };
-        let Comparison { nonce, generation, .. } = **comparison;
         for node in comparison.list_missing_nodes() {
             let replica = self.raft.get_replica_id();
-            let message = GroupMessage::Compare { replica, generation, nonce };
+            let message = GroupMessage::Compare { replica, generation, nonce: comparison.nonce };
             lane.writes.defer_message(node, self.group, message);
         }
     }
@@ -238,7 +240,7 @@ impl Replica {
             self.record_generation(replica, generation, Some(nonce));
         }
         let reply = match self.peer_generations.get_record(replica) {
-            record if record == (generation, Some(nonce)) => {
+            record if record == (generation, Some(nonce)) || generation == NO_PROPOSED_GENERATION => {
                 GroupMessage::Summary { nonce, summary: self.build_summary() }
             }
             (generation, _) => GroupMessage::Fenced { replica, generation },
