@@ -43,6 +43,8 @@ pub(super) struct Health {
     /// The time of the last report, or of the dial if there was none.
     pub renewed_at: MonotonicTime,
     pub has_lease: bool,
+    /// False while a new leader only presumes the lease.
+    pub has_reported: bool,
     pub is_suspected: bool,
     failure_count: u32,
     failed_at: MonotonicTime,
@@ -54,7 +56,7 @@ pub(super) struct Health {
 impl Health {
     /// Records a report. `is_current` is whether the agent has answered all but recent inputs.
     pub fn renew_lease(&mut self, now: MonotonicTime, is_current: bool) {
-        (self.has_lease, self.renewed_at) = (true, now);
+        (self.has_lease, self.has_reported, self.renewed_at) = (true, true, now);
         if is_current && self.is_failing {
             (self.is_suspected, self.is_failing) = (false, false);
             self.start_probation(now);

@@ -53,7 +53,10 @@ impl Dispatcher {
             link.channel.send_deployments(context, &state.deployments);
         }
         let is_outage = has_waiting_inputs
-            && !roster.has_responsive_agent()
+            && !roster
+                .links
+                .iter()
+                .any(|link| link.status.is_responsive() && link.health.has_reported)
             && context.cluster_map.list_nodes(Role::Agent).next().is_some();
         self.outage_since = is_outage.then(|| self.outage_since.unwrap_or(now));
         let failure_deadline = self.detector.get_deadline(now, roster);

@@ -240,7 +240,9 @@ impl Replica {
             self.record_generation(replica, generation, Some(nonce));
         }
         let reply = match self.peer_generations.get_record(replica) {
-            record if record == (generation, Some(nonce)) || generation == NO_PROPOSED_GENERATION => {
+            record
+                if record == (generation, Some(nonce)) || generation == NO_PROPOSED_GENERATION =>
+            {
                 GroupMessage::Summary { nonce, summary: self.build_summary() }
             }
             (generation, _) => GroupMessage::Fenced { replica, generation },

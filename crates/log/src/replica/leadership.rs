@@ -7,17 +7,18 @@ use tailfold_protocol::{
     replication::{GroupReport, ReplicaId},
 };
 
-use super::Replica;
+use super::{Replica, transfer_attempts::TransferAttempts};
 use crate::lane::{LaneState, TICKS_PER_SECOND};
 
 /// A leader hands over after its disk has been slower than a peer's for this many ticks.
 const SLOW_DISK_TICKS: u64 = 8;
 /// The minimum interval between transfers that are not urgent. A failed one blocks proposals.
 const TRANSFER_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
+const OUTAGE_TRANSFER_INTERVAL_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// A leader that reaches no agent for this long hands over to a peer that has not failed to.
 const AGENT_OUTAGE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// If every peer has failed as well, the replicas take turns of this length.
-const AGENT_OUTAGE_TURN: Duration = Duration::from_secs(6);
+const AGENT_OUTAGE_TURN: Duration = Duration::from_secs(4);
 const CUT_OFF_DURATION: Duration = Duration::from_secs(30);
 /// The time constant of the reported load.
 const LOAD_AVERAGE_SECONDS: u64 = 10;
@@ -28,7 +29,8 @@ pub struct LeadershipState {
     pub membership_tick: u64,
     /// An operator's membership is in effect and not yet in the log.
     pub has_unreplicated_membership: bool,
-    next_transfer_tick: u64,
+    last_transfer_tick: Option<u64>,
+    attempts: TransferAttempts,
     slow_disk_ticks: u64,
     applied_bytes: u64,
     bytes_per_second: u64,
@@ -47,6 +49,9 @@ impl Replica {
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND) {
             self.report_load(lane);
         }
+        if let Some(leader) = self.raft.get_leader() {
+            self.leadership.attempts.record_leader(leader);
+        }
         if self.get_outage_duration(lane) >= AGENT_OUTAGE_TIMEOUT - Duration::from_millis(500) {
             // The peers must know this before the transfer, or they would reverse it.
             lane.cut_off_until = lane.now.monotonic + CUT_OFF_DURATION;
@@ -55,15 +60,23 @@ impl Replica {
             && !self.raft.is_transferring_leadership()
             && let Some(successor) = self.list_successors(lane).first()
         {
-            tracing::info!(group = %self.group, %successor, "transferring leadership from a damaged replica");
-            self.raft.transfer_leadership(*successor);
+            self.transfer_leadership(*successor, "the replica is damaged");
         } else if !self.raft.can_propose() {
             self.leadership.slow_disk_ticks = 0;
         } else if let Some((successor, reason)) = self.select_successor(lane) {
-            tracing::info!(group = %self.group, %successor, reason, "transferring leadership");
-            self.leadership.next_transfer_tick = self.tick_count + TRANSFER_INTERVAL_TICKS;
-            self.raft.transfer_leadership(successor);
+            self.transfer_leadership(successor, reason);
         }
+    }
+
+    fn transfer_leadership(&mut self, successor: ReplicaId, reason: &str) {
+        tracing::info!(group = %self.group, %successor, reason, "transferring leadership");
+        self.leadership.last_transfer_tick = Some(self.tick_count);
+        self.leadership.attempts.record_attempt(successor.get_node(), self.tick_count);
+        self.raft.transfer_leadership(successor);
+    }
+
+    fn count_backoff_ticks(&self, replica: &ReplicaId) -> u64 {
+        self.leadership.attempts.count_backoff_ticks(replica.get_node(), self.tick_count)
     }
 
     /// Times one proposal at a time. `previous_last_index` is the log's end before this poll.
@@ -100,7 +113,12 @@ impl Replica {
         let duration = self.get_outage_duration(lane);
         let get_rank = |replica: &&ReplicaId| {
             let node = replica.get_node();
-            (is_cut_off(lane, replica), node < lane.get_node_id(), node)
+            (
+                self.count_backoff_ticks(replica),
+                is_cut_off(lane, replica),
+                node < lane.get_node_id(),
+                node,
+            )
         };
         let successor = successors.iter().min_by_key(get_rank)?;
         let timeout =
@@ -119,8 +137,9 @@ impl Replica {
         }
     }
 
-    /// Returns the followers that could lead now: the preferred leader first and nodes outside the
-    /// placement last. The order in between depends on the group, which spreads a lane's groups.
+    /// Returns the followers that could lead now: the preferred leader first, and last the nodes
+    /// outside the placement and those that failed to take over. The order in between depends on
+    /// the group, which spreads a lane's groups.
     fn list_successors(&self, lane: &LaneState) -> Vec<ReplicaId> {
         let placement = lane.get_placement(self.group);
         let is_usable = |replica: &ReplicaId| {
@@ -134,7 +153,11 @@ impl Replica {
         successors.rotate_left(rotation);
         successors.sort_by_key(|replica| {
             let node = replica.get_node();
-            (placement.first() != Some(&node), !placement.contains(&node))
+            (
+                self.count_backoff_ticks(replica),
+                placement.first() != Some(&node),
+                !placement.contains(&node),
+            )
         });
         successors
     }
@@ -146,17 +169,20 @@ impl Replica {
         let state = &mut self.leadership;
         state.slow_disk_ticks = if faster.is_some() { state.slow_disk_ticks + 1 } else { 0 };
         let first = *successors.first()?;
+        let elapsed_ticks =
+            state.last_transfer_tick.map_or(u64::MAX, |tick| self.tick_count - tick);
         if lane.is_stopping() {
             return Some((first, "the node is stopping"));
-        } else if self.tick_count < state.next_transfer_tick {
+        } else if elapsed_ticks >= OUTAGE_TRANSFER_INTERVAL_TICKS
+            && let Some(successor) = self.select_outage_successor(lane, &successors)
+        {
+            return Some((successor, "no agent responds"));
+        } else if elapsed_ticks < TRANSFER_INTERVAL_TICKS {
             return None;
         } else if lane.node.is_disk_full() {
             return Some((first, "the disk is full"));
-        } else if state.slow_disk_ticks >= SLOW_DISK_TICKS {
+        } else if self.leadership.slow_disk_ticks >= SLOW_DISK_TICKS {
             return Some((*faster?, "the disk is slow"));
-        }
-        if let Some(successor) = self.select_outage_successor(lane, &successors) {
-            return Some((successor, "no agent responds"));
         }
         let placement = lane.get_placement(self.group);
         let is_leaving = !placement.contains(&lane.get_node_id());
@@ -164,6 +190,7 @@ impl Replica {
         let is_eligible = |replica: &&ReplicaId| {
             eligible_nodes.contains(&replica.get_node())
                 && !is_cut_off(lane, replica)
+                && self.count_backoff_ticks(replica) == 0
                 && lane.peers.is_stable(replica.get_node())
         };
         Some((*successors.iter().find(is_eligible)?, "the placement prefers another node"))

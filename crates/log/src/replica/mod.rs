@@ -16,6 +16,7 @@ mod hard_state;
 mod leadership;
 mod membership;
 mod recovery;
+mod transfer_attempts;
 
 use std::time::Duration;
 

@@ -93,6 +93,54 @@ fn a_follower_that_loses_only_its_leader_causes_no_election() {
 }
 
 #[test]
+fn a_leader_without_agents_skips_a_successor_that_reaches_no_other_replica() {
+    for isolated_index in 1..5 {
+        run_scenario(5, 5, |simulation, nodes| {
+            let agents = simulation.world.list_nodes(Role::Agent);
+            simulation.block_paths(&nodes[..1], &agents, false);
+            simulation.block_paths(&[nodes[isolated_index]], &nodes[1..], false);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn output_resumes_when_a_returning_agent_reaches_only_a_majority() {
+    for outage_seconds in [20, 30] {
+        run_scenario(5, 5, |simulation, nodes| {
+            let agents = simulation.world.list_nodes(Role::Agent);
+            agents.iter().for_each(|agent| simulation.world.cut_power(*agent));
+            simulation.append_one_input(SECOND)?;
+            simulation.run_for(outage_seconds * SECOND)?;
+            // Every replica has failed to reach an agent, so they take turns by node index.
+            let previous = simulation.get_leader();
+            simulation.run_until(MAX_STALL, |simulation| simulation.get_leader() != previous)?;
+            let leader = simulation.get_leader();
+            let next = NodeId::new(Role::Log, (leader.index + 1) % nodes.len() as u32);
+            simulation.block_paths(&[leader, next], &agents, false);
+            simulation.start_node(agents[0])
+        });
+    }
+}
+
+#[test]
+fn transfers_to_a_preferred_leader_that_cannot_win_become_rare() {
+    run_scenario(5, 5, |simulation, nodes| {
+        simulation.world.kill_process(nodes[0]);
+        simulation.measure_append_latency(SECOND)?;
+        let leader = simulation.get_leader();
+        let followers: Vec<_> = nodes.iter().copied().filter(|node| *node != leader).collect();
+        simulation.block_paths(&nodes[..1], &followers, false);
+        simulation.start_node(nodes[0])?;
+        let initial_count = simulation.world.monitor.count_elections();
+        simulation.run_for(120 * SECOND)?;
+        let election_count = simulation.world.monitor.count_elections() - initial_count;
+        assert!(election_count <= 10, "election_count={election_count}");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_full_disk_refuses_inputs_only_if_the_majority_needs_it() {
     run_scenario(3, 3, |simulation, nodes| {
         let fill_disk = |simulation: &mut Simulation, node| {
