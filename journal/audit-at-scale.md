@@ -75,3 +75,20 @@ block cache. A run without queries grew by 10 MiB a minute, so that is not the w
 The next suspect is untested. `BufferPool::take_buffer` returns any buffer that is large enough, so the
 entry buffers of the busiest shard spread to the quiet ones, and the busiest allocates new ones. That
 growth would end when every shard has buffers of the largest size, at a few hundred MiB.
+
+## Queries during an archive outage
+
+The client retried an archive error for 30 s while its query held one of the gateway's 16 permits. Failing at
+once would end a verification of several hours at the first short outage. Releasing the permit during the
+retries would leave the replays' memory unbounded. A request now exchanges its permit for one of a second limit
+of the same size, and fails at once only if that limit is reached.
+
+Recent states needed the archive only to find the first offset inside the horizon. When that lookup fails, the
+query instead checks the timestamp of the input at which its replay starts.
+
+## The state before the first input
+
+A query at such a time used the deployment of the first input, or the latest one, so an upgrade changed the
+answer. Always using deployment 1 is stable, but differs from the state that was live. The metadata group's
+creation time is not final either, because a shard can answer for a later time before it installs the
+deployment. The shard's leader therefore writes its entry's time into the deployment, which changes no format.
