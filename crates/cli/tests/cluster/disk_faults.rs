@@ -51,7 +51,7 @@ pub fn replace_disk(
 ///
 /// A WAL block is mostly padding and starts with a redundant header, where a flip loses nothing.
 /// So the flips hit the last non-zero byte of several blocks.
-fn flip_bits(directory: &Path, pattern: &str) -> anyhow::Result<()> {
+pub fn flip_bits(directory: &Path, pattern: &str) -> anyhow::Result<()> {
     const BLOCK_BYTES: usize = 4096;
     let find_last_used = |bytes: &[u8]| bytes.iter().rposition(|byte| *byte != 0);
     let mut flip_count = 0;

@@ -11,6 +11,7 @@ mod interface;
 mod log_faults;
 mod membership;
 mod native_access;
+mod operator_recovery;
 mod overload;
 mod random_faults;
 mod retention;

@@ -24,8 +24,8 @@ pub struct ReplicaMonitor {
     pub step_verdict_count: u64,
     /// The Raft messages that were delivered since a scenario set this.
     pub recorded_messages: Option<Vec<(GroupId, RaftMessage)>>,
-    /// Nodes that are exchanging their replica id, and the entry that ends the exchange.
-    rejoins: BTreeMap<(GroupId, NodeId), LogIndex>,
+    /// Nodes that are exchanging their replica id: the previous id, and the entry that replaces it.
+    rejoins: BTreeMap<(GroupId, NodeId), (ReplicaId, LogIndex)>,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
     entry_hashes: BTreeMap<(GroupId, LogPosition), u64>,
     committed_terms: BTreeMap<(GroupId, LogIndex), Term>,
@@ -47,16 +47,14 @@ impl ReplicaMonitor {
     }
 
     fn observe_membership(&mut self, group: GroupId, membership: &Membership) {
-        let is_voting =
-            |node: NodeId| membership.voters.iter().any(|voter| voter.get_node() == node);
-        let is_learning =
-            |node: NodeId| membership.learners.iter().any(|learner| learner.get_node() == node);
-        for node in
-            membership.list_members().map(ReplicaId::get_node).filter(|node| is_voting(*node))
-        {
-            if is_learning(node) {
-                self.rejoins.insert((group, node), LogIndex(u64::MAX));
-            } else if let Some(end_index) = self.rejoins.get_mut(&(group, node)) {
+        for voter in &membership.voters {
+            let key = (group, voter.get_node());
+            if membership.learners.iter().any(|learner| learner.get_node() == voter.get_node()) {
+                self.rejoins.insert(key, (*voter, LogIndex(u64::MAX)));
+            } else if let Some((previous_id, end_index)) = self.rejoins.get_mut(&key)
+                // The removal of the learner does not restore the previous id's vote.
+                && voter != previous_id
+            {
                 *end_index = membership.version.index;
             }
         }
@@ -106,6 +104,9 @@ impl ReplicaMonitor {
                 "{leader} and {from} both lead group {group} in term {term}"
             );
         }
+        if let RaftBody::Vote { committed, .. } | RaftBody::VoteResponse { committed, .. } = body {
+            self.observe_commit(group, *committed)?;
+        }
         let RaftBody::Append { previous, entries, commit_index } = body else { return Ok(()) };
         let mut positions = vec![*previous];
         for (entry, count) in entries.iter().zip(1..) {
@@ -121,17 +122,23 @@ impl ReplicaMonitor {
                 );
             }
         }
-        self.rejoins.retain(|(other, _), end_index| *other != group || *end_index > *commit_index);
-        for LogPosition { term, index } in
-            positions.into_iter().filter(|position| position.index <= *commit_index)
-        {
-            let first_term = *self.committed_terms.entry((group, index)).or_insert(term);
-            ensure!(
-                first_term == term,
-                ReplicaAgreement,
-                "group {group} committed index {index} in terms {first_term} and {term}"
-            );
-        }
+        self.rejoins
+            .retain(|(other, _), (_, end_index)| *other != group || *end_index > *commit_index);
+        (positions.into_iter().filter(|position| position.index <= *commit_index))
+            .try_for_each(|position| self.observe_commit(group, position))
+    }
+
+    fn observe_commit(
+        &mut self,
+        group: GroupId,
+        LogPosition { term, index }: LogPosition,
+    ) -> Result<(), Violation> {
+        let first_term = *self.committed_terms.entry((group, index)).or_insert(term);
+        ensure!(
+            first_term == term,
+            ReplicaAgreement,
+            "group {group} committed index {index} in terms {first_term} and {term}"
+        );
         Ok(())
     }
 

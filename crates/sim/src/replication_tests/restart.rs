@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use tailfold_protocol::{
+    cluster::GroupPlacement,
     codec::decode_value,
     replication::{EntryKind, LogEntry, Membership, RaftBody},
 };
@@ -250,5 +251,52 @@ fn an_operator_recovers_a_lost_majority_from_the_last_replica() {
         simulation.require_convergence()?;
         simulation.world.kill_process(nodes[1]);
         Ok(())
+    });
+}
+
+#[test]
+#[ignore = "known fault: a heartbeat commits replaced entries"]
+fn an_image_that_matches_an_earlier_mark_commits_none_of_its_replaced_entries() {
+    (1..6).for_each(|step| return_to_earlier_host(step * Duration::from_micros(400)));
+}
+
+/// The replica's messages are held from `hold_after` after it runs, which delays its fencing.
+fn return_to_earlier_host(hold_after: Duration) {
+    run_scenario(3, 3, |simulation, nodes| {
+        let moved = nodes[0];
+        simulation.block_paths(&[moved], nodes, false);
+        simulation.append_one_input(SECOND / 10)?;
+        simulation.world.kill_process(moved);
+        let host = simulation.world.get_host(moved);
+        let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
+        let replicas = nodes.iter().rev().copied().collect();
+        simulation
+            .apply_change(Change::SetPlacements(vec![(SHARD, GroupPlacement { replicas })]))?;
+        // The new leader's log has other inputs at the indexes of the uncommitted entries.
+        simulation.append_inputs(Traffic::CLIENTS[1], 0, &[Behavior::EmitTwice]);
+        simulation.measure_append_latency(SECOND)?;
+        simulation.heal_network();
+        simulation.start_node(moved)?;
+        simulation.measure_append_latency(SECOND)?;
+
+        // An idle leader's first message is a heartbeat, which commits up to the index that the
+        // replica matched on the other host.
+        simulation.run_for(SECOND / 2)?;
+        simulation.world.kill_process(moved);
+        let host = simulation.world.get_host(moved);
+        host.disk.restore_image(&image);
+        host.mark_disk = marks;
+        simulation.start_node(moved)?;
+        // The replica's own connections wait, so that the leader's reaches it before any fence.
+        simulation.world.freeze_process(moved);
+        simulation.run_for(SECOND / 5)?;
+        simulation.world.resume_process(moved);
+        simulation.run_for(hold_after)?;
+        simulation.block_paths(&[moved], nodes, true);
+        simulation.run_for(SECOND / 10)?;
+        simulation.heal_network();
+        simulation.run_for(SECOND)?;
+        simulation.measure_append_latency(3 * SECOND)?;
+        simulation.require_convergence()
     });
 }

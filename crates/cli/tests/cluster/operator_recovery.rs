@@ -1,0 +1,98 @@
+//! The runbook's commands for a damaged disk and for a lost majority.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, ensure};
+use tailfold_protocol::NodeId;
+
+use crate::{
+    disk_faults::{SMALL_SEGMENTS, flip_bits},
+    scenario::{Scenario, run_scenario},
+    support::{run_json_command, wait_until},
+};
+
+/// Deletes the marks of the stopped `node`, as a reboot of its host does.
+fn delete_marks(scenario: &Scenario<'_>, node: NodeId) -> anyhow::Result<()> {
+    let user_id = std::os::unix::fs::MetadataExt::uid(&scenario.cluster.get_path().metadata()?);
+    let cluster_id = scenario.cluster.get_access().client_config.node.cluster_id;
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let path = format!("/dev/shm/tailfold-{user_id}/{cluster_id}-{node}-{}", boot_id.trim());
+    fs::remove_dir_all(&path).context(path)
+}
+
+async fn run_override(scenario: &Scenario<'_>, command: &str, node: NodeId) -> anyhow::Result<()> {
+    let path = scenario.cluster.get_path();
+    let arguments =
+        format!("node {command} {node} --accept-data-loss --cluster {}", path.display());
+    run_json_command(&arguments).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebooted_node_waits_for_its_dead_peer_until_force_confirm() -> anyhow::Result<()> {
+    run_scenario("", async |scenario| {
+        let [rebooted, dead, _] = scenario.list_log_nodes().await?;
+        let reboot_and_confirm = async || {
+            scenario.cluster.kill_nodes(&[dead, rebooted])?;
+            delete_marks(scenario, rebooted)?;
+            scenario.cluster.start_nodes(&[rebooted])?;
+            let is_started = async || !scenario.list_replicas(rebooted).await.is_empty();
+            wait_until("the rebooted node reports its status", is_started).await?;
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            for replica in scenario.list_replicas(rebooted).await {
+                let reason = replica.unconfirmed_reason.as_deref().unwrap_or_default();
+                ensure!(
+                    replica.leader.is_none() && reason.contains(&dead.to_string()),
+                    "{replica:?}"
+                );
+            }
+            run_override(scenario, "force-confirm", rebooted).await
+        };
+        scenario.run_outage(reboot_and_confirm).await?;
+        scenario.wait_for_progress().await?;
+        scenario.cluster.start_nodes(&[dead])?;
+        scenario.wait_for_replicas().await
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn force_sole_voter_keeps_every_input_that_the_survivor_received() -> anyhow::Result<()> {
+    run_scenario(SMALL_SEGMENTS, async |scenario| {
+        let [second_lost, first_lost, survivor] = scenario.list_log_nodes().await?;
+        // From here on, every commit includes the survivor.
+        scenario.cluster.kill_nodes(&[first_lost])?;
+        scenario.hold_fault().await?;
+        let recover_majority = async || {
+            scenario.cluster.kill_nodes(&[second_lost])?;
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            run_override(scenario, "force-sole-voter", survivor).await
+        };
+        scenario.run_outage(recover_majority).await?;
+        scenario.wait_for_progress().await?;
+        for node in [first_lost, second_lost] {
+            fs::remove_dir_all(scenario.cluster.get_data_directory(node)?)?;
+            scenario.cluster.start_nodes(&[node])?;
+        }
+        scenario.wait_for_replicas().await?;
+        scenario.cluster.kill_nodes(&[survivor])
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn inspect_accepts_an_intact_directory_and_reports_a_flipped_bit() -> anyhow::Result<()> {
+    run_scenario(SMALL_SEGMENTS, async |scenario| {
+        scenario.hold_fault().await?;
+        let node = scenario.find_leader().await?;
+        scenario.cluster.kill_nodes(&[node])?;
+        let directory = scenario.cluster.get_data_directory(node)?;
+        let arguments = format!("inspect --verify {}", directory.display());
+        let report = run_json_command(&arguments).await?;
+        ensure!(report.to_string().contains(".segment"), "{report}");
+        flip_bits(&directory, ".segment")?;
+        let error = run_json_command(&arguments).await.err().context("inspect found no damage")?;
+        ensure!(error.to_string().contains("is damaged"), "{error}");
+        scenario.cluster.start_nodes(&[node])
+    })
+    .await
+}
