@@ -141,6 +141,11 @@ impl FaultSchedule {
         self.unreliable_nodes.contains(&node) && self.counts.contains_key(&FaultKind::BitFlip)
     }
 
+    /// Returns whether an old image on the node's disk can match the marks of a previous host.
+    pub fn can_match_stale_marks(&self, node: NodeId) -> bool {
+        self.unreliable_nodes.contains(&node) && self.other_mark_disks.contains_key(&node)
+    }
+
     pub fn handle_acknowledgement(&mut self, now: MonotonicTime) {
         if self.armed_at.is_some_and(|time| time <= now) {
             self.next_fault_at = self.next_fault_at.map(|_| now);

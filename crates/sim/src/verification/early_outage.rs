@@ -41,7 +41,11 @@ impl Simulation {
             let (mut confirmed_nodes, mut memberships) = (Vec::new(), Vec::new());
             for node in &nodes {
                 let Some(status) = self.fetch_replica_status(shard, *node)? else { continue };
-                if status.unconfirmed_reason.is_none() && status.corruption.is_none() {
+                // An image with a removed replica id appears confirmed until it finds a leader.
+                if !self.faults.can_match_stale_marks(*node)
+                    && status.unconfirmed_reason.is_none()
+                    && status.corruption.is_none()
+                {
                     confirmed_nodes.push(*node);
                 }
                 memberships.extend((!status.voters.is_empty()).then_some(status.voters));
