@@ -54,13 +54,20 @@ The restart model includes it.
 
 ## Wrong guesses
 
-The model check and the simulator found these; the scripted tests found none of them.
+The model check, the simulator and a review found these; the scripted tests found none of them.
 
 - *A write sequence at or past the mark proves the disk current.* An unconfirmed replica also writes,
   for example when it records a peer's generation. After one such write and a crash, an old image
   passed the mark. The hard state now records that it was written while unconfirmed.
 - *A floor is always reachable.* It can be an uncommitted entry whose only holder then loses its
   disk, and the group waited forever. A replica now repeats its comparison while there is no leader.
+  That repetition first proposed the same generation again. A peer with an old image had relearned
+  the generation without its nonce and refused it forever, so a repetition now proposes none.
+- *An image that matches an earlier host's mark is harmless until it is fenced.* It sends nothing
+  that counts, but it still receives. A heartbeat commits up to the index that the replica had matched
+  on the other host, and so made it apply entries that the leader had replaced. A follower now takes
+  a heartbeat's commit index only if its log ends in the leader's term. A review found this; the
+  model replicates whole logs, and no random seed had reached it.
 - *Any single-voter change is safe with one old disk.* The model found two leaders when a group
   shrinks from three voters to two while the removed voter keeps running. A move therefore adds
   before it removes. A rejoin does remove first, but the id that it removes no longer runs.

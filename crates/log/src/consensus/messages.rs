@@ -33,10 +33,14 @@ impl RaftNode {
             return None;
         }
         let mut missing_index = None;
-        let last_index = self.get_log().get_last_position().index;
+        let last_position = self.get_log().get_last_position();
         match &mut message.body {
             RaftBody::Heartbeat { commit_index, .. } => {
-                *commit_index = last_index.min(*commit_index)
+                // The leader relies on acknowledgements that an old image does not hold. Only a log
+                // that ends in the leader's term is certain to be a prefix of the leader's.
+                let is_prefix = last_position.term == message.term;
+                *commit_index =
+                    if is_prefix { last_position.index.min(*commit_index) } else { LogIndex(0) };
             }
             &mut RaftBody::Compacted { position } => {
                 // An empty append either is acknowledged or proves that the entries are missing.

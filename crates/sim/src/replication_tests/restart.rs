@@ -255,7 +255,6 @@ fn an_operator_recovers_a_lost_majority_from_the_last_replica() {
 }
 
 #[test]
-#[ignore = "known fault: a heartbeat commits replaced entries"]
 fn an_image_that_matches_an_earlier_mark_commits_none_of_its_replaced_entries() {
     (1..6).for_each(|step| return_to_earlier_host(step * Duration::from_micros(400)));
 }
