@@ -23,8 +23,8 @@ use crate::{
     server::{NodeError, encode_versioned},
 };
 
-/// The minimum time between two rewrites of a group's entries, and before the first.
-const REWRITE_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
+/// How long a replica pins the WAL without applying an entry before each rewrite of its entries.
+const REWRITE_DELAY_TICKS: u64 = 3 * TICKS_PER_SECOND;
 
 pub struct CheckpointState {
     sealed_index: LogIndex,
@@ -32,7 +32,8 @@ pub struct CheckpointState {
     /// The term and index of the last seal entry that this replica proposed.
     proposed_seal: LogPosition,
     released_index: LogIndex,
-    next_rewrite_tick: u64,
+    /// The applied index while the replica pins the WAL, and the tick from which a rewrite is timed.
+    stalled_since: Option<(LogIndex, u64)>,
     /// The leader no longer holds the entries up to this index.
     required_index: LogIndex,
     /// Why an entry failed to apply. The service's state is unusable while this is set.
@@ -48,7 +49,7 @@ impl CheckpointState {
             sealed_at: now,
             proposed_seal: LogPosition::default(),
             released_index: LogIndex(0),
-            next_rewrite_tick: REWRITE_INTERVAL_TICKS,
+            stalled_since: None,
             required_index: LogIndex(0),
             apply_failure: None,
             installing: None,
@@ -83,15 +84,19 @@ impl Replica {
 
     /// Lets the WAL drop its oldest file, which holds this group's entries up to `index`.
     ///
-    /// A group without a leader cannot commit a seal entry. It moves its entries to the WAL's end
-    /// instead, so that the traffic of other groups does not fill the disk.
+    /// A replica that has no leader, or waits for a peer's checkpoint, reaches no seal entry. It moves
+    /// its entries to the WAL's end instead, so that the traffic of other groups does not fill the disk.
     pub fn unpin_wal(&mut self, lane: &mut LaneState, index: LogIndex) {
-        if !self.is_leaderless() {
-            self.request_seal(lane, index);
-        } else if self.tick_count >= self.checkpoints.next_rewrite_tick && !lane.node.is_disk_full()
+        self.request_seal(lane, index);
+        let (state, applied_index) = (&mut self.checkpoints, self.raft.get_applied_index());
+        state.stalled_since.take_if(|(stalled_index, _)| *stalled_index != applied_index);
+        let (_, start_tick) = *state.stalled_since.get_or_insert((applied_index, self.tick_count));
+        if index > state.sealed_index
+            && self.tick_count >= start_tick + REWRITE_DELAY_TICKS
+            && !lane.node.is_disk_full()
         {
-            self.checkpoints.next_rewrite_tick = self.tick_count + REWRITE_INTERVAL_TICKS;
-            self.raft.rewrite_entries_after(self.checkpoints.released_index);
+            state.stalled_since = Some((applied_index, self.tick_count));
+            self.raft.rewrite_entries_after(state.released_index);
             self.is_dirty = true;
         }
     }

@@ -173,31 +173,6 @@ fn a_failed_fsync_stops_the_node() {
 }
 
 #[test]
-fn a_group_without_a_majority_does_not_pin_the_shared_wal() {
-    run_scenario(5, 3, |simulation, nodes| {
-        let metadata_nodes = simulation.world.config.initial_map.metadata_group.replicas.clone();
-        let (shared, others): (Vec<_>, Vec<_>) =
-            metadata_nodes.into_iter().partition(|node| nodes.contains(node));
-        assert_eq!(shared.len(), 1);
-        // A small entry, which causes no seal.
-        simulation.apply_change(Change::SetReplicaCount(3))?;
-        simulation.run_for(SECOND / 2)?;
-        others.iter().for_each(|node| simulation.world.kill_process(*node));
-        // Each append writes at least two blocks, so this writes more than 16 MiB.
-        simulation.require_append_latency(60 * SECOND, 100)?;
-        let files = simulation.world.get_host(shared[0]).disk.list_files();
-        let wal_files = files.iter().filter(|(path, _)| path.starts_with("/data/wal"));
-        let size_bytes: u64 = wal_files.map(|(_, size_bytes)| size_bytes).sum();
-        let limit_bytes = simulation.world.config.wal.max_retained_bytes + (4 << 20);
-        assert!(size_bytes < limit_bytes, "size_bytes={size_bytes}");
-        // The rewritten entries must survive a restart.
-        simulation.world.kill_process(shared[0]);
-        [shared[0], others[0]].into_iter().try_for_each(|node| simulation.start_node(node))?;
-        simulation.apply_change(Change::SetReplicaCount(3))
-    });
-}
-
-#[test]
 fn a_takeover_needs_no_replica_of_the_metadata_group() {
     run_scenario(6, 3, |simulation, nodes| {
         let metadata_nodes = simulation.world.config.initial_map.metadata_group.replicas.clone();

@@ -5,6 +5,7 @@ mod commit_order;
 mod failover;
 mod membership;
 mod restart;
+mod wal_size;
 
 use std::time::Duration;
 
