@@ -14,6 +14,10 @@ Each bug was a temporary patch to the product. The table gives the result of sim
 In these runs seed 3 also failed a lower bound on timestamps that was too strict, with or without a patch. It is not
 counted.
 
+After half of the seeds became targeted, the six bugs were planted again on commit 5b5d8c7. Of seeds 0 to 199, they
+failed 13, 60, 14, 16, 83 and 5, in the table's order. This time the fifth patch saved every retry again. Targeted seeds
+caught 8 of the 13 early acknowledgements, 10 of the 16 trusted disks and none of the stale reads.
+
 ## The first attempt missed two
 
 With faults at purely random times, 200 seeds caught neither the early acknowledgement nor the stale read.
