@@ -27,6 +27,7 @@ const MAX_APPLY_BYTES_PER_POLL: usize = 1 << 20;
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
     peers: &'a Peers,
+    placement: &'a [NodeId],
     clock: &'a mut GroupClock,
     max_unapplied_bytes: u64,
     proposal_interval: Duration,
@@ -63,13 +64,16 @@ impl Consensus for ConsensusView<'_> {
 
     fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
         let membership = self.raft.get_membership();
-        let voter_times = (membership.voters.iter())
-            .map(|voter| self.peers.estimate_wall_time(voter.get_node(), now));
-        self.clock.compute_majority_time(
-            now.monotonic,
-            voter_times,
-            membership.get_majority_count(),
-        )
+        let voters = membership.voters.iter().map(|voter| voter.get_node());
+        // A node that rejoins has no vote. Without its clock, a minority of the nodes could set the time.
+        let others = self
+            .placement
+            .iter()
+            .copied()
+            .filter(|node| voters.clone().all(|voter| voter != *node));
+        let nodes = voters.clone().chain(others).take(voters.len().max(self.placement.len()));
+        let node_times = nodes.map(|node| self.peers.estimate_wall_time(node, now));
+        self.clock.compute_majority_time(now.monotonic, node_times, membership.get_majority_count())
     }
 
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
@@ -117,6 +121,7 @@ impl Replica {
             consensus: &mut ConsensusView {
                 raft: &mut self.raft,
                 peers: &lane.peers,
+                placement: lane.map.get_placement(self.group).map_or(&[], |group| &group.replicas),
                 clock: &mut self.clock,
                 max_unapplied_bytes,
                 proposal_interval: lane.cadence.get_interval(),

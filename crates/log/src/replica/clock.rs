@@ -1,4 +1,4 @@
-//! Combines the clocks of a group's voters, of which a minority can be wrong by any amount.
+//! Combines the clocks of a group's nodes, of which a minority can be wrong by any amount.
 
 use std::time::Duration;
 
@@ -25,24 +25,25 @@ impl GroupClock {
         self.reference.map(|(time, applied_at)| time.saturating_add(now.duration_since(applied_at)))
     }
 
-    /// Returns the latest time that `majority_count` of `voter_times` have reached, or `None` if
-    /// fewer are known.
+    /// Returns the latest time that a majority of `node_times` have reached, or `None` if fewer
+    /// than `min_known_count` are known.
     ///
     /// The extrapolated time replaces each unknown clock. Otherwise a clock that is behind would
-    /// stop the time while another voter is down. The result is always between two known clocks.
+    /// stop the time while another node is down. A known majority bounds the result on both sides.
     /// A group without a committed time waits until the known clocks agree, because the correction
     /// of a time that is far behind would expire its idempotency keys and trim its inputs.
     pub fn compute_majority_time(
         &self,
         now: MonotonicTime,
-        voter_times: impl Iterator<Item = Option<Timestamp>> + Clone,
-        majority_count: usize,
+        node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
+        min_known_count: usize,
     ) -> Option<Timestamp> {
-        if voter_times.clone().flatten().count() < majority_count {
+        if node_times.clone().flatten().count() < min_known_count {
             return None;
         }
+        let majority_count = node_times.clone().count() / 2 + 1;
         let compute_with_substitute = |substitute: Timestamp| {
-            let times = voter_times.clone().map(move |time| time.unwrap_or(substitute));
+            let times = node_times.clone().map(move |time| time.unwrap_or(substitute));
             let is_reached_by_majority = |time: &Timestamp| {
                 times.clone().filter(|other| other >= time).count() >= majority_count
             };

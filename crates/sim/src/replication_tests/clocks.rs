@@ -31,3 +31,33 @@ fn timestamps_advance_while_one_node_is_down_and_another_clock_is_wrong() {
         });
     }
 }
+
+#[test]
+fn two_wrong_clocks_of_five_have_no_effect_while_two_other_replicas_rejoin() {
+    run_scenario(5, 5, |simulation, nodes| {
+        simulation.history.max_time_lag = CLOCK_TOLERANCE;
+        for node in &nodes[1..3] {
+            let host = simulation.world.get_host(*node);
+            (host.clock_offset_us, host.added_write_latency) = (YEAR_US, SECOND / 100);
+        }
+        for node in &nodes[3..] {
+            simulation.world.kill_process(*node);
+            simulation.world.get_host(*node).disk.restore_image(&Default::default());
+            simulation.start_node(*node)?;
+            // It is silent by the time the removal of its previous id commits, and so is not promoted.
+            simulation.wait_for_membership(nodes[1], |membership| {
+                membership.voters.iter().all(|voter| voter.get_node() != *node)
+            })?;
+            [nodes[1], nodes[2], *node]
+                .into_iter()
+                .for_each(|node| simulation.world.freeze_process(node));
+            simulation.run_for(SECOND / 4)?;
+            nodes[1..3].iter().for_each(|node| simulation.world.resume_process(*node));
+            simulation.run_for(SECOND)?;
+        }
+        assert_eq!(simulation.fetch_status(nodes[0])?.unwrap().voters.len(), 3);
+        simulation.measure_append_latency(SECOND)?;
+        nodes[3..].iter().for_each(|node| simulation.world.resume_process(*node));
+        simulation.require_convergence()
+    });
+}

@@ -12,9 +12,10 @@ use std::time::Duration;
 use tailfold_client::core::Recipient;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Role,
+    codec::decode_value,
     message::{Request, Response},
     metadata::Change,
-    replication::ReplicaStatus,
+    replication::{EntryKind, LogEntry, Membership, RaftBody, ReplicaStatus},
 };
 
 use crate::{
@@ -125,6 +126,38 @@ impl Simulation {
         eprintln!("longest append: {latency:.0?}");
         assert!(latency <= Duration::from_millis(limit_ms), "an append took {latency:?}");
         Ok(())
+    }
+
+    /// Runs until `node` has received a matching Raft message of the shard.
+    fn wait_for_message(
+        &mut self,
+        node: NodeId,
+        is_match: impl Fn(&RaftBody) -> bool,
+    ) -> Result<(), Violation> {
+        self.world.monitor.recorded_messages = Some(Vec::new());
+        let was_received = self.run_until(MAX_STALL, |simulation| {
+            let mut messages = simulation.world.monitor.recorded_messages.iter().flatten();
+            messages.any(|(group, message)| {
+                *group == SHARD && message.to.get_node() == node && is_match(&message.body)
+            })
+        })?;
+        assert!(was_received, "{node} received no matching message");
+        self.world.monitor.recorded_messages = None;
+        Ok(())
+    }
+
+    /// Runs until `node` has received the entry of a matching membership.
+    fn wait_for_membership(
+        &mut self,
+        node: NodeId,
+        is_match: impl Fn(Membership) -> bool,
+    ) -> Result<(), Violation> {
+        let is_matching_entry = |entry: &LogEntry| {
+            entry.kind == EntryKind::Membership && is_match(decode_value(&entry.data).unwrap())
+        };
+        self.wait_for_message(node, |body| {
+            matches!(body, RaftBody::Append { entries, .. } if entries.iter().any(is_matching_entry))
+        })
     }
 
     fn apply_change(&mut self, change: Change) -> Result<(), Violation> {

@@ -2,11 +2,7 @@
 
 use std::path::PathBuf;
 
-use tailfold_protocol::{
-    cluster::GroupPlacement,
-    codec::decode_value,
-    replication::{EntryKind, LogEntry, Membership, RaftBody},
-};
+use tailfold_protocol::cluster::GroupPlacement;
 use tailfold_storage::fs::{DiskImage, MemoryFileSystem};
 
 use super::*;
@@ -21,24 +17,6 @@ impl Simulation {
         for group in self.list_groups() {
             self.send_to_replica(group, node, request.clone())?.expect("the override is accepted");
         }
-        Ok(())
-    }
-
-    /// Runs until `node` has received a matching Raft message of the shard.
-    fn wait_for_message(
-        &mut self,
-        node: NodeId,
-        is_match: impl Fn(&RaftBody) -> bool,
-    ) -> Result<(), Violation> {
-        self.world.monitor.recorded_messages = Some(Vec::new());
-        let was_received = self.run_until(MAX_STALL, |simulation| {
-            let mut messages = simulation.world.monitor.recorded_messages.iter().flatten();
-            messages.any(|(group, message)| {
-                *group == SHARD && message.to.get_node() == node && is_match(&message.body)
-            })
-        })?;
-        assert!(was_received, "{node} received no matching message");
-        self.world.monitor.recorded_messages = None;
         Ok(())
     }
 
@@ -177,13 +155,7 @@ fn a_promotion_takes_effect_when_only_a_replica_below_its_floor_knows_of_the_com
         simulation.world.kill_process(promoted);
         simulation.damage_files(promoted, "/data/groups/0");
         simulation.start_node(promoted)?;
-        let is_promotion = |entry: &LogEntry| {
-            entry.kind == EntryKind::Membership
-                && decode_value::<Membership>(&entry.data).unwrap().learners.is_empty()
-        };
-        simulation.wait_for_message(follower, |body| {
-            matches!(body, RaftBody::Append { entries, .. } if entries.iter().any(is_promotion))
-        })?;
+        simulation.wait_for_membership(follower, |membership| membership.learners.is_empty())?;
         // The follower receives the promotion and a later entry, but never their commit.
         simulation.block_paths(&[follower], &[leader], true);
         simulation.run_for(APPEND_INTERVAL)?;
