@@ -58,6 +58,9 @@ struct Stream {
     request: Option<(Destination, RequestId)>,
     /// Set until the current request has a response.
     deadline: Option<MonotonicTime>,
+    /// Set from a failed read of the next outputs until the position advances. A leader accepts
+    /// each retry before it reads, so `deadline` does not bound these failures.
+    read_deadline: Option<MonotonicTime>,
     /// The end of the current attempt or backoff, while `deadline` is set.
     retry_time: MonotonicTime,
     failure_count: u32,
@@ -122,6 +125,7 @@ impl Subscriptions {
             unsent_credit_bytes: 0,
             request: None,
             deadline: None,
+            read_deadline: None,
             retry_time: MonotonicTime(0),
             failure_count: 0,
             last_error: None,
@@ -158,9 +162,14 @@ impl Subscriptions {
         let error = match result {
             Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence })) => {
                 stream.credit_bytes -= outputs.get_size_bytes() as i64;
-                stream.subscription.start = SubscriptionStart::At(next_sequence);
-                if stream.deadline.take().is_some() {
+                let start = SubscriptionStart::At(next_sequence);
+                if std::mem::replace(&mut stream.subscription.start, start) != start {
+                    stream.read_deadline = None;
+                }
+                if stream.read_deadline.is_none() {
                     (stream.failure_count, stream.last_error) = (0, None);
+                }
+                if stream.deadline.take().is_some() {
                     self.credited.push(id);
                 }
                 return (stream.subscription.sink)(Ok(OutputChunk {
@@ -176,7 +185,10 @@ impl Subscriptions {
         if let Some((destination, _)) = stream.request.take() {
             context.router.report_failure(shard, destination, Some(&error));
         }
-        if is_transient(&error, stream.failure_count) {
+        let is_read_error = stream.deadline.is_none() && matches!(error, Error::Unavailable(_));
+        let has_timed_out = is_read_error
+            && context.now >= *stream.read_deadline.get_or_insert(context.now + self.timeout);
+        if is_transient(&error, stream.failure_count) && !has_timed_out {
             stream.retry_time = context.now + compute_backoff(stream.failure_count);
             stream.failure_count += 1;
             stream.last_error = Some(error);

@@ -14,7 +14,7 @@ use tailfold_client::{
     core::{FailureFlag, Recipient, ShardAppend, ShardSubscription, SubscriptionId},
 };
 use tailfold_protocol::{
-    AppId, Error, NodeId, Role,
+    ARCHIVE_UNAVAILABLE, AppId, Error, NodeId, Role,
     message::Request,
     records::{AppendBatch, AppendRecord},
     shard::{AppendResult, ShardRequest, SubscriptionStart},
@@ -166,6 +166,32 @@ fn a_subscription_pauses_without_credit_and_fails_without_a_leader() {
     model.break_connections(0);
     model.run_for(TIMEOUT + SHORT_TIME);
     assert!(matches!(chunks.try_recv(), Ok(Err(Error::Unavailable(_)))));
+}
+
+#[test]
+fn a_subscription_backs_off_and_fails_while_its_outputs_stay_unreadable() {
+    let mut model = start_model();
+    let error = Error::Unavailable(format!("{ARCHIVE_UNAVAILABLE}: model"));
+    let chunks = subscribe(&mut model, 1000);
+    // Each advance restarts the timeout.
+    for expected_sequence in 1..=2 {
+        model.read_error = Some(error.clone());
+        model.run_for(TIMEOUT * 3 / 4);
+        model.read_error = None;
+        model.run_for(SHORT_TIME * 2);
+        assert_eq!(chunks.try_iter().last().unwrap().unwrap().next_sequence.0, expected_sequence);
+        model.log.push(b"next".to_vec());
+    }
+
+    (model.read_error, model.subscribe_request_count) = (Some(error.clone()), 0);
+    model.run_for(TIMEOUT + SHORT_TIME * 2);
+    let request_count = model.subscribe_request_count;
+    assert_eq!(
+        chunks.try_iter().find_map(Result::err),
+        Some(error),
+        "request_count={request_count}"
+    );
+    assert!(request_count < 200, "request_count={request_count}");
 }
 
 #[derive(Clone, Debug)]

@@ -74,6 +74,9 @@ pub struct Model {
     pub refusals: VecDeque<Error>,
     /// The next appends are applied and their connection breaks before the response.
     pub lost_response_count: usize,
+    /// Ends each accepted subscription that is behind the tail.
+    pub read_error: Option<Error>,
+    pub subscribe_request_count: usize,
     pub frozen_nodes: [bool; 3],
     /// The results of each session's batches.
     pub sessions: BTreeMap<ProducerId, Vec<AppendResult>>,
@@ -105,6 +108,8 @@ impl Model {
             append_request_count: 0,
             refusals: VecDeque::new(),
             lost_response_count: 0,
+            read_error: None,
+            subscribe_request_count: 0,
             frozen_nodes: [false; 3],
             sessions: BTreeMap::new(),
             session_count: 0,
@@ -219,6 +224,7 @@ impl Model {
                 } else {
                     OutputSequence(0)
                 };
+                self.subscribe_request_count += 1;
                 subscriptions.insert(id, (next_sequence.0, credit_bytes.into()));
                 Ok(ShardResponse::Subscription {
                     outputs: KeyedOutputBatch::default(),
@@ -270,6 +276,11 @@ impl Model {
                     .into_keys()
                     .map(|id| (id, Err(error.clone()))),
             );
+        }
+        if let Some(error) = &self.read_error {
+            let tail = self.log.len() as u64;
+            let failed = link.subscriptions.extract_if(.., |_, (sequence, _)| *sequence < tail);
+            responses.extend(failed.map(|(id, _)| (id, Err(error.clone()))));
         }
         for (id, (sequence, credit_bytes)) in &mut link.subscriptions {
             while let Some(data) = self.log.get(*sequence as usize).filter(|_| *credit_bytes > 0) {
