@@ -21,6 +21,8 @@ use crate::{
 };
 
 const MAX_PENDING_READS: usize = 16_384;
+/// Agents can add more, so that clients' reads never keep them from a module or a snapshot.
+const MAX_PENDING_READS_FOR_AGENTS: usize = 2 * MAX_PENDING_READS;
 /// Bounds the memory of results, each of which can reach about 2 MiB.
 const MAX_RUNNING_QUERIES: usize = 32;
 /// Agents can run more, so that queries that wait for the archive never delay a takeover.
@@ -67,11 +69,13 @@ impl Reads {
             + self.waiting.len()
             + self.ready.len()
             + self.queued_queries.len();
-        if pending_count < MAX_PENDING_READS {
+        let is_agent = read.session.peer.role == Role::Agent;
+        let limit = if is_agent { MAX_PENDING_READS_FOR_AGENTS } else { MAX_PENDING_READS };
+        if pending_count < limit {
             self.arrived.push(read);
             return Ok(());
         }
-        Err(Error::Overloaded(format!("the shard has {MAX_PENDING_READS} reads waiting")))
+        Err(Error::Overloaded(format!("the shard has {limit} reads waiting")))
     }
 
     /// Starts one barrier for all reads that arrived since the last one.
@@ -104,8 +108,12 @@ impl Reads {
         read: PendingRead,
     ) {
         let deadline = now + wait.min(MAX_OUTPUT_WAIT);
-        self.waiting_by_condition.insert((condition, deadline, read.requester));
-        self.waiting.insert((deadline, read.requester), (condition, read));
+        let requester = read.requester;
+        // A client can reuse a request id. The later read then replaces the earlier one.
+        if let Some((replaced, _)) = self.waiting.insert((deadline, requester), (condition, read)) {
+            self.waiting_by_condition.remove(&(replaced, deadline, requester));
+        }
+        self.waiting_by_condition.insert((condition, deadline, requester));
     }
 
     /// Makes the reads that wait for `condition` ready, each with its remaining wait.
