@@ -1,7 +1,7 @@
 //! The resources that all shards of an agent share: jobs, compiled modules and metrics.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, mpsc},
 };
 
@@ -56,6 +56,8 @@ pub struct Host {
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
     programs: BTreeMap<Digest, Option<Program>>,
+    /// The digests passed to [`Self::request_program`] since the last [`Self::evict_programs`].
+    requested_keys: BTreeSet<Digest>,
     sender: mpsc::Sender<Completion>,
     receiver: mpsc::Receiver<Completion>,
     running_job_count: usize,
@@ -87,6 +89,7 @@ impl Host {
             runtime,
             executor,
             programs: BTreeMap::new(),
+            requested_keys: BTreeSet::new(),
             sender,
             receiver,
             running_job_count: 0,
@@ -124,7 +127,9 @@ impl Host {
         }
     }
 
-    pub fn find_program(&self, key: &Digest) -> Option<&Program> {
+    /// Returns the program if it is compiled, and exempts it from the next eviction.
+    pub fn request_program(&mut self, key: &Digest) -> Option<&Program> {
+        self.requested_keys.insert(*key);
         self.programs.get(key)?.as_ref()
     }
 
@@ -160,12 +165,15 @@ impl Host {
         }
     }
 
-    pub fn count_programs(&self) -> usize {
-        self.programs.len()
-    }
-
-    /// Forgets the compiled programs that `is_needed` rejects. Instances keep their own handles.
-    pub fn retain_programs(&mut self, is_needed: impl Fn(&Digest) -> bool) {
-        self.programs.retain(|key, program| program.is_none() || is_needed(key));
+    /// Above `max_count` programs, forgets the compiled ones that `is_recent` rejects and that
+    /// were not requested since the last call. A dormant workload needs the programs of all its
+    /// pending boundaries at once, however many there are.
+    pub fn evict_programs(&mut self, max_count: usize, is_recent: impl Fn(&Digest) -> bool) {
+        let requested_keys = std::mem::take(&mut self.requested_keys);
+        if self.programs.len() > max_count {
+            self.programs.retain(|key, program| {
+                program.is_none() || requested_keys.contains(key) || is_recent(key)
+            });
+        }
     }
 }

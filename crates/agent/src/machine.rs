@@ -157,11 +157,9 @@ impl Agent {
         metrics::gauge!("tailfold_agent_instances").set(instances.len() as f64);
         self.eviction_cutoff =
             compute_eviction_cutoff(instances, self.host.config.max_instance_bytes);
-        if self.host.count_programs() > MAX_CACHED_PROGRAMS {
-            self.host.retain_programs(|key| {
-                self.shards.values().any(|shard| shard.is_recent_deployment(key))
-            });
-        }
+        self.host.evict_programs(MAX_CACHED_PROGRAMS, |key| {
+            self.shards.values().any(|shard| shard.is_recent_deployment(key))
+        });
     }
 }
 

@@ -42,6 +42,6 @@ impl Scope<'_> {
         if !self.host.has_module(key) {
             self.fetcher.request_resource(Resource::Module { app, deployment });
         }
-        self.host.find_program(key).cloned()
+        self.host.request_program(key).cloned()
     }
 }

@@ -9,8 +9,8 @@ use std::{
 use tailfold_agent::{Agent, AgentConfig};
 use tailfold_log::{dispatch::DispatchConfig, shard::command::Command};
 use tailfold_protocol::{
-    AppId, ConnectionId, DeploymentId, Error, LaneId, MonotonicTime, NodeId, Now, OutputSequence,
-    ProducerId, RequestId, Role, Timestamp,
+    AppId, ConnectionId, DeploymentId, Error, LaneId, MonotonicTime, NodeId, Now, OutputOffset,
+    OutputSequence, ProducerId, RequestId, Role, Timestamp,
     cluster::{Application, ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::{Deployment, GuestLimits},
     machine::{Event, Network, StateMachine},
@@ -45,6 +45,16 @@ pub struct AgentNode {
     pub are_jobs_paused: bool,
     executor: Arc<ManualExecutor>,
     deadline: Option<MonotonicTime>,
+}
+
+impl AgentNode {
+    /// Runs the oldest queued job, also while `are_jobs_paused` is set.
+    pub fn run_next_job(&mut self) {
+        if let Some((_, job)) = self.executor.take_job() {
+            job();
+            self.deadline = Some(MonotonicTime(0));
+        }
+    }
 }
 
 pub struct Cluster {
@@ -242,12 +252,19 @@ impl Cluster {
 
     fn send_request(&mut self, request: ShardRequest) {
         self.last_request_id = self.last_request_id + 1;
-        let message = Message::Request {
-            id: self.last_request_id,
-            group: SHARD,
-            request: Request::Shard(request),
-        };
+        self.send_request_with_id(self.last_request_id, request);
+    }
+
+    fn send_request_with_id(&mut self, id: RequestId, request: ShardRequest) {
+        let message = Message::Request { id, group: SHARD, request: Request::Shard(request) };
         NodeNetwork { node: CLIENT, wires: &mut self.wires }.send(self.connection, &message);
+    }
+
+    /// Sends a read that waits up to `wait` for an output offset that the workload never reaches.
+    pub fn send_waiting_read(&mut self, id: RequestId, key: &str, wait: Duration) {
+        let workload = WorkloadRef::Key { app: APP, key: self.complete_key(key) };
+        let query = WorkloadQuery::Outputs { from: OutputOffset(u64::MAX), limit: 1, wait };
+        self.send_request_with_id(id, ShardRequest::Read { workload, query });
     }
 
     fn call(&mut self, request: ShardRequest) -> ShardResponse {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailfold_agent::AgentConfig;
 use tailfold_log::dispatch::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::{
-    Digest, NodeId, WorkloadIndex,
+    Digest, NodeId, RequestId, WorkloadIndex,
     agent::{AgentMessage, FeedBatch, FeedItem},
     machine::Event,
     message::Message,
@@ -160,6 +160,47 @@ fn migrates_across_deployments_while_an_owner_is_frozen() {
     cluster.finish_outputs();
     let status = cluster.get_status();
     assert_eq!((status.failed_migration_count, status.divergence_count), (0, 0));
+}
+
+#[test]
+fn a_dormant_workload_migrates_across_more_deployments_than_the_program_cache_holds() {
+    let mut cluster = start_with_agents(1, AgentConfig::default());
+    cluster.append_inputs([("dormant".into(), InputKind::Plain)]);
+    cluster.finish_outputs();
+    (0..80).for_each(|_| cluster.deploy_guest(37));
+    cluster.run_idle(3000);
+
+    // Each compilation takes 100 ms, so the 80 span several maintenance intervals.
+    cluster.get_agent(to_agent(0)).are_jobs_paused = true;
+    cluster.append_inputs([("dormant".into(), InputKind::Plain)]);
+    for _ in 0..150 {
+        cluster.run_idle(100);
+        cluster.get_agent(to_agent(0)).run_next_job();
+    }
+    assert_eq!(cluster.model.count_pending(), 0);
+}
+
+#[test]
+fn an_agent_reads_a_module_while_clients_exhaust_the_limit_of_pending_reads() {
+    let mut cluster = start_with_agents(1, AgentConfig::default());
+    for index in 0..16_384 {
+        cluster.send_waiting_read(RequestId(1000 + index), "idle", Duration::from_secs(60));
+    }
+    cluster.deploy_guest(37);
+    cluster.append_inputs([(to_key(0), InputKind::Plain)]);
+    cluster.finish_outputs();
+}
+
+#[test]
+fn a_leader_survives_waiting_reads_with_the_same_request_id() {
+    let mut cluster = start_with_agents(1, AgentConfig::default());
+    cluster.run_load(100);
+    cluster.finish_outputs();
+    for (id, key) in [(1000, to_key(0)), (1000, "idle".into()), (1001, "idle".into())] {
+        cluster.send_waiting_read(RequestId(id), &key, Duration::from_secs(60));
+    }
+    cluster.run_load(100);
+    cluster.finish_outputs();
 }
 
 #[test]
