@@ -1,12 +1,15 @@
 """The client against a running cluster."""
 
 import json
+import multiprocessing
 import os
 import socket
 import subprocess
+from collections.abc import Callable
 from datetime import datetime
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 from conftest import wait_until
@@ -117,3 +120,27 @@ def test_verifies_an_https_gateway(cluster: dict[str, Any], data_dir: Path, app:
                 Client(url, cluster["token"]).append(app, "m", b"a")
         finally:
             gateway.terminate()
+
+
+def run_in_forked_process(target: Callable[[], object]) -> None:
+    process = multiprocessing.get_context("fork").Process(target=target)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
+
+
+def test_forked_copies_of_a_producer_save_all_their_records(client: Client, app: str) -> None:
+    producer = client.create_producer(app)
+    for _ in range(2):
+        run_in_forked_process(lambda: producer.send("m", b"a").wait_for_receipt())
+    assert [record.data for record in client.read_inputs(app, "m")] == [b"a", b"a"]
+
+
+def test_receives_no_response_to_the_request_of_a_forked_process(client: Client, app: str) -> None:
+    def exit_before_response() -> None:
+        with mock.patch("http.client.HTTPConnection.getresponse", side_effect=lambda: os._exit(0)):
+            client.append(app, "child", b"a")
+
+    assert client.append(app, "parent", b"a").offset == 0
+    run_in_forked_process(exit_before_response)
+    assert client.append(app, "parent", b"b").offset == 1

@@ -68,6 +68,9 @@ class Producer:
     def send(self, key: str, data: bytes, idempotency_key: str | None = None) -> PendingAppend:
         """Queues one record. Blocks while about 8 MiB are queued."""
         with self._lock:
+            if not self._queue:
+                # Forked copies of this producer must not generate the same keys.
+                self._idempotency_keys = generate_idempotency_keys()
             if idempotency_key is None:
                 idempotency_key = next(self._idempotency_keys)
             line = encode_line(key, data, idempotency_key)

@@ -3,6 +3,7 @@
 import http.client
 import ipaddress
 import json
+import os
 import random
 import ssl
 import time
@@ -76,7 +77,8 @@ class Transport:
         self._headers = {"Authorization": f"Bearer {token}"}
         uses_tls = any(url.scheme == "https" for url in self._urls)
         self._tls_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
-        self._idle_connections: deque[tuple[int, http.client.HTTPConnection]] = deque()
+        # Each has its process id and URL index. A forked process must not share a socket.
+        self._idle_connections: deque[tuple[tuple[int, int], http.client.HTTPConnection]] = deque()
         self._attempt_timeout_s = min(timeout_s, ATTEMPT_TIMEOUT_S)
 
     def close(self) -> None:
@@ -101,7 +103,7 @@ class Transport:
             if partial_line or response.length:
                 raise http.client.IncompleteRead(partial_line)
 
-    def _pop_idle_connection(self) -> tuple[int, http.client.HTTPConnection] | None:
+    def _pop_idle_connection(self) -> tuple[tuple[int, int], http.client.HTTPConnection] | None:
         try:
             return self._idle_connections.pop()
         except IndexError:
@@ -109,7 +111,7 @@ class Transport:
 
     def _get_connection(self, url_index: int) -> http.client.HTTPConnection:
         while (idle := self._pop_idle_connection()) is not None:
-            if idle[0] == url_index:
+            if idle[0] == (os.getpid(), url_index):
                 return idle[1]
             idle[1].close()
         url = self._urls[url_index]
@@ -151,7 +153,7 @@ class Transport:
             raise
         finally:
             if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
-                self._idle_connections.append((url_index, connection))
+                self._idle_connections.append(((os.getpid(), url_index), connection))
             else:
                 connection.close()
 
