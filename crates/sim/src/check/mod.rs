@@ -2,6 +2,7 @@
 
 mod history;
 mod reference;
+mod rejoins;
 mod replicas;
 
 pub use history::{AppendState, CLOCK_TOLERANCE, History, Tails};

@@ -3,19 +3,18 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use tailfold_protocol::{
-    GroupId, LogIndex, NodeId, Term,
+    GroupId, LogIndex, Term,
     agent::{AgentMessage, FeedItem},
     codec::decode_value,
     message::Message,
     replication::{
-        EntryKind, GroupMessage, LogPosition, Membership, RaftBody, RaftMessage, ReplicaId,
-        ReplicationMessage,
+        EntryKind, GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
     },
 };
 use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Violation, ensure};
+use super::{Violation, ensure, rejoins::RejoinTracker};
 use crate::world::DATA_DIRECTORY;
 
 #[derive(Default)]
@@ -24,8 +23,7 @@ pub struct ReplicaMonitor {
     pub step_verdict_count: u64,
     /// The Raft messages that were delivered since a scenario set this.
     pub recorded_messages: Option<Vec<(GroupId, RaftMessage)>>,
-    /// Nodes that are exchanging their replica id: the previous id, and the entry that replaces it.
-    rejoins: BTreeMap<(GroupId, NodeId), (ReplicaId, LogIndex)>,
+    pub rejoins: RejoinTracker,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
     entry_hashes: BTreeMap<(GroupId, LogPosition), u64>,
     committed_terms: BTreeMap<(GroupId, LogIndex), Term>,
@@ -39,25 +37,6 @@ impl ReplicaMonitor {
             .range((group, Term(0))..=(group, Term(u64::MAX)))
             .next_back()
             .map(|(_, leader)| *leader)
-    }
-
-    /// Returns the nodes that have given up a vote and do not have their new one yet.
-    pub fn list_rejoining_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.rejoins.keys().map(|(_, node)| *node)
-    }
-
-    fn observe_membership(&mut self, group: GroupId, membership: &Membership) {
-        for voter in &membership.voters {
-            let key = (group, voter.get_node());
-            if membership.learners.iter().any(|learner| learner.get_node() == voter.get_node()) {
-                self.rejoins.insert(key, (*voter, LogIndex(u64::MAX)));
-            } else if let Some((previous_id, end_index)) = self.rejoins.get_mut(&key)
-                // The removal of the learner does not restore the previous id's vote.
-                && voter != previous_id
-            {
-                *end_index = membership.version.index;
-            }
-        }
     }
 
     pub fn count_elections(&self) -> usize {
@@ -82,6 +61,7 @@ impl ReplicaMonitor {
         for (group, message) in messages {
             if let GroupMessage::Raft { message, .. } = message {
                 self.observe_raft_message(*group, message)?;
+                self.rejoins.observe_message(*group, message);
             }
         }
         Ok(())
@@ -116,14 +96,12 @@ impl ReplicaMonitor {
             ensure!(is_same, ReplicaAgreement, "group {group} has two entries at {position:?}");
             positions.push(position);
             if entry.kind == EntryKind::Membership {
-                self.observe_membership(
+                self.rejoins.observe_membership(
                     group,
                     &decode_value(&entry.data).expect("a membership decodes"),
                 );
             }
         }
-        self.rejoins
-            .retain(|(other, _), (_, end_index)| *other != group || *end_index > *commit_index);
         (positions.into_iter().filter(|position| position.index <= *commit_index))
             .try_for_each(|position| self.observe_commit(group, position))
     }

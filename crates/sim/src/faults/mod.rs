@@ -246,7 +246,8 @@ impl Simulation {
     fn can_destroy_data(&self) -> bool {
         self.world
             .monitor
-            .list_rejoining_nodes()
+            .rejoins
+            .list_nodes()
             .all(|node| self.faults.unreliable_nodes.contains(&node))
     }
 
