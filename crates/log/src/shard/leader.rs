@@ -123,6 +123,7 @@ impl Leader {
             }
             // The commit is the read's barrier, and it also moves the shard time and the horizon.
             ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { .. }, .. } => {
+                self.reads.check_capacity(&session)?;
                 self.proposals.push_time_barrier(PendingRead { requester, session, request })?;
             }
             _ => self.reads.wait_for_barrier(PendingRead { requester, session, request })?,

@@ -64,15 +64,20 @@ pub type WaitCondition = Option<WorkloadIndex>;
 
 impl Reads {
     pub fn wait_for_barrier(&mut self, read: PendingRead) -> Result<(), Error> {
+        self.check_capacity(&read.session)?;
+        self.arrived.push(read);
+        Ok(())
+    }
+
+    pub fn check_capacity(&self, session: &Session) -> Result<(), Error> {
         let pending_count = self.arrived.len()
             + self.behind_barrier.len()
             + self.waiting.len()
             + self.ready.len()
             + self.queued_queries.len();
-        let is_agent = read.session.peer.role == Role::Agent;
+        let is_agent = session.peer.role == Role::Agent;
         let limit = if is_agent { MAX_PENDING_READS_FOR_AGENTS } else { MAX_PENDING_READS };
         if pending_count < limit {
-            self.arrived.push(read);
             return Ok(());
         }
         Err(Error::Overloaded(format!("the shard has {limit} reads waiting")))
