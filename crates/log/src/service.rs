@@ -64,6 +64,8 @@ pub struct Context<'a> {
     pub executor: &'a Arc<dyn Executor>,
     /// The newest map that this node knows.
     pub cluster_map: &'a Arc<ClusterMap>,
+    /// The number of applications in the map that this node has stored durably.
+    pub stored_application_count: usize,
 }
 
 /// The replicated state of one group and the handling of its requests.

@@ -121,6 +121,7 @@ impl LogNode {
             consensus: &mut self.consensus,
             executor: &executor,
             cluster_map: &self.map,
+            stored_application_count: self.map.applications.len(),
         };
         if is_new_term {
             self.shard.handle_leadership_change(context);

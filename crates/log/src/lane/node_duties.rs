@@ -81,7 +81,9 @@ impl Lane {
             None => {}
         }
         let map = Some(lane.map.clone()).filter(|map| map.version > duties.stored_map_version);
-        if duties.job.is_some() || !self.tick_count.is_multiple_of(DISK_CHECK_TICKS) {
+        let is_due = self.tick_count.is_multiple_of(DISK_CHECK_TICKS)
+            || lane.map.applications.len() > lane.node.get_stored_application_count();
+        if duties.job.is_some() || !is_due {
             return Ok(());
         }
 
@@ -94,7 +96,10 @@ impl Lane {
                 node.directory.remove_bootstrap_marker()?;
             }
             node.measure_disk_space()?;
-            map.map(|map| node.directory.write_map(&map).map(|()| map.version)).transpose()
+            let Some(map) = map else { return Ok(None) };
+            node.directory.write_map(&map)?;
+            node.record_stored_map(&map);
+            Ok(Some(map.version))
         };
         duties.job = Some(PendingJob::spawn(&*lane.executor, JobClass::Foreground, maintain));
         Ok(())

@@ -128,6 +128,7 @@ impl Replica {
             },
             executor: &lane.executor,
             cluster_map: &lane.map,
+            stored_application_count: lane.node.get_stored_application_count(),
         };
         if has_changed {
             service.handle_leadership_change(&mut context);

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     task::Waker,
 };
@@ -23,6 +23,7 @@ pub struct NodeState {
     pub wal: Wal,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
+    stored_application_count: AtomicUsize,
     lane_wakers: Vec<Waker>,
     reports: Mutex<BTreeMap<GroupId, GroupReport>>,
     available_bytes: AtomicU64,
@@ -43,6 +44,7 @@ impl NodeState {
             wal,
             map: Mutex::new(config.initial_map.clone()),
             map_version: AtomicU64::new(config.initial_map.version),
+            stored_application_count: AtomicUsize::new(0),
             lane_wakers: resources.executors.iter().map(|executor| executor.get_waker()).collect(),
             reports: Mutex::default(),
             available_bytes: AtomicU64::new(0),
@@ -67,6 +69,16 @@ impl NodeState {
             self.map_version.store(map.version, Ordering::Release);
             self.lane_wakers.iter().for_each(Waker::wake_by_ref);
         }
+    }
+
+    /// Reports that a restart would recover `map`.
+    pub fn record_stored_map(&self, map: &ClusterMap) {
+        self.stored_application_count.store(map.applications.len(), Ordering::Relaxed);
+        self.lane_wakers.iter().for_each(Waker::wake_by_ref);
+    }
+
+    pub fn get_stored_application_count(&self) -> usize {
+        self.stored_application_count.load(Ordering::Relaxed)
     }
 
     pub fn publish_report(&self, group: GroupId, report: GroupReport) {

@@ -80,6 +80,7 @@ pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, 
 
     let node = Arc::new(NodeState::new(config, &resources, directory, wal));
     node.publish_map(&map);
+    node.record_stored_map(&map);
     node.measure_disk_space()?;
     let mut random = Xoshiro256PlusPlus::seed_from_u64(resources.seed);
     let mut lanes = Vec::new();

@@ -53,7 +53,10 @@ impl ConfigurationSync {
             self.installed_version = map.version;
             return None;
         };
-        if self.proposed_deployment == missing {
+        // Requests need the application's entry in the map, also after a power loss of every node
+        // from which the metadata group has not recovered.
+        if self.proposed_deployment == missing || app.0 as usize >= context.stored_application_count
+        {
             return None;
         }
         if context.now.monotonic >= self.deadline {

@@ -32,6 +32,25 @@ const SEED_COUNT: u64 = 5;
 const SECOND: Duration = Duration::from_secs(1);
 const APPEND_INTERVAL: Duration = Duration::from_millis(20);
 
+fn start_simulation(
+    seed: u64,
+    log_node_count: u32,
+    replica_count: u8,
+) -> Result<Simulation, Violation> {
+    let mut scheduler = Scheduler::new(seed);
+    let profile = Profile {
+        log_node_count,
+        replica_count,
+        shard_count: 1,
+        lane_count: 1,
+        short_audit_horizon: None,
+        client_timeout: 2 * MAX_STALL,
+        max_network_latency: Duration::from_millis(1),
+        ..Profile::generate(&mut scheduler)
+    };
+    Simulation::start(profile, scheduler)
+}
+
 /// Runs `scenario` for several seeds on a cluster with one shard, whose replicas it receives with
 /// the leader first. Afterward, every history must equal the reference.
 fn run_scenario(
@@ -41,18 +60,7 @@ fn run_scenario(
 ) {
     for seed in 0..SEED_COUNT {
         let run_seed = || {
-            let mut scheduler = Scheduler::new(seed);
-            let profile = Profile {
-                log_node_count,
-                replica_count,
-                shard_count: 1,
-                lane_count: 1,
-                short_audit_horizon: None,
-                client_timeout: 2 * MAX_STALL,
-                max_network_latency: Duration::from_millis(1),
-                ..Profile::generate(&mut scheduler)
-            };
-            let mut simulation = Simulation::start(profile, scheduler)?;
+            let mut simulation = start_simulation(seed, log_node_count, replica_count)?;
             simulation.require_progress()?;
             simulation.require_convergence()?;
             simulation.measure_append_latency(6 * SECOND)?;
