@@ -10,7 +10,7 @@ use tailfold_protocol::Digest;
 
 use crate::{
     KeyRecord,
-    pool::BufferPool,
+    pool::{BufferPool, PagedVec},
     record::{Bound, Record, RecordId, Stream, Tail, Tails, Visitor},
 };
 
@@ -18,7 +18,6 @@ use crate::{
 const PAGE_SIZE_BYTES: usize = 256 << 10;
 const PRELOAD_COUNT: usize = 64;
 const PRELOAD_BYTES: usize = 128;
-const MIN_POOLED_ENTRY_COUNT: usize = 16 << 10;
 const NO_ENTRY: u32 = u32::MAX;
 /// What an entry or a key counts toward the seal threshold, in addition to its payload.
 const ENTRY_SIZE_BYTES: usize = 40;
@@ -46,7 +45,7 @@ struct Slot {
 /// The buffers that the memtables of one node reuse.
 pub(crate) struct MemtablePools {
     pages: BufferPool<u8>,
-    entries: BufferPool<Entry>,
+    entry_pages: BufferPool<Entry>,
 }
 
 impl MemtablePools {
@@ -55,14 +54,14 @@ impl MemtablePools {
         let max_size_bytes = 4 * seal_size_bytes;
         Self {
             pages: BufferPool::new(PAGE_SIZE_BYTES.min(seal_size_bytes), max_size_bytes),
-            entries: BufferPool::new(MIN_POOLED_ENTRY_COUNT, max_size_bytes),
+            entry_pages: PagedVec::create_pool(seal_size_bytes),
         }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct StreamBuffer {
-    entries: Vec<Entry>,
+    entries: PagedVec<Entry>,
     pages: Vec<Vec<u8>>,
     /// By workload index.
     slots: Vec<Slot>,
@@ -78,7 +77,7 @@ impl StreamBuffer {
     /// Returns the record at `index` in arrival order.
     #[inline]
     pub fn get_record(&self, index: usize) -> Record<'_> {
-        self.resolve_entry(&self.entries[index])
+        self.resolve_entry(self.entries.get(index).expect("index is below the record count"))
     }
 
     /// Divides the records, in arrival order, into ranges with `size_bytes` of payloads.
@@ -114,25 +113,21 @@ impl StreamBuffer {
         indexes.iter().rev().all(|&index| visit(&self.get_record(index as usize)))
     }
 
-    /// Returns the records at `range` in arrival order, sorted by workload and key in `sorted`.
-    fn sort_records<'a>(
-        &'a self,
-        range: Range<usize>,
-        sorted: &'a mut Vec<Entry>,
-    ) -> impl Iterator<Item = Record<'a>> {
-        let entries = &self.entries[range];
+    /// Returns the records at `range` in arrival order, sorted by workload and key.
+    pub fn sort_records(&self, range: Range<usize>) -> impl Iterator<Item = Record<'_>> {
+        let entries = self.entries.iter_range(range.clone());
         let mut positions = vec![0u32; self.slots.len()];
-        entries.iter().for_each(|entry| positions[entry.workload as usize] += 1);
+        entries.clone().for_each(|entry| positions[entry.workload as usize] += 1);
         let mut total_count = 0;
         for position in &mut positions {
             (*position, total_count) = (total_count, total_count + *position);
         }
-        sorted.resize(entries.len(), Entry::default());
-        for entry in entries {
+        let mut sorted = vec![Entry::default(); range.len()];
+        entries.for_each(|entry| {
             let position = &mut positions[entry.workload as usize];
             sorted[*position as usize] = *entry;
             *position += 1;
-        }
+        });
         (0..sorted.len()).map(move |index| {
             if index.is_multiple_of(PRELOAD_COUNT) {
                 self.preload_payloads(&sorted[index..sorted.len().min(index + PRELOAD_COUNT)]);
@@ -193,38 +188,12 @@ impl Memtable {
         }
     }
 
-    /// Reserves the capacity that `previous` used, to avoid reallocation on the lane.
-    pub fn reserve_like(&mut self, previous: &Self) {
-        for (buffer, previous) in self.streams.iter_mut().zip(&previous.streams) {
-            if previous.entries.len() >= MIN_POOLED_ENTRY_COUNT {
-                buffer.entries = self.pools.entries.take_buffer(previous.entries.len() * 3 / 2);
-            }
-        }
-        self.keys.reserve(previous.keys.len());
-    }
-
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes + self.keys.len() * ENTRY_SIZE_BYTES
     }
 
     pub fn get_stream(&self, stream: Stream) -> &StreamBuffer {
         &self.streams[stream as usize]
-    }
-
-    /// Visits the records of `stream` at `range` in arrival order, sorted by workload and key.
-    pub fn visit_sorted<E>(
-        &self,
-        stream: Stream,
-        range: Range<usize>,
-        mut visit: impl FnMut(&Record<'_>) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let mut sorted = self.pools.entries.take_buffer(range.len());
-        let result = self
-            .get_stream(stream)
-            .sort_records(range, &mut sorted)
-            .try_for_each(|record| visit(&record));
-        self.pools.entries.return_buffer(sorted);
-        result
     }
 
     /// Returns whether this memtable or an earlier one has an input.
@@ -285,7 +254,7 @@ impl Memtable {
         let payload_start = page.len();
         write_payload(page);
         let index = entries.len() as u32;
-        entries.push(Entry {
+        let entry = Entry {
             key: id.key,
             order: id.order,
             workload: id.workload,
@@ -294,7 +263,8 @@ impl Memtable {
             payload_start: payload_start as u32,
             payload_end: page.len() as u32,
             index,
-        });
+        };
+        entries.push(entry, &self.pools.entry_pages);
         *slot = Slot { tail, last_entry: index };
         self.size_bytes += page.len() - payload_start + ENTRY_SIZE_BYTES;
     }
@@ -303,7 +273,7 @@ impl Memtable {
 impl Drop for Memtable {
     fn drop(&mut self) {
         for StreamBuffer { entries, pages, .. } in std::mem::take(&mut self.streams) {
-            self.pools.entries.return_buffer(entries);
+            entries.return_pages(&self.pools.entry_pages);
             pages.into_iter().for_each(|page| self.pools.pages.return_buffer(page));
         }
     }

@@ -113,7 +113,7 @@ pub(crate) fn write_memtable(
         let size_bytes =
             if stream == Stream::Outputs { output_table_size_bytes as usize } else { usize::MAX };
         for range in buffer.split_records(size_bytes) {
-            memtable.visit_sorted(stream, range, |record| writer.append_record(record))?;
+            buffer.sort_records(range).try_for_each(|record| writer.append_record(&record))?;
             writer.finish_table(stream)?;
         }
     }

@@ -192,7 +192,8 @@ impl GroupStore {
             &tails,
             self.active.get_output_range().end,
         );
-        memtable.reserve_like(&self.active);
+        // Avoids rehashing on the lane.
+        memtable.keys.reserve(self.active.keys.len());
         std::mem::swap(&mut memtable, &mut self.active);
         let (first_index, times) = (sealed_index + 1, self.times);
         self.sealed.push_back(Arc::new(SealedMemtable {
