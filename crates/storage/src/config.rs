@@ -1,6 +1,6 @@
 //! Thresholds of the group store. Replicas with equal values write identical segments.
 
-use std::time::Duration;
+use std::{num::NonZeroU64, time::Duration};
 
 use serde::{Deserialize, Deserializer};
 use tailfold_protocol::text::deserialize_duration;
@@ -32,6 +32,8 @@ pub struct StoreConfig {
     /// The node's memory limit for the filters of idempotency keys. A filter beyond the limit is
     /// read from its file in each lookup.
     pub key_filter_size_bytes: u64,
+    /// The space that one step of a file's removal frees.
+    pub removal_step_bytes: NonZeroU64,
     /// The scrub rate of each group.
     pub scrub_bytes_per_second: u64,
     /// The delay between two scrub passes of a group.
@@ -61,6 +63,7 @@ impl Default for StoreConfig {
             max_thinned_gap_inputs: 50_000,
             cache_size_bytes: 256 << 20,
             key_filter_size_bytes: 8 << 30,
+            removal_step_bytes: const { NonZeroU64::new(1 << 20).unwrap() },
             scrub_bytes_per_second: 512 << 10,
             scrub_interval: Duration::from_secs(60),
             retry_delay: Duration::from_secs(1),
@@ -80,6 +83,7 @@ impl StoreConfig {
             merge_fan_in: 3,
             final_segment_size_bytes: 16 << 10,
             cache_size_bytes: 64 << 10,
+            removal_step_bytes: const { NonZeroU64::new(4 << 10).unwrap() },
             scrub_interval: Duration::from_secs(5),
             retry_delay: Duration::from_millis(100),
             ..Self::default()

@@ -126,7 +126,8 @@ mod tests {
 
     #[test]
     fn paged_vec_matches_a_range_at_page_boundaries() {
-        let indexes = [0, 1, ITEMS_PER_PAGE - 1, ITEMS_PER_PAGE, ITEMS_PER_PAGE + 1, 3 * ITEMS_PER_PAGE];
+        let indexes =
+            [0, 1, ITEMS_PER_PAGE - 1, ITEMS_PER_PAGE, ITEMS_PER_PAGE + 1, 3 * ITEMS_PER_PAGE];
         let pool = PagedVec::create_pool(1 << 20);
         for (position, &len) in indexes.iter().enumerate() {
             let mut items = PagedVec::default();

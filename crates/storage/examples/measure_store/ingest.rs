@@ -22,6 +22,8 @@ const INPUTS_PER_SECOND: u64 = 250_000 / 24;
 const INPUTS_PER_ENTRY: usize = 16;
 /// Records are generated outside the timed sections, this many at a time.
 const INPUTS_PER_BATCH: usize = 1024;
+/// The advance of the monotonic time after each job. It exceeds the delay between removal steps.
+const JOB_INTERVAL: Duration = Duration::from_millis(10);
 const SERVICE_STATE_BYTES_PER_WORKLOAD: usize = 100;
 
 pub struct History {
@@ -62,7 +64,7 @@ pub fn append_history(
     let mut ledgers: Vec<_> = (0..workload_count).map(|_| Ledger::default()).collect();
     let (mut input_counts, mut chunk_counts) = (vec![0; workload_count], vec![0; workload_count]);
     let (mut cpu, mut outputs) = (CpuTimes::default(), Outputs::default());
-    let (mut sequence, mut time) = (0, START_TIME);
+    let (mut sequence, mut time, mut now) = (0, START_TIME, MonotonicTime(0));
     while sequence < arguments.inputs {
         let mut generate_payment = || {
             let index = if random.random_bool(arguments.hot_share) {
@@ -122,8 +124,8 @@ pub fn append_history(
                 });
             }
         });
-        // The monotonic time stands still, so the scrub reads no file.
-        while let Some((class, job)) = store.poll(MonotonicTime(0)).map(|_| executor.take_job())? {
+        while let Some((class, job)) = store.poll(now).map(|_| executor.take_job())? {
+            now = now + JOB_INTERVAL;
             measure_cpu(
                 if class == JobClass::Background { &mut cpu.flush } else { &mut cpu.merge },
                 job,

@@ -49,6 +49,8 @@ struct Arguments {
     seal_size_bytes: usize,
     #[arg(long, default_value_t = StoreConfig::default().merge_fan_in)]
     merge_fan_in: usize,
+    #[arg(long, default_value_t = StoreConfig::default().key_filter_size_bytes)]
+    key_filter_size_bytes: u64,
     /// Move segments to this archive after two minutes of shard time
     #[arg(long, env = "TAILFOLD_TEST_S3_URL")]
     archive_url: Option<String>,
@@ -69,6 +71,8 @@ impl Arguments {
             block_size_bytes: self.block_size_bytes,
             seal_size_bytes: self.seal_size_bytes,
             merge_fan_in: self.merge_fan_in,
+            key_filter_size_bytes: self.key_filter_size_bytes,
+            scrub_interval: Duration::from_secs(24 * 60 * 60),
             ..StoreConfig::default()
         };
         let file_system = Arc::new(OsFileSystem);

@@ -102,7 +102,7 @@ impl Directory {
         file.directory.get_or_init(|| self.clone());
     }
 
-    /// Runs an operation that creates, renames or removes `path`. Fails after [`Self::close`], so
+    /// Runs an operation that creates, renames, shrinks or removes `path`. Fails after [`Self::close`], so
     /// that a job of a dropped store cannot change the files of a reopened one.
     pub fn change_entry<T>(
         &self,

@@ -88,6 +88,10 @@ impl FileSystem for FaultyFileSystem {
         OsFileSystem.remove_file(path)
     }
 
+    fn shrink_file(&self, path: &Path, size_bytes: u64) -> io::Result<bool> {
+        OsFileSystem.shrink_file(path, size_bytes)
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         OsFileSystem.create_directory(path)
     }

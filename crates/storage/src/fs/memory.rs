@@ -243,6 +243,11 @@ impl FileSystem for MemoryFileSystem {
         disk.change_directory(DirectoryOperation { unlinked: Some(path.into()), linked: None })
     }
 
+    fn shrink_file(&self, path: &Path, size_bytes: u64) -> io::Result<bool> {
+        let disk = self.lock_running()?;
+        Ok(disk.find_inode(path)?.lock().shrink_content(size_bytes as usize))
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         self.lock_running()?.directories.extend(path.ancestors().map(PathBuf::from));
         Ok(())

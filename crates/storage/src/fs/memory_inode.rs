@@ -46,6 +46,17 @@ impl Inode {
         }
     }
 
+    /// Durably drops the last `size_bytes`, unless nothing would remain. Returns whether it did.
+    pub fn shrink_content(&mut self, size_bytes: usize) -> bool {
+        let remaining_bytes = self.content.len().saturating_sub(size_bytes);
+        if remaining_bytes > 0 {
+            Arc::make_mut(&mut self.content).truncate(remaining_bytes);
+            self.unsynced_sectors.clear();
+            self.durable_size_bytes = remaining_bytes;
+        }
+        remaining_bytes > 0
+    }
+
     pub fn complete_sync(&mut self) {
         self.unsynced_sectors.retain(|_, sector| sector.is_abandoned);
         self.durable_size_bytes = self.content.len();

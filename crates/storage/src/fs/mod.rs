@@ -37,6 +37,9 @@ pub trait FileSystem: Send + Sync {
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Open handles remain readable.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Frees the last `size_bytes` of a file that is about to be removed. Returns false, and changes
+    /// nothing, if the file is not larger than that or must be removed whole.
+    fn shrink_file(&self, path: &Path, size_bytes: u64) -> io::Result<bool>;
     /// Durably creates `path` and its missing parents.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the sorted names of the entries.

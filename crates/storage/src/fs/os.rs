@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
     sync::Arc,
 };
@@ -60,6 +60,16 @@ impl FileSystem for OsFileSystem {
         fs::remove_file(path)
     }
 
+    fn shrink_file(&self, path: &Path, size_bytes: u64) -> io::Result<bool> {
+        let metadata = path.symlink_metadata()?;
+        // Another link to the content can belong to a backup.
+        if !metadata.is_file() || metadata.nlink() > 1 || metadata.len() <= size_bytes {
+            return Ok(false);
+        }
+        fs::OpenOptions::new().write(true).open(path)?.set_len(metadata.len() - size_bytes)?;
+        Ok(true)
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
@@ -111,5 +121,25 @@ impl File for fs::File {
 
     fn get_size_bytes(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shrinks_a_file_unless_it_is_small_or_linked() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, symbolic_link, hard_link] =
+            ["file", "symbolic", "hard"].map(|name| directory.path().join(name));
+        fs::write(&path, b"abcde").unwrap();
+        assert!(OsFileSystem.shrink_file(&path, 2).unwrap());
+        assert!(!OsFileSystem.shrink_file(&path, 3).unwrap());
+        std::os::unix::fs::symlink(&path, &symbolic_link).unwrap();
+        assert!(!OsFileSystem.shrink_file(&symbolic_link, 1).unwrap());
+        fs::hard_link(&path, &hard_link).unwrap();
+        assert!(!OsFileSystem.shrink_file(&path, 1).unwrap());
+        assert_eq!(fs::read(&hard_link).unwrap(), b"abc");
     }
 }

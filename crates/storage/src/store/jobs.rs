@@ -4,10 +4,7 @@
 //! outdated one is discarded and its files are deleted. A failed job is retried after a delay,
 //! unless an fsync failed.
 
-use std::{
-    io,
-    sync::{Arc, mpsc},
-};
+use std::sync::{Arc, mpsc};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailfold_protocol::{
@@ -201,25 +198,6 @@ impl GroupStore {
         self.scheduler.spawn_job(Task::WriteManifest, JobClass::Background, move || {
             manifest.write(&directory)?;
             Ok(Box::new(move |store| store.durable_manifest = manifest))
-        });
-        Some(())
-    }
-
-    fn start_file_removal(&mut self) -> Option<()> {
-        let paths =
-            Some(self.directory.take_unreferenced_paths()).filter(|paths| !paths.is_empty())?;
-        let directory = self.directory.clone();
-        self.scheduler.spawn_job(Task::RemoveFiles, JobClass::Background, move || {
-            for path in &paths {
-                let remove = || match directory.storage.file_system.remove_file(path) {
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                    result => result,
-                };
-                if let Err(error) = directory.change_entry("remove", path, remove) {
-                    tracing::warn!(%error, "an unreferenced file stays until the next start");
-                }
-            }
-            Ok(Box::new(|_| ()))
         });
         Some(())
     }

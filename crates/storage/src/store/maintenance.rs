@@ -25,13 +25,17 @@ const MAX_DELETED_OBJECT_COUNT: usize = 64;
 impl GroupStore {
     pub(super) fn start_segment_merge(&mut self) -> Option<()> {
         let flushed_time = self.sealed.front().map_or(self.times, |sealed| sealed.times).shard_time;
-        let config = &self.directory.storage.config;
-        let (range, stage) = policy::select_merge(&self.manifest.segments, config, flushed_time)?;
-        let merge_time = policy::compute_merge_time(
-            &self.manifest.segments[range.clone()],
-            self.scheduler.merge_delay_fraction,
-        );
-        (merge_time <= self.times.shard_time).then_some(())?;
+        let storage = &self.directory.storage;
+        let window_micros = policy::compute_segment_window_micros(storage, &self.times);
+        let merge = policy::select_merge(
+            &self.manifest.segments,
+            &storage.config,
+            flushed_time,
+            window_micros,
+        )?;
+        let start_time = merge.compute_start_time(self.scheduler.merge_delay_fraction);
+        (start_time <= self.times.shard_time).then_some(())?;
+        let policy::Merge { range, stage, .. } = merge;
         let previous = self.manifest.segments[..range.start].last().cloned();
         let (inputs, directory) = (self.manifest.segments[range].to_vec(), self.directory.clone());
         self.scheduler.spawn_job(Task::MergeSegments, JobClass::Maintenance, move || {

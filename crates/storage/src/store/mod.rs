@@ -19,10 +19,11 @@ mod maintenance;
 mod open;
 mod plan;
 mod policy;
+mod removal;
 mod scrub;
 mod transfer;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 pub use plan::ReadPlan;
@@ -64,6 +65,8 @@ pub struct GroupStore {
     /// The shard time from which time-based jobs are considered again.
     next_scheduling_time: Timestamp,
     corruption: Option<String>,
+    /// Unreferenced files, oldest first.
+    removal_queue: VecDeque<PathBuf>,
     scheduler: Scheduler,
     scrubber: Scrubber,
 }

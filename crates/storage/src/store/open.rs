@@ -103,6 +103,7 @@ impl GroupStore {
             manifest,
             corruption: None,
             scheduler: Scheduler::new(executor, seed),
+            removal_queue: Default::default(),
             scrubber: Scrubber::default(),
         };
         store.update_seal_threshold();

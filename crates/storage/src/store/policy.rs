@@ -28,15 +28,20 @@ fn compute_window_micros(shard_time: Timestamp, retention_start: Timestamp) -> i
     shard_time.0.saturating_sub(retention_start.0) / WINDOWS_PER_RETENTION_PERIOD
 }
 
-/// Returns the end of the time window of a segment that is sealed at `times`.
-pub(super) fn compute_window_end(storage: &Storage, times: &Times) -> Timestamp {
+/// Returns the length of the segments' time windows.
+pub(super) fn compute_segment_window_micros(storage: &Storage, times: &Times) -> i64 {
     let mut micros = compute_window_micros(times.shard_time, times.horizon_start);
     if storage.archive.is_some() {
         micros =
             micros.min(storage.config.archive_after.as_micros().try_into().unwrap_or(i64::MAX));
     }
     // A power of two keeps the windows aligned while the retention period varies slightly.
-    let mask = (1 << micros.max(MIN_WINDOW_MICROS).ilog2()) - 1;
+    1 << micros.max(MIN_WINDOW_MICROS).ilog2()
+}
+
+/// Returns the end of the time window of a segment that is sealed at `times`.
+pub(super) fn compute_window_end(storage: &Storage, times: &Times) -> Timestamp {
+    let mask = compute_segment_window_micros(storage, times) - 1;
     Timestamp((times.shard_time.0 | mask).saturating_add(1))
 }
 
@@ -48,13 +53,35 @@ fn compute_final_size(segment: &Segment, config: &StoreConfig) -> u64 {
         .clamp(min_bytes, min_bytes.saturating_mul(MAX_FINAL_SIZE_FACTOR))
 }
 
-/// Returns the oldest group of segments to merge, and the stage of the result. No segment that is
-/// flushed later is sealed before `flushed_time`.
+/// A group of segments that is ready to become one.
+pub(super) struct Merge {
+    pub range: Range<usize>,
+    /// The stage of the result.
+    pub stage: Stage,
+    /// The shard time at which the group became full, or at which its window ended.
+    ready_at: Timestamp,
+    /// The expected time until the next group is ready.
+    period_micros: i64,
+}
+
+impl Merge {
+    /// Returns the shard time at which the merge should start, `fraction` of a period after it became
+    /// ready. Shards with equal load fill their groups together, the windows of all shards end
+    /// together, and merges that start together saturate the disk.
+    pub fn compute_start_time(&self, fraction: f64) -> Timestamp {
+        let delay_micros = self.period_micros.min(MAX_MERGE_DELAY_MICROS) as f64 * fraction;
+        Timestamp(self.ready_at.0.saturating_add(delay_micros as i64))
+    }
+}
+
+/// Returns the oldest group of segments to merge. No segment that is flushed later is sealed before
+/// `flushed_time`.
 pub(super) fn select_merge(
     segments: &[Segment],
     config: &StoreConfig,
     flushed_time: Timestamp,
-) -> Option<(Range<usize>, Stage)> {
+    window_micros: i64,
+) -> Option<Merge> {
     let get_window = |segment: &Segment| match segment.stage {
         Stage::Mergeable { window_end, .. } => Some(window_end),
         _ => None,
@@ -73,32 +100,29 @@ pub(super) fn select_merge(
     for window in split_runs(segments, 0, get_window) {
         let Some(window_end) = get_window(&segments[window.start]) else { continue };
         for run in split_runs(&segments[window.clone()], window.start, get_level) {
-            if let Some((group, size_bytes)) = find_full_prefix(run.clone(), config.merge_fan_in) {
-                return Some(match segments[run.start].stage {
+            if let Some((range, size_bytes)) = find_full_prefix(run.clone(), config.merge_fan_in) {
+                let first = &segments[range.start];
+                let stage = match first.stage {
                     Stage::Mergeable { level, .. }
-                        if size_bytes < compute_final_size(&segments[run.start], config) =>
+                        if size_bytes < compute_final_size(first, config) =>
                     {
-                        (group, Stage::Mergeable { level: level + 1, window_end })
+                        Stage::Mergeable { level: level + 1, window_end }
                     }
-                    _ => (group, Stage::Final),
-                });
+                    _ => Stage::Final,
+                };
+                let ready_at = segments[range.end - 1].extent.sealed_at;
+                let period_micros = ready_at.0 - first.extent.sealed_at.0;
+                return Some(Merge { range, stage, ready_at, period_micros });
             }
         }
         if window_end <= flushed_time {
-            let group =
-                find_full_prefix(window.clone(), usize::MAX).map_or(window, |(group, _)| group);
-            return Some((group, Stage::Final));
+            let range =
+                find_full_prefix(window.clone(), usize::MAX).map_or(window, |(range, _)| range);
+            let (ready_at, period_micros) = (window_end, window_micros);
+            return Some(Merge { range, stage: Stage::Final, ready_at, period_micros });
         }
     }
     None
-}
-
-/// Returns the shard time at which the merge of `group` should start: `fraction` of the time that
-/// the group took to fill, after its last seal. Shards with equal load fill their groups together,
-/// and merges that start together saturate the disk.
-pub(super) fn compute_merge_time(group: &[Segment], fraction: f64) -> Timestamp {
-    let (first, last) = (group[0].extent.sealed_at, group[group.len() - 1].extent.sealed_at);
-    Timestamp(last.0 + ((last.0 - first.0).min(MAX_MERGE_DELAY_MICROS) as f64 * fraction) as i64)
 }
 
 /// Returns the maximal ranges with an equal key, numbered from `start`.

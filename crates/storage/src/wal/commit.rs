@@ -189,8 +189,7 @@ pub(super) fn run_commit_job(shared: &Shared) {
         queue.is_waiting_for_space &= !queue.batches.is_empty();
         queue.is_committing = !queue.batches.is_empty();
         shared.durable_ticket.fetch_add(batches.len() as u64, Ordering::Release);
-        for Batch { writer_index, size_bytes, .. } in &batches {
-            shared.pending_bytes.fetch_sub(*size_bytes, Ordering::Relaxed);
+        for Batch { writer_index, .. } in &batches {
             if wakers.iter().all(|(index, _)| index != writer_index) {
                 wakers.push((*writer_index, queue.wakers[*writer_index].clone()));
             }

@@ -29,7 +29,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64},
     },
     time::Duration,
 };
@@ -167,7 +167,6 @@ struct Shared {
     index: Mutex<Index>,
     schedule: Mutex<Schedule>,
     durable_ticket: AtomicU64,
-    pending_bytes: AtomicUsize,
     /// Set when a spare file was consumed, to start maintenance before its next deadline.
     needs_spare: AtomicBool,
     failure: OnceLock<WalError>,
@@ -213,11 +212,6 @@ impl Wal {
     /// WAL is too large or holds a damaged file. Empty otherwise.
     pub fn list_groups_to_checkpoint(&self) -> Vec<(GroupId, LogIndex)> {
         self.0.index.lock().list_groups_to_checkpoint(self.0.config.max_retained_bytes)
-    }
-
-    /// Returns the size of the batches that are submitted and not yet durable. Callers bound it.
-    pub fn get_pending_bytes(&self) -> usize {
-        self.0.pending_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns whether a full disk has forced the WAL onto its reserved files. Callers then refuse

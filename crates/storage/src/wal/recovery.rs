@@ -205,7 +205,6 @@ pub(super) fn recover_wal(
         index: index.into(),
         schedule: Schedule::new(next_file_number).into(),
         durable_ticket: Default::default(),
-        pending_bytes: Default::default(),
         needs_spare: Default::default(),
         failure: Default::default(),
     };

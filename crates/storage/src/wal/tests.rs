@@ -1,5 +1,7 @@
 //! The WAL on an in-memory disk, under crashes, power loss and damage.
 
+use std::sync::atomic::Ordering;
+
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::MonotonicTime;
@@ -113,7 +115,7 @@ fn commits_the_batches_of_all_writers_in_one_frame_and_wakes_each() {
     harness.executor.run_all_jobs();
     assert!(other_executor.take_wakeup());
     assert_eq!(other_writer.poll(harness.now).unwrap(), ticket);
-    assert_eq!(harness.wal.get_pending_bytes(), 0);
+    assert!(harness.wal.0.queue.lock().batches.is_empty());
     let report = inspect_wal(Path::new(DIRECTORY), &disk).unwrap();
     assert_eq!(report.files.last().unwrap().sequences, Some((1, 1)));
 }
@@ -246,7 +248,7 @@ fn uses_its_reserve_on_a_full_disk_and_resumes_after_a_release_or_new_space() {
     assert!(!harness.append_entries(23..=40));
     disk.set_capacity_bytes(None);
     let last_index = harness.advance_time(1).unwrap().0;
-    assert_eq!(harness.wal.get_pending_bytes(), 0);
+    assert!(harness.wal.0.queue.lock().batches.is_empty());
     assert!(!harness.wal.is_out_of_space());
     let expected: Vec<_> = (8..=last_index).map(|index| create_entry(index, 1, 1000)).collect();
     assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries, expected);

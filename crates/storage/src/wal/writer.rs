@@ -55,7 +55,6 @@ impl WalWriter {
             }
         }
         let size_bytes = records.iter().map(Record::estimate_size_bytes).sum();
-        self.shared.pending_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         let mut queue = self.shared.queue.lock();
         queue.batches.push_back(Batch { records, size_bytes, writer_index: self.writer_index });
         queue.last_ticket += 1;

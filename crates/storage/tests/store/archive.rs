@@ -12,7 +12,9 @@ use tailfold_protocol::{
     machine::{Executor, JobClass},
     records::InputRecord,
 };
-use tailfold_storage::{Query, ReadResult, Storage, StorageError, fs::MemoryFileSystem};
+use tailfold_storage::{
+    Query, ReadResult, Storage, StorageError, StoreConfig, fs::MemoryFileSystem,
+};
 
 use crate::{
     LONG_HORIZON, SHORT_HORIZON,
@@ -127,7 +129,9 @@ fn exercise_object_store(config: ArchiveConfig) {
     let create_replica = |cluster_id: &str| {
         let (config, cluster_id) = (config.clone(), format!("{cluster_id}-{}", std::process::id()));
         Replica::with_storage(move |disk| {
-            Storage::with_archive_config(create_config(), disk, &config, &cluster_id).unwrap()
+            let StoreConfig { removal_step_bytes, .. } = StoreConfig::default();
+            let store_config = StoreConfig { removal_step_bytes, ..create_config() };
+            Storage::with_archive_config(store_config, disk, &config, &cluster_id).unwrap()
         })
     };
     let (mut model, mut replica) = create_history(SHORT_HORIZON, 1000, create_replica("small"));

@@ -6,16 +6,19 @@ mod faults;
 mod model;
 mod replica;
 
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tailfold_protocol::{InputOffset, Timestamp, WorkloadIndex, records::InputRecord};
-use tailfold_storage::{Query, ReadResult, Storage, StorageError, StoreConfig};
+use tailfold_storage::{
+    Query, ReadResult, Storage, StorageError, StoreConfig,
+    fs::{FileSystem, WriteMode},
+};
 
 use crate::{
     check::{check_replica, check_takeover, count_snapshots},
     model::{KEY_LIFETIME, Model, create_checkpoint},
-    replica::{MemoryArchive, Replica, create_config},
+    replica::{DIRECTORY, MemoryArchive, Replica, create_config},
 };
 
 const LONG_HORIZON: Duration = Duration::from_secs(400 * 24 * 60 * 60);
@@ -226,4 +229,57 @@ fn grows_final_segments_with_the_history() {
         segment_counts.push(replica.list_files("segment").len());
     }
     assert!(2 * (segment_counts[8] - segment_counts[7]) < segment_counts[1], "{segment_counts:?}");
+}
+
+#[test]
+fn spreads_the_merges_of_a_window_over_the_next_window() {
+    const WINDOW_MICROS: i64 = 1 << 23;
+    const STEP_COUNT: i64 = 8;
+    let find_merge_step = |seed| {
+        let mut replica = Replica::new(None);
+        // Each job advances the time, which seeds the reopened store.
+        (0..seed).for_each(|_| drop(replica.run_job()));
+        replica.reopen().unwrap();
+        let set_step = |replica: &mut Replica, step| {
+            let time = Timestamp(100 * WINDOW_MICROS + step * WINDOW_MICROS / STEP_COUNT);
+            replica.store.set_times(time, Timestamp(time.0 - 8 * WINDOW_MICROS), Timestamp(0));
+        };
+        set_step(&mut replica, -1);
+        let record = InputRecord { offset: InputOffset(0), timestamp: Timestamp(1), data: b"a" };
+        replica.store.append_input(WorkloadIndex(0), &record);
+        replica.store.seal(create_checkpoint(1));
+        replica.run_until_idle();
+        let flushed_files = replica.list_files("segment");
+        let step = (0..=STEP_COUNT).find(|&step| {
+            set_step(&mut replica, step);
+            replica.run_until_idle();
+            replica.list_files("segment") != flushed_files
+        });
+        step.expect("the merge starts within one window")
+    };
+    let steps: std::collections::BTreeSet<_> = (0..24).map(find_merge_step).collect();
+    assert!(steps.len() >= 6, "{steps:?}");
+}
+
+#[test]
+fn removes_files_in_steps_unless_many_are_queued() {
+    const FILE_SIZE_BYTES: u64 = 1 << 16;
+    let list_freed_bytes = |file_count: u64| {
+        let mut replica = Replica::new(None);
+        for id in 1..=file_count {
+            let path = Path::new(DIRECTORY).join(format!("{id:010}.segment"));
+            let file = replica.disk.create_file(&path, WriteMode::Buffered).unwrap();
+            file.write_all_at(&[1; FILE_SIZE_BYTES as usize], 0).unwrap();
+        }
+        replica.reopen().unwrap();
+        let run_step = |_| {
+            let used_bytes = replica.disk.get_used_bytes();
+            replica.run_job().unwrap().then(|| used_bytes - replica.disk.get_used_bytes())
+        };
+        let freed_bytes: Vec<_> = (0..2000).filter_map(run_step).collect();
+        assert_eq!(replica.list_files("segment"), []);
+        freed_bytes
+    };
+    assert_eq!(list_freed_bytes(2), [create_config().removal_step_bytes.get(); 32]);
+    assert!(list_freed_bytes(100)[0] > 50 * FILE_SIZE_BYTES);
 }
