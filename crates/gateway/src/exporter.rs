@@ -61,6 +61,7 @@ fn register_rare_counters() {
         "tailfold_archive_errors_total",
         "tailfold_corrupt_files_total",
         "tailfold_elections_total",
+        "tailfold_key_filter_reads_total",
         "tailfold_wal_damaged_files_total",
     ] {
         metrics::counter!(name).increment(0);

@@ -24,6 +24,8 @@ const KEYS_PER_BUCKET: usize = 16;
 const BUCKETS_PER_PAGE: usize = 16;
 const PAGES_PER_PARTITION: usize = 16;
 const BUCKETS_PER_PARTITION: usize = BUCKETS_PER_PAGE * PAGES_PER_PARTITION;
+/// Each level leaves the filter quota divided by this number to the levels below it.
+const LEVEL_RESERVE_DIVISOR: u64 = 64;
 
 /// The input that an idempotency key was first used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,7 +186,7 @@ impl KeyRun {
                 }
                 let handle = writer.write_uncompressed_block(&encode_value(&filter))?;
                 let partition = Partition { handle, filter: OnceLock::new() };
-                partition.retain_filter(directory, filter);
+                partition.retain_filter(directory, extent.level, filter);
                 partitions.push(partition);
             }
             assert!(pending.is_none(), "the keys of a run are sorted by hash");
@@ -217,7 +219,10 @@ impl KeyRun {
         let find_page = |filter: &Filter| filter.find_page(bucket % BUCKETS_PER_PARTITION, hash);
         let page = match partition.filter.get() {
             Some((filter, _)) => find_page(filter),
-            None => self.load_filter(partition, find_page)?,
+            None => {
+                metrics::counter!("tailfold_key_filter_reads_total").increment(1);
+                self.load_filter(partition, find_page)?
+            }
         };
         let Some(page) = page else { return Ok(None) };
         let entries = self.read_page(&mut self.open_reader(), &page, 0)?;
@@ -243,7 +248,7 @@ impl KeyRun {
     ) -> Result<T, StorageError> {
         let filter = self.open_reader().read_value(&partition.handle)?;
         let result = inspect(&filter);
-        partition.retain_filter(self.file.get_directory(), filter);
+        partition.retain_filter(self.file.get_directory(), self.extent.level, filter);
         Ok(result)
     }
 
@@ -275,10 +280,16 @@ impl KeyRun {
 }
 
 impl Partition {
-    /// Keeps `filter` in memory if the quota allows it.
-    fn retain_filter(&self, directory: &Directory, mut filter: Filter) {
-        let size_bytes = size_of::<Filter>() + filter.fingerprints.len();
-        if let Some(permit) = directory.storage.key_filter_quota.try_acquire(size_bytes as u64) {
+    /// Keeps `filter` in memory if the quota allows it for a run of `level`.
+    ///
+    /// A run without its filters costs each lookup one read, whatever its size. Larger runs therefore
+    /// leave a part of the quota to smaller ones.
+    fn retain_filter(&self, directory: &Directory, level: u8, mut filter: Filter) {
+        let storage = &directory.storage;
+        let size_bytes = (size_of::<Filter>() + filter.fingerprints.len()) as u64;
+        let reserved_bytes =
+            storage.config.key_filter_size_bytes / LEVEL_RESERVE_DIVISOR * u64::from(level);
+        if let Some(permit) = storage.key_filter_quota.try_acquire(size_bytes, reserved_bytes) {
             filter.fingerprints.shrink_to_fit();
             self.filter.get_or_init(|| (Box::new(filter), permit));
         }
@@ -318,5 +329,68 @@ impl<'a> RunCursor<'a> {
             self.entries.reverse();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tailfold_protocol::GroupId;
+
+    use super::*;
+    use crate::{Storage, StoreConfig, fs::MemoryFileSystem};
+
+    const QUOTA_BYTES: u64 = 256 << 10;
+    const KEYS_PER_RUN: u64 = 1000;
+
+    fn create_key(number: u64) -> (u128, KeyRecord) {
+        let record = KeyRecord {
+            offset: InputOffset(number),
+            timestamp: Timestamp(1),
+            payload_hash: !number,
+        };
+        (xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()), record)
+    }
+
+    fn sum_filter_bytes(runs: &[KeyRun]) -> u64 {
+        let partitions = runs.iter().flat_map(|run| run.get_partitions().unwrap());
+        let filters = partitions.filter_map(|partition| partition.filter.get());
+        filters
+            .map(|(filter, _)| (size_of::<Filter>() + filter.fingerprints.capacity()) as u64)
+            .sum()
+    }
+
+    #[test]
+    fn stays_exact_and_within_the_filter_quota_with_three_times_as_many_keys() {
+        const RUN_COUNT: u64 = 341;
+        let config = StoreConfig { key_filter_size_bytes: QUOTA_BYTES, ..StoreConfig::default() };
+        let storage = Storage::new(config, Arc::new(MemoryFileSystem::new()));
+        storage.file_system.create_directory(Path::new("/shard")).unwrap();
+        let directory = Directory::new(&storage, Path::new("/shard"), GroupId(0), 1);
+        let mut runs = Vec::<KeyRun>::new();
+        for end in (1..=RUN_COUNT).map(|run_count| run_count * KEYS_PER_RUN) {
+            let keys = (end - KEYS_PER_RUN..end).map(create_key).collect();
+            runs.push(KeyRun::write_keys(&directory, &keys, LogIndex(end), LogIndex(end)).unwrap());
+            if end % (4 * KEYS_PER_RUN) == KEYS_PER_RUN {
+                assert!(
+                    sum_filter_bytes(&runs[runs.len() - 1..]) > 0,
+                    "no quota for level 0: end={end}"
+                );
+            }
+            while let Some(group) = runs.last_chunk::<4>()
+                && group[0].extent.level == group[3].extent.level
+            {
+                let merged = KeyRun::merge_runs(group).unwrap();
+                runs.splice(runs.len() - 4.., [merged]);
+            }
+            for number in (0..2 * end).step_by(end as usize / 100 + 1) {
+                let (hash, record) = create_key(number);
+                let found = runs.iter().find_map(|run| run.find_key(hash).unwrap());
+                assert_eq!(found, (number < end).then_some(record));
+            }
+            assert!(sum_filter_bytes(&runs) <= QUOTA_BYTES);
+        }
+        assert!(sum_filter_bytes(&runs) > QUOTA_BYTES * 9 / 10);
     }
 }

@@ -15,8 +15,11 @@ impl Quota {
         Arc::new(Self { available: AtomicU64::new(capacity) })
     }
 
-    pub fn try_acquire(self: &Arc<Self>, amount: u64) -> Option<Permit> {
-        let subtract = |available: u64| available.checked_sub(amount);
+    /// Fails unless `reserved_amount` remains available afterward.
+    pub fn try_acquire(self: &Arc<Self>, amount: u64, reserved_amount: u64) -> Option<Permit> {
+        let subtract = |available: u64| {
+            available.checked_sub(amount).filter(|&remaining| remaining >= reserved_amount)
+        };
         self.available.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract).ok()?;
         Some(Permit { quota: self.clone(), amount })
     }

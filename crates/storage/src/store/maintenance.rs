@@ -145,7 +145,7 @@ impl GroupStore {
         job: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
     ) -> Option<()> {
         let storage = &self.directory.storage;
-        let Some(permit) = storage.archive_job_quota.try_acquire(1) else {
+        let Some(permit) = storage.archive_job_quota.try_acquire(1, 0) else {
             self.scheduler.delay_task(task, storage.config.retry_delay / 4);
             return None;
         };
