@@ -14,8 +14,9 @@ use crate::{
     record::{Bound, Record, RecordId, Stream, Tail, Tails, Visitor},
 };
 
-/// Pages never move, so an append copies only its own record.
-const PAGE_SIZE_BYTES: usize = 256 << 10;
+/// Pages never move, so an append copies only its own record. The size leaves room for the
+/// allocator's header, with which 256 KiB would occupy 320 KiB.
+const PAGE_SIZE_BYTES: usize = 252 << 10;
 const PRELOAD_COUNT: usize = 64;
 const PRELOAD_BYTES: usize = 128;
 const NO_ENTRY: u32 = u32::MAX;

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::{Bytes, BytesMut};
 use raft::{
     GetEntriesContext, RaftState, StorageError,
     eraftpb::{Entry, Snapshot},
@@ -18,6 +19,8 @@ use super::wire::decode_entry;
 
 /// The memory that an entry occupies apart from its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
+const PAGE_SIZE_BYTES: usize = 64 << 10;
+const MAX_PACKED_ENTRY_BYTES: usize = 10 << 10;
 
 #[derive(Default)]
 pub struct LogTail {
@@ -26,6 +29,8 @@ pub struct LogTail {
     /// Each entry with the total size of the log through it, from an arbitrary origin.
     entries: VecDeque<(LogEntry, u64)>,
     base_offset: u64,
+    /// The unused remainder of the page that holds the latest small entries.
+    page: BytesMut,
 }
 
 impl LogTail {
@@ -83,10 +88,24 @@ impl LogTail {
         assert!(valid_range.contains(&first_index), "{first_index} is outside {valid_range:?}");
         self.entries.truncate((first_index.0 - self.base.index.0 - 1) as usize);
         let mut offset = self.get_end_offset(self.entries.len());
-        for entry in entries {
+        for mut entry in entries {
+            entry.data = self.pack_data(entry.data);
             offset += entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
             self.entries.push_back((entry, offset));
         }
+    }
+
+    /// Copies small `data` into a page. As separate allocations, the entries of all groups would
+    /// share the allocator's pages and leave them half empty; see `journal/log-node-memory.md`.
+    fn pack_data(&mut self, data: Bytes) -> Bytes {
+        if data.len() > MAX_PACKED_ENTRY_BYTES {
+            return data;
+        }
+        if self.page.capacity() < data.len() {
+            self.page = BytesMut::with_capacity(PAGE_SIZE_BYTES);
+        }
+        self.page.extend_from_slice(&data);
+        self.page.split().freeze()
     }
 
     /// Drops the oldest entry while the size of the entries from it through `through_index` exceeds
@@ -196,6 +215,20 @@ mod tests {
         log.compact(LogIndex(8), |_| 0);
         assert_eq!(log.get_base(), create_position(2, 8));
         assert_eq!(log.count_bytes_after(LogIndex(0)), 300);
+    }
+
+    #[test]
+    fn returns_the_data_of_packed_and_unpacked_entries() {
+        let sizes = [0, 1, MAX_PACKED_ENTRY_BYTES, MAX_PACKED_ENTRY_BYTES + 1, 3000];
+        let create_entry = |(byte, size_bytes): (u8, usize)| LogEntry {
+            term: Term(2),
+            kind: EntryKind::Command,
+            data: vec![byte; size_bytes].into(),
+        };
+        let entries: Vec<_> = (0..100).zip(sizes.into_iter().cycle()).map(create_entry).collect();
+        let mut log = create_log(&[2; 3]);
+        log.replace_suffix(LogIndex(2), entries.iter().cloned());
+        assert!(log.list_entries_after(LogIndex(1)).eq(&entries));
     }
 
     #[test]
