@@ -73,9 +73,15 @@ impl GroupStore {
     }
 
     pub(super) fn start_trim(&mut self) -> Option<()> {
-        let inputs = policy::select_trim(&self.manifest.segments, &self.times)?.to_vec();
         let storage = &self.directory.storage;
-        let delete_at = self.times.shard_time.saturating_add(storage.config.archive_deletion_delay);
+        let deletion_delay = storage.config.archive_deletion_delay;
+        let delete_at = self.times.shard_time.saturating_add(deletion_delay);
+        // A peer can trim a segment as soon as it expires, and then deletes the shared object. So
+        // a trim is deferred only until half of `deletion_delay` after the previous one.
+        let can_defer = storage.archive.is_none()
+            || (self.manifest.expired_objects.last())
+                .is_some_and(|last| delete_at < last.delete_at.saturating_add(deletion_delay / 2));
+        let inputs = policy::select_trim(&self.manifest.segments, &self.times, can_defer)?.to_vec();
         // Another replica can have archived a segment that this one holds locally.
         let expired_objects: Vec<_> = (inputs.iter())
             .filter(|segment| storage.archive.is_some() && segment.stage != Stage::Base)

@@ -137,11 +137,20 @@ fn split_runs<K: PartialEq>(
     })
 }
 
-/// Returns the segments to replace with a new base segment.
-pub(super) fn select_trim<'a>(segments: &'a [Segment], times: &Times) -> Option<&'a [Segment]> {
+/// Returns the segments to replace with a new base segment. With `can_defer`, a small trim waits.
+pub(super) fn select_trim<'a>(
+    segments: &'a [Segment],
+    times: &Times,
+    can_defer: bool,
+) -> Option<&'a [Segment]> {
+    let window_micros = compute_window_micros(times.shard_time, times.horizon_start);
     // A trim does not wait for merges, which a full disk postpones.
     let is_expired = |segment: &&Segment| match segment.stage {
-        Stage::Mergeable { window_end, .. } => window_end <= times.horizon_start,
+        Stage::Mergeable { window_end, .. } => {
+            // `window_end` can stem from a longer horizon.
+            let max_end = segment.extent.sealed_at.0 + window_micros.max(MIN_WINDOW_MICROS);
+            window_end.0.min(max_end) <= times.horizon_start.0
+        }
         _ => segment.extent.sealed_at < times.horizon_start,
     };
     let prefix =
@@ -151,9 +160,10 @@ pub(super) fn select_trim<'a>(segments: &'a [Segment], times: &Times) -> Option<
     let sum_bytes =
         |segments: &[Segment]| segments.iter().map(|segment| segment.raw_bytes).sum::<u64>();
     let overdue_micros = times.horizon_start.0 - expired.first()?.extent.sealed_at.0;
-    let is_due = sum_bytes(expired) >= sum_bytes(base)
+    let is_due = !can_defer
+        || sum_bytes(expired) >= sum_bytes(base)
         || prefix.len() == MAX_TRIMMED_SEGMENT_COUNT
-        || overdue_micros >= compute_window_micros(times.shard_time, times.horizon_start);
+        || overdue_micros >= window_micros;
     is_due.then_some(prefix)
 }
 

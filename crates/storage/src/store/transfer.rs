@@ -21,6 +21,7 @@ use crate::{
     fs::WriteMode,
     manifest::Manifest,
     memtable::Memtable,
+    segment::{Segment, Stage},
 };
 
 /// Names the sender in errors about what it sent.
@@ -121,9 +122,26 @@ impl CheckpointImport {
         Ok(())
     }
 
-    fn into_manifest(self) -> Manifest {
+    fn into_manifest(mut self, local: &Manifest) -> Manifest {
         assert!(self.missing_files.is_empty(), "the import is complete");
+        self.keep_local_base(local);
         self.manifest
+    }
+
+    /// Replaces archived segments that `local` has trimmed with its base segment. Their objects can
+    /// be deleted already, and the base cannot be rebuilt without them.
+    fn keep_local_base(&mut self, local: &Manifest) -> Option<()> {
+        let base = (local.segments.first())
+            .filter(|first| first.stage == Stage::Base && first.file.get_damage().is_none())?;
+        let get_end = |Segment { extent, .. }: &Segment| {
+            (extent.last_index, extent.sealed_at, extent.history_bytes)
+        };
+        let segments = &mut self.manifest.segments;
+        let last = segments.iter().position(|segment| get_end(segment) == get_end(base))?;
+        segments[..=last].iter().any(Segment::is_archived).then_some(())?;
+        segments.splice(..=last, [base.clone()]);
+        self.manifest.expired_objects.clone_from(&local.expired_objects);
+        Some(())
     }
 }
 
@@ -163,7 +181,7 @@ impl GroupStore {
     /// Replaces all content with a complete import, which is durable once
     /// [`Self::get_durable_index`] reaches the returned checkpoint's index.
     pub fn install_checkpoint(&mut self, import: CheckpointImport) -> Checkpoint {
-        let installed = import.into_manifest();
+        let installed = import.into_manifest(&self.manifest);
         self.sealed.clear();
         self.active = Memtable::new(
             &self.directory.storage.memtable_pools,
@@ -179,9 +197,9 @@ impl GroupStore {
 
     /// Replaces the files up to a complete import's checkpoint and keeps everything later, so the
     /// applied index is unchanged. Returns false if that checkpoint is not flushed here or lies
-    /// within a file; retry with a new export.
+    /// within a file, or if it also references a missing object; retry with another peer.
     pub fn repair_files(&mut self, import: CheckpointImport) -> bool {
-        let mut peer = import.into_manifest();
+        let mut peer = import.into_manifest(&self.manifest);
         let index = peer.get_index();
         let is_split = |first: LogIndex, last: LogIndex| first <= index && index < last;
         if index > self.manifest.get_index()
@@ -198,6 +216,12 @@ impl GroupStore {
         {
             return false;
         }
+        // The files are replaced even then, so that the next trim finds an object that has returned.
+        let has_missing_object = self.manifest.segments.iter().any(|local| {
+            local.file.get_damage().is_some_and(|damage| damage.contains(&local.get_object_name()))
+                && (peer.segments.iter())
+                    .any(|segment| segment.is_archived() && segment.get_hash() == local.get_hash())
+        });
         self.edit_manifest(|manifest| {
             manifest.segments.retain(|segment| segment.extent.last_index > index);
             manifest.key_runs.retain(|run| run.extent.last_index > index);
@@ -209,7 +233,7 @@ impl GroupStore {
             manifest.expired_objects = peer.expired_objects;
         });
         self.scheduler.wake_lane();
-        true
+        !has_missing_object
     }
 }
 

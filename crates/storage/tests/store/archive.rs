@@ -20,6 +20,7 @@ use crate::{
     LONG_HORIZON, SHORT_HORIZON,
     check::{check_replica, check_takeover},
     create_history,
+    faults::run_until_corruption,
     model::{Model, create_checkpoint},
     replica::{MemoryArchive, Replica, create_config},
 };
@@ -118,6 +119,84 @@ fn deletes_trimmed_objects_after_a_delay_and_repairs_a_replica_that_missed_them(
     let (import, _) = lagging.fetch_checkpoint(&replica).unwrap();
     assert!(lagging.store.repair_files(import));
     check_replica(&lagging, &model).unwrap();
+}
+
+#[test]
+fn deletes_no_object_that_a_current_replica_references() {
+    let archive = Arc::<MemoryArchive>::default();
+    let config = StoreConfig { archive_deletion_delay: Duration::from_secs(60), ..create_config() };
+    let mut replicas = [(); 2].map(|()| {
+        let (archive, config) = (archive.clone(), config.clone());
+        Replica::with_storage(move |disk| {
+            Storage::new(config.clone(), disk).with_archive(archive.clone())
+        })
+    });
+    // As with the defaults, an eighth of the horizon is much longer than the deletion delay.
+    let mut model = Model::new(1, 12, Duration::from_secs(2400));
+    for round in 0..400 {
+        model.append_random_entries(4);
+        model.append_seal(Duration::from_secs(10));
+        // The second replica lags by at most one round.
+        for replica in &mut replicas[..1 + round % 2] {
+            replica.follow_log(&model);
+            let from = replica.store.get_first_output_sequence();
+            replica.read(Query::OutputsBySequence { from, limit: 1 }).unwrap();
+            assert_eq!(replica.store.get_corruption(), None);
+        }
+    }
+    for replica in &replicas {
+        assert!(replica.store.get_first_output_sequence().0 > 0);
+        check_replica(replica, &model).unwrap();
+    }
+}
+
+/// Returns a replica that has trimmed and deleted every object, and two at the same index that
+/// could not reach the archive meanwhile.
+fn create_replicas_with_deleted_objects() -> (Model, Replica, [Replica; 2]) {
+    let (mut model, mut trimmed, archive) = create_archived_history(SHORT_HORIZON);
+    let mut untrimmed = [(); 2].map(|()| Replica::new(Some(archive.clone())));
+    for replica in &mut untrimmed {
+        replica.install_from(&trimmed);
+    }
+    for _ in 0..2 {
+        model.append_seal(10 * SHORT_HORIZON);
+        trimmed.follow_log(&model);
+        archive.is_down.store(true, Ordering::Relaxed);
+        untrimmed.iter_mut().for_each(|replica| replica.follow_log(&model));
+        archive.is_down.store(false, Ordering::Relaxed);
+    }
+    assert!(archive.objects.lock().is_empty());
+    (model, trimmed, untrimmed)
+}
+
+#[test]
+fn keeps_its_base_segment_when_it_installs_an_untrimmed_checkpoint() {
+    let (model, mut trimmed, [peer, _]) = create_replicas_with_deleted_objects();
+    trimmed.install_from(&peer);
+    trimmed.run_until_idle();
+    trimmed.reopen().unwrap();
+    check_replica(&trimmed, &model).unwrap();
+}
+
+#[test]
+fn keeps_its_base_segment_when_it_repairs_from_an_untrimmed_peer() {
+    let (model, mut trimmed, [peer, _]) = create_replicas_with_deleted_objects();
+    let (import, _) = trimmed.fetch_checkpoint(&peer).unwrap();
+    assert!(trimmed.store.repair_files(import));
+    trimmed.run_until_idle();
+    trimmed.reopen().unwrap();
+    check_replica(&trimmed, &model).unwrap();
+}
+
+#[test]
+fn reports_a_repair_as_failed_if_the_peer_references_the_missing_object() {
+    let (model, trimmed, [mut replica, peer]) = create_replicas_with_deleted_objects();
+    for (source, is_effective) in [(&peer, false), (&trimmed, true)] {
+        assert!(run_until_corruption(&mut replica).contains("is missing"));
+        let (import, _) = replica.fetch_checkpoint(source).unwrap();
+        assert_eq!(replica.store.repair_files(import), is_effective);
+    }
+    check_replica(&replica, &model).unwrap();
 }
 
 fn create_archive_config(url: String, endpoint: Option<String>) -> ArchiveConfig {

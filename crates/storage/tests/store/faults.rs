@@ -14,7 +14,7 @@ use crate::{
     replica::{DIRECTORY, Replica},
 };
 
-fn run_until_corruption(replica: &mut Replica) -> String {
+pub fn run_until_corruption(replica: &mut Replica) -> String {
     let corruption =
         (0..2000).find_map(|_| replica.run_job().ok().and_then(|_| replica.store.get_corruption()));
     corruption.expect("the scrub detects the damage")

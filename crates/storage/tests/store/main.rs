@@ -147,6 +147,18 @@ fn trims_everything_except_what_replays_need() {
 }
 
 #[test]
+fn trims_unmerged_segments_after_the_horizon_is_shortened() {
+    let (mut model, mut replica) = create_history(LONG_HORIZON, 100, Replica::new(None));
+    model.horizon = SHORT_HORIZON;
+    model.append_random_entries(500);
+    model.append_seal(Duration::ZERO);
+    model.append_seal(2 * SHORT_HORIZON);
+    replica.follow_log(&model);
+    assert_eq!(replica.store.get_first_output_sequence().0, model.sequences.len() as u64);
+    check_replica(&replica, &model).unwrap();
+}
+
+#[test]
 fn keeps_keys_that_replay_from_the_checkpoint_needs() {
     let (model, mut replica) = create_history(LONG_HORIZON, 300, Replica::new(None));
     let later = model.time.saturating_add(10 * KEY_LIFETIME);
