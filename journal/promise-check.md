@@ -5,10 +5,12 @@ gateway code, apart from one line of the gateway's readiness probe. It uses only
 and its HTTP client shares no types with the gateway.
 
 A second model, which had written none of the code or the tests, extended it with upgrades and the
-horizon, reviewed the replaced tests and ran the final check. It made six small changes to the product,
-which nobody else has reviewed: two for the stopped shard time below, two for stalls and one for the
-horizon in [simulation.md](simulation.md), and one to the selection of local ports. Its corrections of
-two false alarms of the simulation are also unreviewed.
+horizon, reviewed the replaced tests and repeated the check. It made six small changes to the product:
+two for the stopped shard time below, two for stalls and one for the
+horizon in [simulation.md](simulation.md), and one to the selection of local ports.
+
+A third model, which wrote no product code, reviewed those changes, added the targeted simulation seeds
+and ran the final check.
 
 ## What is promised, and what was recorded
 
@@ -72,6 +74,8 @@ so each was traced to another test.
 | Backpressure fails when the only agent is overloaded | The limit counted only 2,048 inputs of each workload and ignored proposed inputs. `bench --rate 400000 --agents 1 --guest json-ledger --workloads 10000 --duration 20s` (dev profile, load average 110) ended with 3.8 million saved and unprocessed inputs, against a limit of 32,768 for each of 24 shards, and had 56 elections. | Fixed; its author measured a backlog of 186,000 and no election. Every output had been correct. |
 | **Promise 4:** with one log node down and another's clock behind, shard time stood almost still | The leader took the earlier of its two clocks. Inputs sent after T were stamped before T, so the state at T included them, and a guest saw them all in one instant. The first check called this safe: its bound on timestamps was 30 s and its fault lasted 3 s. | Fixed; see below. The bound is now 5 s and the fault lasts 8 s. |
 | The recorder ignored a state query that failed with a permanent error | It dropped every failed read, including a replay that disagreed with the stored history | Such an error is now a violation |
+| **The WAL was unbounded under overload.** With each log node on one core, it grew by 90 MB/s to 12 GB, against a limit of 1 GiB. On 8 GB disks the run ended with `disk_full` after 75 s. | A follower that waited for a peer's checkpoint reached no seal entry, and pinned the oldest file. Earlier overload runs lasted 22 s. | Fixed: it moves its entries to the WAL's end |
+| `inspect`, `node force-confirm` and `node force-sole-voter` had no test as commands, and the segment's block and record decoders had no property test | | Added; they found no fault |
 | Five of the seven groups of property tests used a random seed | | All are seeded |
 
 No run lost, repeated, reordered or altered an input or an output.
@@ -110,6 +114,30 @@ requirement that the corruption is reported. Each fails when its bug is planted 
 ([planted-bugs.md](planted-bugs.md)). The second now flips up to four bits in each file instead of one;
 single flips, also in a header, remain covered by `never_recovers_wrong_data_after_a_flipped_bit` and by
 the simulation.
+
+## Third review
+
+**Both corrected checks of the simulation are as strict as before.** One added a wait and a probe before
+the read-back; the other waits for a stable map before it stops a minority. Neither removes an assertion
+or changes a limit. A scratch build ran seeds 0 to 999 with a planted bug, under the previous and the
+corrected checks. The extra steps change the later random draws, so the counts differ by chance.
+
+| Planted bug | Previous checks | Corrected checks |
+|---|---|---|
+| Every 29th output is stored altered, which the read-back must find | 759 failed | 774 failed |
+| No mark is trusted, which stalls beside the stopped minority | 485 failed | 462 failed |
+
+The second correction did remove the accidental case of a node that stops during a placement change. The
+targeted seeds' early outage now covers that on purpose.
+
+| Product change | Verdict |
+|---|---|
+| 8a4d15f, extrapolated clocks | Correct for a full set of voters: the result lies between two known clocks. It counted only voters, so it was wrong during a rejoin; a targeted seed showed that, and it is fixed. |
+| 764acdc, a new shard waits for clocks that agree | Correct. It only withholds proposals. |
+| 764acdc, a repeated comparison asks all known voters | Correct. More required answers can only raise the floor and the term. |
+| f4f92e5, the status waits for a durable membership | Correct, but it changes only the report. The rejoin still counts as a failure until that write. |
+| 1ac2e9a, a new horizon applies at once | Correct. It is deterministic, and the horizon still never moves backward. |
+| 91dd884, local ports | Correct. It affects no server. |
 
 ## Runs of the first check
 

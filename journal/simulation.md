@@ -15,13 +15,13 @@ reach. Process tests take seconds for one schedule and cannot lose power.
   reach a deep state.
 - **A last phase with a minority stopped for good.** Healing alone hides a takeover that depends on the archive or on a
   particular replica.
-- **Cost.** A seed takes about 90 ms of CPU in the dev profile and 60 ms in release, against a goal of 50 ms. The profile is flat (memmove 6%,
+- **Cost.** An untargeted seed takes about 90 ms of CPU in the dev profile and 60 ms in release, against a goal of 50 ms. The profile is flat (memmove 6%,
   the allocator 13%), so it was left alone.
 
 ## Faults found in the product
 
-Two seeds have shown a wrong result. Two other safety faults came from the model; see
-[model-checks.md](model-checks.md). The simulation's other findings were stalls:
+Two safety faults came from the model; see [model-checks.md](model-checks.md). The untargeted seeds found these, which
+are stalls unless marked:
 
 | Rate when found | Fault | Fix |
 |---|---|---|
@@ -42,16 +42,34 @@ Two seeds have shown a wrong result. Two other safety faults came from the model
 | 1 in 45,000 | **Not a stall.** A new shard with two of five replicas down and one clock a year behind stamped that year. When the others returned, its time jumped a year, which expired its idempotency keys and trimmed its inputs. | A group without a committed time waits for clocks that agree |
 | 1 in 45,000 | A candidate learned each generation from a peer before the comparison reached it, and fenced every attempt | A repeated comparison asks all known voters at once |
 | 1 in 200,000 | **Not a stall.** A time query in the entry that set the horizon was checked against the previous horizon, and answered | The new horizon applies at once |
+| 2 in 200,000 | A replica proposed a generation to one follower only, and returned with an old image that matched its mark. It was fenced only in the next election, and then waited for the dead leader. | Followers announce their generations; see [restart-rule.md](restart-rule.md) |
+| 1 in 200,000 | Only a replica below its floor knew that its promotion was committed | Followers announce their committed positions |
 
-## Stalls that are not fixed
+## Targeted seeds
 
-Both were found after the code was frozen, and each fix would change the restart rule or elections without a review or
-a model check. Neither seed showed a lost input or a wrong answer. The seeds reproduce on commit 6964877.
+Three stalls in 200,000 seeds meant that random times rarely reach a half-finished comparison or promotion. A third model,
+which wrote none of the product, therefore made half of the seeds targeted; `docs/testing.md` describes them. The others
+kept their meaning.
 
-| Seeds | Fault | Possible fix |
+| Step | Result |
+|---|---|
+| Bursts, triggers on protocol events and three rounds | No product fault in about 6,000 targeted seeds. The guess that density was missing was wrong. |
+| Links that stay blocked, repeated faults, a return to the previous host, an early outage, and a minority that loses only some paths | The faults below, at about 1 in 2,000 targeted seeds |
+| Control: remove the announcements that fixed the three stalls | 1 of 3,000 targeted seeds fails, and none of 3,000 others |
+
+| Seeds | Fault | Fix |
 |---|---|---|
-| 3077569, 3191792 | A replica proposes a generation to only one follower, and then returns with an old image that matches its mark. Followers exchange no Raft messages, so it is fenced only in the next election, and its new comparison waits for the dead leader. | Exchange the recorded generations when a link opens |
-| 3087500 | A promotion commits, one of the two earlier voters loses power before it records that, and the other's disk is then emptied. The first asks only the emptied node for a vote. The new voter knows of the commit but is below its floor, so it never campaigns. | Let a comparison carry the committed position |
+| 10100463 and 10102727 on af938b6 | A leader that reached no agent handed over, again and again, to a follower that reached only the leader | A backoff after a failed transfer |
+| 10103435 on af938b6 | Each handover took up to 6 s, so two useless ones passed 15 s | A presumed lease no longer delays the timer, and a turn is 4 s |
+| 50003181, in the lead's sweep | A peer with an old image refused a repeated comparison forever | A repeated comparison proposes no generation |
+| 10213823 on 26dd2c2, 10307151 on ae1224a | **Not a stall.** Two rejoins left five nodes with three voters. Two of those had clocks an hour ahead, and the shard time jumped for good. | The clocks of the placement's other nodes count too |
+| 52009378 on ae1224a | Every node lost power just after a deployment, before storing the new map. While the metadata group waited for a dead peer, a shard that had the application refused its appends. | A leader installs an application only after its node has stored the map |
+
+**No seed found the worst fault; reading did.** An image that matches its former host's mark is confirmed until a peer
+fences it. If the leader's heartbeat came first, it committed the image's replaced entries, because the leader remembered
+the index that the replica had matched on the other host. Five versions of the scripted scenario passed, since the fence
+usually wins that race, before `an_image_that_matches_an_earlier_mark_commits_none_of_its_replaced_entries` failed. The
+`ReplicaAgreement` check now also compares the committed positions in votes and announcements.
 
 ## Limits that the simulation showed
 
@@ -79,6 +97,14 @@ Each of these first looked like a product fault.
 - A delayed append with an unknown outcome was saved while the history was read back, so a subscriber had an output past
   the end of the reference. The check now first waits for delayed packets and for one more probe of each workload. It
   loses no assertion.
+- A subscription from the earliest output starts at the horizon without an error. The probe waited for an output before
+  that start (seed 10002699). It is now repeated, as after a refused cursor, within the same 15 s.
+- The schedule took a rejoin for finished too early, and then emptied a second disk: when the leader dropped the learner
+  (10111318), and when the promotion was committed but only the leader had synced that (10300611). `tailfold status`
+  reports the replica as unconfirmed in both cases, and the schedule now waits as long. The group does stall for good
+  in the second case, which `docs/guarantees.md` states.
+
+[promise-check.md](promise-check.md#third-review) has the review of the stopped minority and the delayed append.
 
 ## Seeds
 
@@ -92,5 +118,5 @@ Each of these first looked like a product fault.
 | 2,200,000 to 2,239,999 | With early dispatch | No violation |
 | 2,300,000 to 2,344,999 | With early dispatch of keyed inputs | The jump of a year (2312209), the comparison livelock (2340533) and the delayed append (2300553) |
 | 2,400,000 to 2,459,999 | With those three corrected | No violation |
-| 3,000,000 to 3,199,999 | Commit 6964877 | The 3 unfixed stalls, the late horizon (3162020) and the wrong minority (3075268) |
-| 4,000,000 to 4,099,999 | Commit 1ac2e9a, the final servers; 5 minutes on 32 cores | No violation |
+| 3,000,000 to 3,199,999 | Commit 6964877 | The 3 stalls that announcements fixed (3077569, 3191792, 3087500), the late horizon (3162020) and the wrong minority (3075268) |
+| 4,000,000 to 4,099,999 | Commit 1ac2e9a; 5 minutes on 32 cores | No violation |

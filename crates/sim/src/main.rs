@@ -17,6 +17,9 @@ use std::{
 use clap::Parser;
 use tailfold_sim::{Check, RunSummary, Violation, run_seed};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Tailfold's production state machines under simulated faults and checks its promises.
 #[derive(Parser)]
 struct Arguments {
