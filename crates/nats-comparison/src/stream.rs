@@ -3,10 +3,13 @@
 //! Each merchant has a subject and at most one publish in flight, which is conditional on the
 //! subject's last sequence. Outputs that become due meanwhile form its next message.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, error::Error as _, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, ensure};
-use async_nats::jetstream::{self, consumer::pull::OrderedConfig, message::PublishMessage};
+use async_nats::jetstream::{
+    self, ErrorCode, consumer::pull::OrderedConfig, context::PublishError, message::PublishMessage,
+    publish::PublishAck,
+};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tailfold_bench::{
     clock::RunClock,
@@ -24,6 +27,7 @@ use tailfold_protocol::{
 
 /// Below the server's default limit of 1 MiB.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
+const MAX_RETRY_COUNT: usize = 1000;
 
 struct Merchant {
     workload: Arc<WorkloadSpec>,
@@ -64,6 +68,34 @@ impl Merchant {
         );
         self.next_input_offset += 1;
     }
+}
+
+/// Sends `message`, and returns a future of its acknowledgement.
+///
+/// The server can refuse a publish that closely follows the acknowledgement of the subject's last
+/// one. The retry has the same condition, so it cannot hide a wrong sequence.
+async fn start_publish(
+    context: &jetstream::Context,
+    subject: String,
+    message: PublishMessage,
+) -> Result<impl Future<Output = Result<PublishAck, PublishError>>, PublishError> {
+    let is_transient = |error: &PublishError| {
+        let cause = error.source().and_then(|cause| cause.downcast_ref::<jetstream::Error>());
+        cause.is_some_and(|cause| {
+            cause.error_code() == ErrorCode::STREAM_WRONG_LAST_SEQUENCE_CONSTANT
+        })
+    };
+    let acknowledgement = context.send_publish(subject.clone(), message.clone()).await?;
+    Ok(async move {
+        let mut result = acknowledgement.await;
+        for _ in 0..MAX_RETRY_COUNT {
+            if !result.as_ref().is_err_and(is_transient) {
+                break;
+            }
+            result = context.send_publish(subject.clone(), message.clone()).await?.await;
+        }
+        result
+    })
 }
 
 #[derive(Default)]
@@ -126,9 +158,9 @@ impl StreamPublisher {
                 let message = PublishMessage::build()
                     .payload(payload.into())
                     .expected_last_subject_sequence(merchant.last_sequence);
-                let acknowledgement =
-                    self.context.send_publish(format!("{}.{index}", self.name), message).await?;
-                in_flight.push(async move { (index, scheduled_us, acknowledgement.await) });
+                let publish =
+                    start_publish(&self.context, format!("{}.{index}", self.name), message).await?;
+                in_flight.push(async move { (index, scheduled_us, publish.await) });
             }
 
             let next_time_us = schedule.get_next_time_us();
