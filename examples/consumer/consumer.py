@@ -7,6 +7,7 @@ database has both or neither, so the next run resumes where the totals end.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import sqlite3
@@ -69,4 +70,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    with contextlib.suppress(KeyboardInterrupt):
+        main()

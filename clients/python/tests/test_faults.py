@@ -1,6 +1,9 @@
 """The client behind a proxy that breaks connections."""
 
 import contextlib
+import http.server
+import itertools
+import json
 import select
 import socket
 import socketserver
@@ -104,3 +107,36 @@ def test_a_subscription_survives_broken_connections(
             break
     assert not proxy.response_limits
     assert all(received == list(range(2000)) for received in offsets.values())
+
+
+@contextlib.contextmanager
+def serve_failing_stream(message: str) -> Iterator[str]:
+    """Yields the URL of a gateway whose streams have a cursor, a heartbeat and then an error."""
+    error = {"error": {"code": "unavailable", "message": message}}
+    body = "".join(json.dumps(line) + "\n" for line in [{"cursor": "c"}, {"cursor": "c"}, error])
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response_only(200)
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_a_subscription_fails_while_its_outputs_stay_unreadable() -> None:
+    with serve_failing_stream("unavailable: the archive is unavailable") as url:
+        batches = Client(url, "token", timeout_s=0.1).subscribe("app", follow=False)
+        with pytest.raises(TailfoldError, match="archive"):
+            list(itertools.islice(batches, 100))
+
+
+def test_an_idle_subscription_survives_any_number_of_gateway_restarts() -> None:
+    with serve_failing_stream("unavailable: the gateway is stopping") as url:
+        batches = Client(url, "token", timeout_s=1).subscribe("app")
+        assert len(list(itertools.islice(batches, 100))) == 100

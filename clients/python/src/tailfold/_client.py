@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
+from time import monotonic
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
@@ -23,6 +24,15 @@ from ._types import (
     parse_input,
     parse_output,
 )
+
+# A gateway ends a stream after it has failed to read its outputs for 30 s.
+_MAX_FAILING_STREAM_DURATION_S = 60.0
+
+
+def _is_read_failure(error: TailfoldError, stream_duration_s: float) -> bool:
+    """Returns whether a stream that ended with `error` may have been unreadable from its start."""
+    is_interruption = error.code == "connection_failed" or "gateway is stopping" in str(error)
+    return not is_interruption and stream_duration_s < _MAX_FAILING_STREAM_DURATION_S
 
 
 def _build_path(app: str, key: str | None = None, resource: str = "", **query: object) -> str:
@@ -124,6 +134,7 @@ class Client:
             path = _build_path(
                 app, None, "/outputs", follow=str(follow).lower(), key_prefix=key_prefix, **query
             )
+            start_time, has_cursor, has_outputs = monotonic(), False, False
             try:
                 # Outputs are held until their cursor arrives, since a reconnection repeats them.
                 outputs: list[Output] = []
@@ -132,14 +143,18 @@ class Client:
                         if "cursor" not in line:
                             outputs.append(parse_output(line["key"], line))
                             continue
-                        cursor, backoff = str(line["cursor"]), None
+                        cursor, has_cursor = str(line["cursor"]), True
+                        has_outputs |= bool(outputs)
                         yield OutputBatch(outputs, cursor)
                         outputs = []
                 if not follow:
                     return
                 raise TailfoldError("connection_failed", "the gateway ended the subscription")
             except TailfoldError as error:
-                backoff = backoff or Backoff(self._timeout_s)
+                # Cursor lines also arrive while the gateway cannot read the outputs.
+                is_read_failure = _is_read_failure(error, monotonic() - start_time)
+                if backoff is None or has_outputs or (has_cursor and not is_read_failure):
+                    backoff = Backoff(self._timeout_s)
                 if not backoff.wait_for_retry(error):
                     raise
 
