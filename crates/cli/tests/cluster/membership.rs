@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, fs, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+use tailfold_bench::cluster::DiskFault;
 use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::Signal;
 use tailfold_protocol::{NodeId, Role};
@@ -72,6 +73,37 @@ async fn replaces_a_dead_log_node_with_a_spare() -> Result<()> {
         administer(scenario, &format!("node remove {dead_node}")).await?;
         // Progress after a second failure needs the new node's vote.
         scenario.cluster.kill_nodes(&[scenario.find_leader().await?])
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_log_nodes_take_replicas_from_full_disks() -> Result<()> {
+    run_scenario("", async |scenario| {
+        let full_nodes = scenario.cluster.list_nodes(Role::Log);
+        let set_available_bytes = |available_bytes| {
+            let fault = DiskFault { available_bytes, ..Default::default() };
+            full_nodes.iter().try_for_each(|node| scenario.cluster.set_disk_fault(*node, fault))
+        };
+        let has_moved_replicas = async || {
+            let status = scenario.recorder.client.fetch_cluster_status().await;
+            full_nodes.iter().all(|node| {
+                status.log_nodes[node].as_ref().is_ok_and(|node_status| {
+                    let replicas = node_status.lanes.iter().flat_map(|lane| &lane.replicas);
+                    replicas.count() < status.shards.len()
+                })
+            })
+        };
+        let add_nodes = async || {
+            // Below `min_available_bytes`. The remainder lets the groups commit their changes.
+            set_available_bytes(Some(128 << 20))?;
+            for _ in &full_nodes {
+                scenario.cluster.add_node(Role::Log)?;
+            }
+            wait_until("each full node has deleted a shard", has_moved_replicas).await?;
+            set_available_bytes(None)
+        };
+        scenario.run_outage(add_nodes).await
     })
     .await
 }

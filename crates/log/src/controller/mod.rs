@@ -61,10 +61,10 @@ impl Controller {
             let is_dead = now.duration_since(*last_contact) >= lane.get_config().dead_node_timeout;
             let condition = match health {
                 _ if is_dead || info.is_draining => NodeCondition::Leaving,
-                Some(health) if !health.is_disk_full && !health.is_stopping => {
-                    NodeCondition::Healthy
-                }
-                _ => NodeCondition::Impaired,
+                None => NodeCondition::Impaired,
+                Some(health) if health.is_stopping => NodeCondition::Impaired,
+                Some(health) if health.is_disk_full => NodeCondition::DiskFull,
+                Some(_) => NodeCondition::Healthy,
             };
             (node, condition)
         });

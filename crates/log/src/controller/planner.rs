@@ -28,8 +28,10 @@ const MIN_GAIN_FACTOR: f64 = 1.25;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeCondition {
     Healthy,
-    /// Silent, stopping or out of space: it keeps its replicas and receives no more.
+    /// Silent or stopping: it keeps its replicas and receives no more.
     Impaired,
+    /// It receives no replicas. While such a node exists, balancing only moves replicas off one.
+    DiskFull,
     /// Draining or dead.
     Leaving,
 }
@@ -41,6 +43,12 @@ pub struct Observation<'a> {
     pub sustained_loads: &'a BTreeMap<GroupId, u64>,
     /// The groups that have a leader.
     pub reports: BTreeMap<GroupId, &'a GroupReport>,
+}
+
+impl Observation<'_> {
+    fn has_condition(&self, condition: NodeCondition) -> bool {
+        self.conditions.values().any(|other| *other == condition)
+    }
 }
 
 struct Group<'a> {
@@ -66,11 +74,13 @@ pub fn plan_placement(observation: &Observation<'_>) -> Option<(GroupId, GroupPl
     let planner = Planner::new(observation);
     let moving_count = planner.groups.iter().filter(|group| group.is_moving).count();
     let is_stable = observation.reports.len() > observation.map.shards.len()
-        && !observation.conditions.values().any(|condition| *condition == NodeCondition::Impaired);
+        && !observation.has_condition(NodeCondition::Impaired);
     let can_balance = is_stable && moving_count < MAX_BALANCING_MOVES;
+    let can_move_leaders =
+        is_stable && moving_count == 0 && !observation.has_condition(NodeCondition::DiskFull);
     let (group, replicas) = (planner.plan_repair(moving_count))
         .or_else(|| can_balance.then(|| planner.plan_replica_move())?)
-        .or_else(|| (is_stable && moving_count == 0).then(|| planner.plan_leader_move())?)?;
+        .or_else(|| can_move_leaders.then(|| planner.plan_leader_move())?)?;
     Some((group, GroupPlacement { replicas }))
 }
 
@@ -185,16 +195,22 @@ impl<'a> Planner<'a> {
         (source, target): (NodeId, NodeId),
         weight: f64,
     ) -> Option<f64> {
-        let mean = loads.values().sum::<f64>() / self.healthy_nodes.len() as f64;
+        let node_count = loads.keys().filter(|node| !self.is_leaving(**node)).count();
+        let mean = loads.values().sum::<f64>() / node_count as f64;
         let difference = loads[&source] - loads[&target];
         let threshold = (MIN_GAIN_FACTOR * weight).max(tolerance * mean);
         (difference > threshold).then_some(weight * (difference - weight))
     }
 
     fn plan_replica_move(&self) -> Option<Move> {
+        let has_full_disk = self.observation.has_condition(NodeCondition::DiskFull);
         let stable_groups = self.groups.iter().filter(|group| !group.is_moving);
         let moves = stable_groups.flat_map(|group| {
             group.replicas.iter().enumerate().filter_map(move |(index, &source)| {
+                let condition = self.observation.conditions.get(&source);
+                if has_full_disk && condition != Some(&NodeCondition::DiskFull) {
+                    return None;
+                }
                 let target = self.select_target(group.replicas, Some(source))?;
                 let count_peers = |node| self.count_zone_peers(group.replicas, node, source);
                 let gain = match count_peers(target).cmp(&count_peers(source)) {

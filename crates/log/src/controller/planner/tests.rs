@@ -137,6 +137,18 @@ fn gives_new_nodes_their_share_at_a_bounded_rate() {
 }
 
 #[test]
+fn moves_only_the_replicas_of_a_full_node_while_one_exists() {
+    let mut cluster = Cluster::new(3);
+    cluster.set_condition(0, NodeCondition::DiskFull);
+    assert_eq!(cluster.start_moves(), 0);
+    (3..6).for_each(|index| cluster.add_node(index));
+    cluster.plan_until_stable();
+    cluster.assert_shape(3, 3);
+    assert!(cluster.count_replicas(0).abs_diff(12) <= 1);
+    assert_eq!([1, 2].map(|index| cluster.count_replicas(index)), [24, 24]);
+}
+
+#[test]
 fn replaces_a_dead_node_but_not_a_silent_one() {
     let mut cluster = Cluster::new(6);
     cluster.set_condition(0, NodeCondition::Impaired);
