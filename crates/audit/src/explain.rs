@@ -1,6 +1,5 @@
 //! Explains a period input by input.
 
-use serde_json::Value;
 use tailfold_client::Client;
 use tailfold_protocol::records::{InputRecord, OutputRecord};
 use tailfold_runtime::QueryError;
@@ -10,7 +9,7 @@ use crate::{
     history::History,
     replay::{Replay, visit_inputs},
     source::WorkloadSource,
-    state_diff::list_changes,
+    state_diff::{Value, list_changes, parse_state},
 };
 
 /// An explanation ends early once its records and query results reach this size.
@@ -35,7 +34,7 @@ impl Explainer {
         match self.replay.workload.run_query(b"") {
             Ok(json) => {
                 self.examined_bytes += json.len();
-                Ok(serde_json::from_slice(&json).ok())
+                Ok(parse_state(&json).ok())
             }
             Err(QueryError::Runtime(error)) => Err(error.into()),
             Err(QueryError::NotExported | QueryError::Failed { .. }) => Ok(None),

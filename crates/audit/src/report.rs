@@ -2,7 +2,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Serialize, Serializer, ser::SerializeMap};
-use serde_json::{Value, value::RawValue};
+use serde_json::value::RawValue;
 use tailfold_protocol::{
     DeploymentId, Digest, InputOffset, OutputOffset, Timestamp, deployment::GuestLimits,
     records::OutputBody,
@@ -146,15 +146,16 @@ pub struct MigrationReport {
     pub failure: Option<String>,
 }
 
-/// One changed value. An absent side means that the value was added or removed.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+/// One changed value. An absent side means that the value was added or removed. Numbers have the
+/// digits that the guest emitted.
+#[derive(Clone, Debug, Serialize)]
 pub struct StateChange {
     /// A JSON Pointer, such as `/balances/merchant`.
     pub path: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub before: Option<Value>,
+    pub before: Option<Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub after: Option<Value>,
+    pub after: Option<Box<RawValue>>,
 }
 
 /// The result of replaying one period of one workload.

@@ -1,8 +1,59 @@
 //! The differences between two JSON values.
 
-use serde_json::Value;
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::StateChange;
+
+/// Bounds the recursion over a guest's JSON.
+const MAX_DEPTH: usize = 128;
+
+/// Unlike `serde_json::Value`, it does not round a decimal or a 128-bit integer to a double.
+#[derive(PartialEq, Serialize)]
+#[serde(untagged)]
+pub enum Value {
+    Object(BTreeMap<String, Value>),
+    Array(Vec<Value>),
+    Scalar(Scalar),
+}
+
+/// A number, string, boolean or null, compared by its text.
+#[derive(Serialize)]
+pub struct Scalar(Box<RawValue>);
+
+impl PartialEq for Scalar {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.get() == other.0.get()
+    }
+}
+
+pub fn parse_state(json: &[u8]) -> serde_json::Result<Value> {
+    parse_value(serde_json::from_slice(json)?, 0)
+}
+
+fn parse_value(json: &RawValue, depth: usize) -> serde_json::Result<Value> {
+    if depth > MAX_DEPTH {
+        return Err(serde::de::Error::custom(format!("the nesting depth exceeds {MAX_DEPTH}")));
+    }
+    let text = json.get();
+    if text.starts_with('{') {
+        let fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(text)?.into_iter();
+        let fields = fields.map(|(name, field)| Ok((name, parse_value(field, depth + 1)?)));
+        fields.collect::<Result<_, _>>().map(Value::Object)
+    } else if text.starts_with('[') {
+        let elements = serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter();
+        let elements = elements.map(|element| parse_value(element, depth + 1));
+        elements.collect::<Result<_, _>>().map(Value::Array)
+    } else {
+        Ok(Value::Scalar(Scalar(json.to_owned())))
+    }
+}
+
+fn encode_value(value: &Value) -> Box<RawValue> {
+    to_raw_value(value).expect("objects have string keys only")
+}
 
 pub fn list_changes(before: &Value, after: &Value) -> Vec<StateChange> {
     let mut changes = Vec::new();
@@ -46,8 +97,8 @@ fn append_changes(
         }
         _ => changes.push(StateChange {
             path: path.into(),
-            before: before.cloned(),
-            after: after.cloned(),
+            before: before.map(encode_value),
+            after: after.map(encode_value),
         }),
     }
 }
@@ -68,6 +119,14 @@ mod tests {
             {"path": "/old", "before": null},
             {"path": "/new", "after": true},
         ]);
+        let [before, after] =
+            [before, after].map(|state| parse_state(format!("{state:#}").as_bytes()).unwrap());
         assert_eq!(json!(list_changes(&before, &after)), expected);
+    }
+
+    #[test]
+    fn refuses_deep_nesting() {
+        let json = "[".repeat(100_000) + &"]".repeat(100_000);
+        assert!(parse_state(json.as_bytes()).is_err());
     }
 }

@@ -1,6 +1,6 @@
 //! `tailfold explain`: shows each input of a period, its outputs and its effect on the state.
 
-use serde_json::Value;
+use serde_json::value::RawValue;
 use tailfold_audit::{Auditor, ExplainedInput, Explanation, Output};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
@@ -78,8 +78,9 @@ fn format_input(input: &ExplainedInput) -> String {
             Output::Rejected { reason } => add_line("rejected", reason),
         }
     }
-    let format_value =
-        |value: &Option<Value>| value.as_ref().map_or("(absent)".into(), Value::to_string);
+    let format_value = |value: &Option<Box<RawValue>>| {
+        value.as_ref().map_or("(absent)".into(), ToString::to_string)
+    };
     match input.changes.as_deref() {
         None => add_line("change", "unknown: the module has no working `query`"),
         Some([]) => add_line("change", "none"),

@@ -177,3 +177,33 @@ async fn shortening_the_horizon_needs_confirmation() {
         json!({"count": 2})
     );
 }
+
+#[tokio::test]
+async fn explains_changes_of_numbers_that_a_double_cannot_hold() {
+    // The state is the last input.
+    let module = r#"(module
+      (import "tailfold" "read" (func $read (param i32)))
+      (import "tailfold" "emit" (func $emit (param i32 i32)))
+      (memory (export "memory") 1)
+      (global $length (mut i32) (i32.const 0))
+      (func (export "apply") (param i32 i64 i64)
+        (global.set $length (local.get 0))
+        (call $read (i32.const 0)))
+      (func (export "query") (param i32) (call $emit (i32.const 0) (global.get $length))))"#;
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/echo", module).await.parse_json();
+    fixture.append(r#"{"balance": 20000000000000000000, "holds": []}"#).await;
+    fixture
+        .append(r#"{"balance": 20000000000000000500, "holds": [{"usd": 1234567890123456.78}]}"#)
+        .await;
+    fixture.wait_until_processed().await;
+    let reply = fixture.get(&format!("{WORKLOAD}/explain?offset=1")).await;
+    let expected_changes = concat!(
+        r#"[{"path":"/balance","before":20000000000000000000,"after":20000000000000000500},"#,
+        r#"{"path":"/holds/0","after":{"usd":1234567890123456.78}}]"#
+    );
+    assert!(reply.get_text().contains(expected_changes), "{reply:?}");
+    let reply = fixture.run_command("explain echo m1 --offset 1", "").await;
+    let expected_line = "/balance: 20000000000000000000 -> 20000000000000000500";
+    assert!(reply.get_text().contains(expected_line), "{reply:?}");
+}
