@@ -135,23 +135,37 @@ impl LogReader<'_> {
             },
             Some(text) => match text.parse() {
                 Ok(offset) => Ok(offset),
-                Err(_) => Ok(self.find_offset_at_time(text).await?.unwrap_or(tail)),
+                Err(_) => self.find_offset_at_time(text, tail).await,
             },
         }
     }
 
-    /// Returns `None` if no input stamped at or after `time` has an output yet.
-    async fn find_offset_at_time(&self, time: &str) -> anyhow::Result<Option<u64>> {
+    /// If no input stamped at or after `time` has an output yet, waits for one with `--follow`, and
+    /// otherwise returns `tail`.
+    async fn find_offset_at_time(&self, time: &str, tail: u64) -> anyhow::Result<u64> {
         // The inputs stamped before a time are those stamped at or before its previous microsecond.
         let time =
             self.arguments.timezone.parse_time(time)?.saturating_sub(Duration::from_micros(1));
         let key = &self.arguments.key;
         let from = self.client.find_offset_at_time(self.app, key, Some(time)).await?;
         if self.arguments.inputs {
-            return Ok(Some(from.0));
+            return Ok(from.0);
         }
-        let outputs = self.client.read_outputs_of_inputs(self.app, key, from, 1).await?;
-        Ok(outputs.iter().next().transpose()?.map(|output| output.offset.0))
+        let mut outputs = self.client.read_outputs_of_inputs(self.app, key, from, 1).await?;
+        // The outputs from `tail` on can belong to inputs before `from` that are still waiting.
+        let mut follower = self.client.follow_outputs(self.app, key, OutputOffset(tail));
+        loop {
+            for output in outputs.iter() {
+                let output = output?;
+                if output.input_offset >= from {
+                    return Ok(output.offset.0);
+                }
+            }
+            if !self.arguments.follow {
+                return Ok(tail);
+            }
+            outputs = follower.next_batch().await?;
+        }
     }
 }
 

@@ -3,9 +3,11 @@
 use std::{
     net::Shutdown,
     os::{fd::OwnedFd, unix::net::UnixStream},
+    time::Duration,
 };
 
 use serde_json::json;
+use tailfold_cluster::Signal;
 use tailfold_protocol::Role;
 
 use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
@@ -38,6 +40,23 @@ async fn appends_and_reads_a_file_of_many_batches() {
     fixture.wait_until_processed().await;
     let arguments = format!("read echo m1 --from {}", receipt["timestamp"].as_str().unwrap());
     assert_eq!(fixture.run_command(&arguments, "").await.get_text(), "last\n");
+}
+
+#[tokio::test]
+async fn following_from_a_time_omits_the_outputs_of_earlier_waiting_inputs() {
+    let mut fixture = Fixture::start().await;
+    let agents = fixture.cluster.list_nodes(Role::Agent);
+    fixture.cluster.kill_node(agents[1]).unwrap();
+    fixture.cluster.signal_node(agents[0], Signal::STOP).unwrap();
+    fixture.append("earlier").await;
+    let time = fixture.append("later").await["timestamp"].as_str().unwrap().to_owned();
+    let arguments = format!("read echo m1 --follow --limit 1 --from {time}");
+    let resume_agent = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        fixture.cluster.signal_node(agents[0], Signal::CONT).unwrap();
+    };
+    let (reply, ()) = tokio::join!(fixture.run_command(&arguments, ""), resume_agent);
+    assert_eq!(reply.get_text(), "later\n");
 }
 
 #[tokio::test]
