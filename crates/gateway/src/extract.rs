@@ -63,6 +63,11 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
+/// The query of an endpoint that has no parameters.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NoParameters {}
+
 /// A request body, which counts against the gateway's memory budget until it is dropped.
 pub(crate) struct BufferedBody {
     pub bytes: Vec<u8>,

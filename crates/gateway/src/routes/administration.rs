@@ -13,7 +13,7 @@ use crate::{
     access::Caller,
     administration::{AdminLogEntry, CreatedToken, RetentionChange, RetentionReport, list_grants},
     error::ApiError,
-    extract::{Path, Query, read_json},
+    extract::{NoParameters, Path, Query, read_json},
     lines::LineEncoder,
 };
 
@@ -38,6 +38,7 @@ struct TokenRequest {
 )]
 pub(super) async fn create_token(
     caller: Caller,
+    _: Query<NoParameters>,
     request: Request,
 ) -> Result<Json<CreatedToken>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
@@ -52,7 +53,10 @@ pub(super) async fn create_token(
     get, path = "/v1/tokens", tag = "administration",
     responses((status = 200, body = Vec<TokenRequest>, description = "The tokens, without secrets"))
 )]
-pub(super) async fn list_tokens(caller: Caller) -> Result<Json<Vec<Grant>>, ApiError> {
+pub(super) async fn list_tokens(
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Result<Json<Vec<Grant>>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
     Ok(Json(list_grants(&*caller.gateway.client.fetch_cluster_map().await?)))
 }
@@ -65,6 +69,7 @@ pub(super) async fn list_tokens(caller: Caller) -> Result<Json<Vec<Grant>>, ApiE
 pub(super) async fn revoke_token(
     caller: Caller,
     Path(name): Path<String>,
+    _: Query<NoParameters>,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
     caller.gateway.client.apply_change(Change::RevokeToken { name }, caller.get_actor()).await?;
@@ -76,7 +81,10 @@ pub(super) async fn revoke_token(
     get, path = "/v1/retention", tag = "administration",
     responses((status = 200, body = RetentionReport, description = "The retention"))
 )]
-pub(super) async fn get_retention(caller: Caller) -> Result<Json<RetentionReport>, ApiError> {
+pub(super) async fn get_retention(
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Result<Json<RetentionReport>, ApiError> {
     Ok(Json(caller.gateway.client.fetch_cluster_map().await?.retention.into()))
 }
 
@@ -100,6 +108,7 @@ struct RetentionRequest {
 )]
 pub(super) async fn change_retention(
     caller: Caller,
+    _: Query<NoParameters>,
     request: Request,
 ) -> Result<Json<RetentionReport>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;

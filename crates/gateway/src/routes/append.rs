@@ -15,7 +15,7 @@ use super::{openapi::Binary, streams::create_lines_response};
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, Path, WorkloadPath, read_body},
+    extract::{AppPath, NoParameters, Path, Query, WorkloadPath, read_body},
     lines::{AppendLine, LineDecoder, LineEncoder},
 };
 
@@ -47,10 +47,11 @@ pub(super) struct AppendReceipt {
 pub(super) async fn append_input(
     caller: Result<Caller, ApiError>,
     path: Result<Path<WorkloadPath>, ApiError>,
+    query: Result<Query<NoParameters>, ApiError>,
     request: Request,
 ) -> Result<Json<AppendReceipt>, ApiError> {
     let parse_request = async {
-        let (caller, Path(path)) = (caller?, path?);
+        let (caller, Path(path), _) = (caller?, path?, query?);
         let app = caller.authorize_workload(Action::Append, &path).await?;
         let idempotency_key = parse_idempotency_key(&request)?;
         let body = read_body(request, "the record", MAX_RECORD_BYTES).await?;
@@ -87,10 +88,11 @@ fn parse_idempotency_key(request: &Request) -> Result<Vec<u8>, ApiError> {
 pub(super) async fn append_lines(
     caller: Result<Caller, ApiError>,
     path: Result<Path<AppPath>, ApiError>,
+    query: Result<Query<NoParameters>, ApiError>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let parse_request = async {
-        let (caller, Path(path)) = (caller?, path?);
+        let (caller, Path(path), _) = (caller?, path?, query?);
         let app =
             caller.authorize_prefix(Action::Append, &path.app, &caller.grant.key_prefix).await?;
         if request.headers().contains_key("idempotency-key") {

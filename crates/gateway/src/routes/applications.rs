@@ -14,7 +14,7 @@ use crate::{
     access::Caller,
     deploy::{DeployReport, LimitOverrides, deploy_source},
     error::ApiError,
-    extract::{AppPath, Path, Query, read_body},
+    extract::{AppPath, NoParameters, Path, Query, read_body},
     status::{ApplicationReport, list_application_reports},
 };
 
@@ -23,7 +23,10 @@ use crate::{
     get, path = "/v1/apps", tag = "applications",
     responses((status = 200, body = Vec<ApplicationReport>, description = "The applications"))
 )]
-pub(super) async fn list_applications(caller: Caller) -> Json<Vec<ApplicationReport>> {
+pub(super) async fn list_applications(
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Json<Vec<ApplicationReport>> {
     let mut applications = list_application_reports(&caller.gateway.client.get_cluster_map());
     applications.retain(|app| {
         caller.grant.authorize_action(Action::Describe, Scope::Application(&app.name)).is_ok()

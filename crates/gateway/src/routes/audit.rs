@@ -21,7 +21,7 @@ use super::{openapi::Binary, streams::end_at_interruption};
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, Path, Query, WorkloadPath},
+    extract::{AppPath, NoParameters, Path, Query, WorkloadPath},
 };
 
 const DEFAULT_EXPLAINED_INPUT_COUNT: u32 = 100;
@@ -161,6 +161,7 @@ pub(super) async fn explain_inputs(
 pub(super) async fn verify_workload(
     caller: Caller,
     Path(path): Path<WorkloadPath>,
+    _: Query<NoParameters>,
 ) -> Result<Json<Verification>, ApiError> {
     verify_history(&caller, &path.app, Some(&path.key)).await
 }
@@ -173,6 +174,7 @@ pub(super) async fn verify_workload(
 pub(super) async fn verify_application(
     caller: Caller,
     Path(path): Path<AppPath>,
+    _: Query<NoParameters>,
 ) -> Result<Json<Verification>, ApiError> {
     verify_history(&caller, &path.app, None).await
 }

@@ -10,7 +10,7 @@ use crate::{
     access::Caller,
     error::ApiError,
     exporter::create_metrics_response,
-    extract::{Path, WorkloadPath},
+    extract::{NoParameters, Path, Query, WorkloadPath},
     node::Gateway,
     recorder::RECORDER,
     status::{ClusterReport, WorkloadReport, fetch_workload_report, render_cluster_metrics},
@@ -28,6 +28,7 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) async fn describe_workload(
     caller: Caller,
     Path(path): Path<WorkloadPath>,
+    _: Query<NoParameters>,
 ) -> Result<Json<WorkloadReport>, ApiError> {
     caller.authorize_workload(Action::Describe, &path).await?;
     Ok(Json(fetch_workload_report(&caller.gateway.client, &path.app, &path.key).await?))
@@ -38,7 +39,10 @@ pub(super) async fn describe_workload(
     get, path = "/v1/status", tag = "status",
     responses((status = 200, body = ClusterReport, description = "Also returned while parts of the cluster are down"))
 )]
-pub(super) async fn get_status(caller: Caller) -> Result<Json<Arc<ClusterReport>>, ApiError> {
+pub(super) async fn get_status(
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Result<Json<Arc<ClusterReport>>, ApiError> {
     caller.authorize_cluster(Action::Describe)?;
     Ok(Json(caller.gateway.fetch_report().await?))
 }

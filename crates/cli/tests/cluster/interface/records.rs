@@ -213,3 +213,29 @@ async fn bad_requests_name_their_cause_and_stop_no_node() {
     assert_eq!(fixture.append("still serving").await["offset"], 0);
     assert_eq!(fixture.cluster.reap_exited_nodes(), []);
 }
+
+#[tokio::test]
+async fn endpoints_without_parameters_refuse_a_query_string() {
+    let fixture = Fixture::start().await;
+    for (path, body) in [(WORKLOAD, "a"), ("/v1/apps/echo", r#"{"key":"m1","text":"a"}"#)] {
+        let reply = fixture.send(&format!("POST {path}/inputs?idempotency_key=1"), body).await;
+        let error = reply.assert_error(400, "invalid_request", "idempotency_key");
+        assert_eq!(error["outcome"], "not_saved");
+    }
+    assert_eq!(fixture.get(&format!("{WORKLOAD}?")).await.parse_json()["input_tail"], 0);
+    for target in [
+        &format!("GET {WORKLOAD}"),
+        &format!("GET {WORKLOAD}/verify"),
+        "GET /v1/apps/echo/verify",
+        "GET /v1/apps",
+        "GET /v1/status",
+        "GET /v1/tokens",
+        "POST /v1/tokens",
+        "DELETE /v1/tokens/missing",
+        "GET /v1/retention",
+        "PUT /v1/retention",
+    ] {
+        let reply = fixture.send(&format!("{target}?offset=1"), "").await;
+        reply.assert_error(400, "invalid_request", "unknown field `offset`");
+    }
+}
