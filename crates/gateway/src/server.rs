@@ -14,6 +14,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use rustix::net::sockopt;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -29,6 +30,9 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 6;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Becomes set once, when the server starts to stop.
@@ -85,7 +89,7 @@ async fn serve_socket(
     shutdown: ShutdownSignal,
 ) {
     // This fails only if the peer has already closed the socket.
-    let _ = socket.set_nodelay(true);
+    let _ = configure_socket(&socket);
     let Some(acceptor) = acceptor else {
         return serve_connection(socket, router, shutdown).await;
     };
@@ -94,6 +98,16 @@ async fn serve_socket(
         Ok(Err(error)) => tracing::debug!(%error, "the TLS handshake failed"),
         Err(_) => tracing::debug!("the TLS handshake timed out"),
     }
+}
+
+/// A stream that follows an idle workload writes nothing. Without keepalive probes, it would keep
+/// its connection and its waiting read forever after the client's machine has failed.
+fn configure_socket(socket: &TcpStream) -> rustix::io::Result<()> {
+    sockopt::set_tcp_nodelay(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_IDLE_TIME)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBE_COUNT)?;
+    sockopt::set_socket_keepalive(socket, true)
 }
 
 async fn serve_connection(
@@ -122,4 +136,25 @@ async fn serve_connection(
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };
     let _ = timeout(LINGER_TIMEOUT, discard_input).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_kernel_probes_an_idle_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, _) = listener.accept().await.unwrap();
+        let duplicate = rustix::io::dup(&socket).unwrap();
+        let (_sender, shutdown) = ShutdownSignal::create_pair();
+        serve_socket(socket, None, Router::new(), shutdown).now_or_never();
+        assert!(sockopt::socket_keepalive(&duplicate).unwrap());
+        let probe_time =
+            sockopt::tcp_keepintvl(&duplicate).unwrap() * sockopt::tcp_keepcnt(&duplicate).unwrap();
+        assert!(sockopt::tcp_keepidle(&duplicate).unwrap() + probe_time <= Duration::from_secs(60));
+    }
 }
