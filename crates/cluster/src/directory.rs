@@ -25,7 +25,10 @@ use tailfold_transport::{
     files::{self, map_file_error},
 };
 
-use crate::{ClusterError, rotation::Authorities};
+use crate::{
+    ClusterError,
+    rotation::{AUTHORITY_FILE, Authorities},
+};
 
 const NODES_DIRECTORY: &str = "nodes";
 /// Becomes `NODES_DIRECTORY` when it is complete.
@@ -88,7 +91,10 @@ impl ClusterDirectory {
         nodes: &[NodeSpec],
     ) -> Result<Self, ClusterError> {
         let mut map = build_cluster_map(settings, nodes)?;
-        if Self::has_cluster(path) {
+        // An authority can be in use although its node directories have been moved or deleted.
+        let has_authority =
+            path.join(AUTHORITY_FILE).exists() && !path.join(PARTIAL_DIRECTORY).exists();
+        if Self::has_cluster(path) || has_authority {
             return Err(ClusterError::AlreadyExists(path.to_owned()));
         }
         let token = tailfold_client::generate_token();
@@ -97,6 +103,8 @@ impl ClusterDirectory {
         let path = std::path::absolute(path).map_err(map_file_error("create", path))?;
         let partial = path.join(PARTIAL_DIRECTORY);
         if partial.exists() {
+            // The interrupted creation may not have written this file.
+            let _ = fs::remove_file(path.join(AUTHORITY_FILE));
             fs::remove_dir_all(&partial).map_err(map_file_error("remove", &partial))?;
         }
         files::create_private_directory(&partial)?;

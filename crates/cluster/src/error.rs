@@ -20,6 +20,8 @@ pub enum ClusterError {
     NotAClusterDirectory(PathBuf),
     #[error("another process already runs the cluster in {}", .0.display())]
     AlreadyRunning(PathBuf),
+    #[error("{} configures a cluster of other machines; choose another --data-dir", .0.display())]
+    NotLocal(PathBuf),
     #[error("cannot prepare the data directory of {node}: {cause}")]
     Bootstrap { node: NodeId, cause: String },
     #[error("port {0} is not free; choose another base port")]

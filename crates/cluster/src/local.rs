@@ -96,6 +96,11 @@ impl LocalCluster {
         };
         let configs = directory.list_nodes()?.into_iter().map(|node| directory.load_node(node));
         let mut configs = configs.collect::<Result<Vec<_>, _>>()?;
+        // Local copies of these nodes would have the identities of the running ones.
+        let mut log_nodes = configs.iter().filter(|config| config.id.role == Role::Log);
+        if !log_nodes.any(has_loopback_address) {
+            return Err(ClusterError::NotLocal(path.to_owned()));
+        }
         if let Some(port) = options.base_port.filter(|_| !is_new) {
             let first =
                 configs.iter().min_by_key(|config| (config.id.role != Role::Gateway, config.id));
@@ -273,7 +278,13 @@ impl LocalCluster {
                 return Err(ClusterError::NodeExited { node, status, log_tail });
             }
             let mut cause = None;
+            let map = client.get_cluster_map();
             unready_nodes.retain(|node| {
+                // The log nodes refuse a removed gateway, so it never becomes ready.
+                if node.role == Role::Gateway && map.removed_nodes.contains(node) {
+                    self.nodes.remove(node).iter_mut().for_each(NodeProcess::kill_process);
+                    return false;
+                }
                 let result = probe_node(&self.nodes[node].config);
                 result.inspect_err(|error| cause = Some(format!("{node}: {error}"))).is_err()
             });
@@ -319,6 +330,12 @@ impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.kill_nodes();
     }
+}
+
+fn has_loopback_address(config: &NodeConfig) -> bool {
+    [&config.listen_address, &config.advertised_address].into_iter().any(|address| {
+        address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    })
 }
 
 fn stop_processes(mut processes: Vec<&mut NodeProcess>) {

@@ -13,7 +13,7 @@ use tailfold_transport::{
 
 use crate::{ClusterDirectory, ClusterError};
 
-const AUTHORITY_FILE: &str = "authority.json";
+pub(crate) const AUTHORITY_FILE: &str = "authority.json";
 const FORMAT_VERSION: u32 = 1;
 
 /// The step that [`ClusterDirectory::rotate_authority`] has completed.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tailfold_bench::{cluster::deploy_guest, guests::Guest};
 use tailfold_client::{Client, ClientConfig};
-use tailfold_cluster::{ClusterFile, PortAllocator};
+use tailfold_cluster::{ClusterFile, LocalCluster, LocalOptions, PortAllocator};
 use tailfold_protocol::{AppId, NodeId, Role, records::AppendRecord};
 use tailfold_transport::{NodeConfig, files::read_json};
 use tokio::process::{Child, Command};
@@ -120,6 +120,59 @@ async fn dev_reopens_its_directory_and_stops_its_nodes() -> Result<()> {
         !reopened.nodes.iter().any(|node| is_running(node.pid))
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dev_reopens_its_directory_after_a_gateway_is_removed() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path();
+    let (mut dev, file) = start_dev(path, "--agents 1 --gateways 2").await?;
+    run_json_command(&format!("node remove gateway-0 --cluster {}", path.display())).await?;
+    send_signal(dev.id().context("dev exited")?, Signal::TERM)?;
+    dev.wait().await?;
+
+    let (_dev, reopened) = start_dev(path, "").await?;
+    ensure!(reopened.url != file.url && reopened.nodes.len() == 5, "{reopened:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn dev_refuses_a_cluster_of_other_machines() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path();
+    run_json_command(&format!("init {} --log log1.invalid", path.display())).await?;
+    let config_path = path.join("nodes/log-0/node.toml");
+    let expected_config = fs::read_to_string(&config_path)?;
+    let mut ports = PortAllocator::new(None);
+    let base_port = Some(ports.allocate_address()?.port());
+    // Opening a cluster starts no node.
+    let result = LocalCluster::open(path, LocalOptions { base_port, ..LocalOptions::new(BINARY) });
+    assert_eq!(fs::read_to_string(&config_path)?, expected_config);
+    let refusal = result.err().context("not refused")?;
+    ensure!(refusal.to_string().contains("other machines"), "{refusal}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn init_replaces_an_authority_only_after_an_interrupted_creation() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("cluster");
+    let init = format!("init {} --log log1.invalid", path.display());
+    run_json_command(&init).await?;
+    let read_authority = || fs::read(path.join("authority.json"));
+    let first_authority = read_authority()?;
+
+    let moved_nodes = directory.path().join("moved-nodes");
+    fs::rename(path.join("nodes"), &moved_nodes)?;
+    let result = run_json_command(&init).await;
+    ensure!(read_authority()? == first_authority, "init replaced the certificate authority");
+    ensure!(result.is_err_and(|error| error.to_string().contains("already contains a cluster")));
+
+    fs::rename(moved_nodes, path.join("nodes.partial"))?;
+    run_json_command(&init).await?;
+    ensure!(read_authority()? != first_authority);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
