@@ -119,6 +119,17 @@ test("shows the state at a time, the inputs behind it and their changes", async 
   await page.setViewportSize({ width: 1280, height: 800 });
 });
 
+test("keeps every digit of a number that a double cannot hold", async () => {
+  const body = "[20000000000000000500,0.12345678901234567891,-9007199254740993,2.5]";
+  await page.route("**/numbers*", (route) => route.fulfill({ body }));
+  const [text, lastType] = await page.evaluate(async () => {
+    const { fetchJson } = await import(new URL("api.js", document.querySelector("script[src]").src));
+    const numbers = await fetchJson("/numbers");
+    return [JSON.stringify(numbers), typeof numbers.at(-1)];
+  });
+  assert.deepEqual([text, lastType], [body, "number"]);
+});
+
 test("names a stalled workload and a failed node", async () => {
   await page.emulateMedia({ colorScheme: "dark" });
   await page.getByRole("link", { name: "Cluster" }).click();

@@ -13,10 +13,15 @@ export function setToken(token) {
   dispatchEvent(new Event("tokenchange"));
 }
 
+function getSignificantDigits(number) {
+  return number.replace(/e.*|[-.]/gi, "").replace(/^0+|0+$/g, "");
+}
+
 /** Keeps the digits of a number that a double cannot hold, such as a 64-bit balance. */
 function preserveDigits(_key, value, context) {
-  const isInexact = Number.isInteger(value) && !Number.isSafeInteger(value);
-  return isInexact && JSON.rawJSON ? JSON.rawJSON(context.source) : value;
+  if (typeof value !== "number" || !JSON.rawJSON) return value;
+  const isExact = getSignificantDigits(context.source) === getSignificantDigits(String(value));
+  return isExact ? value : JSON.rawJSON(context.source);
 }
 
 /** Returns the parsed response, or throws an error with the API's message. */
