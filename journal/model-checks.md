@@ -37,6 +37,9 @@ without symmetry reduction, did not finish in 15 s. Sorting the interchangeable 
    candidate that holds a vote of an earlier generation starts over. (A first version made every candidate start over on
    any news, which turned a leadership transfer into a 340 ms stall.) Comparing with the previous membership too was rejected, because a dead
    node that had been replaced would then block every restart after a power loss.
+   That fix was incomplete. A candidate that first learned the generation from the voter's own message recorded it and
+   kept the vote, and the later report was no news. The model showed this once it included announcements. Recording a
+   generation now always discards the vote, and CI runs this configuration.
 3. **Shrinking from three running voters to two** gives two leaders with one old disk, because the removed node and the
    old disk form a majority of the previous membership. The product promotes a replacement before it removes a running
    voter, and the model now does the same. By the same argument, shrinking from five voters to four is unsafe if two

@@ -225,7 +225,9 @@ impl Replica {
             records.remove(unused.unwrap_or(0));
         }
         records.push((replica, generation, nonce));
+        // The replica can have forgotten its acknowledgements and its vote.
         self.raft.reset_progress(replica);
+        self.raft.discard_vote_of(replica);
         self.is_dirty = true;
     }
 
@@ -301,7 +303,6 @@ impl Replica {
             && self.raft.get_membership().has_member(replica)
         {
             self.record_generation(replica, generation, None);
-            self.raft.discard_vote_of(replica);
         }
     }
 

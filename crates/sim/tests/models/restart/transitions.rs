@@ -66,10 +66,7 @@ impl RestartModel {
                 && matches!(node.role, Role::Candidate { .. })
                 && !self.has_defect(Defect::KeepForgottenVotes)
             {
-                node.disk.peer_generations[peer] = generation;
-                if node.role.get_peer_state(peer) != 0 {
-                    node.role = Role::Follower;
-                }
+                record_generation(node, peer, generation);
             }
         }
         let Role::Candidate { votes } = &mut node.role else { return };
@@ -245,8 +242,10 @@ impl RestartModel {
 
 fn record_generation(node: &mut Node, peer: usize, generation: u8) {
     node.disk.peer_generations[peer] = generation;
-    if let Role::Leader { matched_indexes } = &mut node.role {
-        matched_indexes[peer] = 0;
+    match &mut node.role {
+        Role::Leader { matched_indexes } => matched_indexes[peer] = 0,
+        Role::Candidate { votes } if *votes & 1 << peer != 0 => node.role = Role::Follower,
+        _ => {}
     }
 }
 
