@@ -38,6 +38,26 @@ data-dependent branches overlaps them, which gained 43% by itself.
 A run is deleted by the expiry time of the checkpoint, not by the current one. After a crash the log is
 replayed from the checkpoint, and those entries must find the keys that they found the first time.
 
+## Past the quota
+
+A run without its filters costs each lookup an open, a read of 10 KB, a checksum and a decode, whatever the
+run's size. The quota was first come, first served, so the old, large runs ended up with all of it, and each of
+the many small runs cost a read. Now a run of level N leaves N/64 of the quota to lower levels.
+
+CPU µs to look up and insert a key, as the mean of a whole run. These are three runs of `measure_store` with seals
+of 1 MiB and a quota of 2.2 million keys, on a busy machine, with the files in the page cache:
+
+| Keys | First come, first served | Reserve by level | Peak memory, MiB |
+|---|---|---|---|
+| 3 million, with a sufficient quota | 1.0, 1.1, 1.1 | | 42 to 43 |
+| 3 million | 13.0, 13.0, 12.7 | 6.5, 6.8, 6.9 | 40 to 42 |
+| 6 million | 41.7, 42.8, 38.0 | 23.2, 23.1, 23.3 | 39 to 42 |
+
+The price is that the largest runs, of level 5 at the peak, start to lose filters up to 8% earlier. The profile of
+such a lookup is flat, with no function above 6%, so a faster decode was not built. Shorter fingerprints were
+rejected on paper: a day at the peak leaves 3 bits for each key in 8 GiB, which is a false positive in one of eight
+runs searched.
+
 ## What remains
 
 Filters for 24 hours at 250,000 keys/s need 52 GB on each replica. Any filter that avoids a disk read for

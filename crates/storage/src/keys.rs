@@ -372,12 +372,6 @@ mod tests {
         for end in (1..=RUN_COUNT).map(|run_count| run_count * KEYS_PER_RUN) {
             let keys = (end - KEYS_PER_RUN..end).map(create_key).collect();
             runs.push(KeyRun::write_keys(&directory, &keys, LogIndex(end), LogIndex(end)).unwrap());
-            if end % (4 * KEYS_PER_RUN) == KEYS_PER_RUN {
-                assert!(
-                    sum_filter_bytes(&runs[runs.len() - 1..]) > 0,
-                    "no quota for level 0: end={end}"
-                );
-            }
             while let Some(group) = runs.last_chunk::<4>()
                 && group[0].extent.level == group[3].extent.level
             {
@@ -392,5 +386,13 @@ mod tests {
             assert!(sum_filter_bytes(&runs) <= QUOTA_BYTES);
         }
         assert!(sum_filter_bytes(&runs) > QUOTA_BYTES * 9 / 10);
+
+        // The first run alone exceeds the quota, and leaves a part of it to a new run.
+        runs.truncate(1);
+        runs[0].load_filters().unwrap();
+        let keys = (0..5 * KEYS_PER_RUN).map(create_key).collect();
+        let run = KeyRun::write_keys(&directory, &keys, LogIndex(0), LogIndex(0)).unwrap();
+        let partitions = run.get_partitions().unwrap();
+        assert!(partitions.iter().all(|partition| partition.filter.get().is_some()));
     }
 }
