@@ -40,7 +40,11 @@ without symmetry reduction, did not finish in 15 s. Sorting the interchangeable 
    That fix was incomplete. A candidate that first learned the generation from the voter's own message recorded it and
    kept the vote, and the later report was no news. The model showed this once it included announcements. Recording a
    generation now always discards the vote, and CI runs this configuration.
-3. **Shrinking from three running voters to two** gives two leaders with one old disk, because the removed node and the
+3. **A later voter does not know earlier generations.** Node 0 moves to another host, node 3 joins and never hears from
+   it, and node 0 returns as the image that its first host's mark describes. Node 3 then accepts its vote. This needs two
+   restarts and two membership changes, which no configuration had combined; the search reached it after 57 million
+   states. A leader now sends its recorded generations ahead of each membership entry and checkpoint notice.
+4. **Shrinking from three running voters to two** gives two leaders with one old disk, because the removed node and the
    old disk form a majority of the previous membership. The product promotes a replacement before it removes a running
    voter, and the model now does the same. By the same argument, shrinking from five voters to four is unsafe if two
    disks are rolled back during that change.

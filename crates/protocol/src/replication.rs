@@ -110,7 +110,7 @@ pub enum GroupMessage {
     /// The reply to `Compare`.
     Summary { nonce: u64, summary: ReplicaSummary },
     /// Refuses a `Compare` or a Raft message, because `replica` has already used `generation`.
-    /// Also tells a candidate of another replica's generation.
+    /// Also reports another replica's generation, ahead of a vote or a membership.
     Fenced { replica: ReplicaId, generation: u64 },
     /// From a replica that has no contact with a leader. Asks to be added as a learner.
     Join { replica: ReplicaId, version: MembershipVersion },

@@ -12,7 +12,8 @@
 //!
 //! Each comparison starts a new generation of the replica, which every peer records durably. Peers
 //! refuse messages of earlier generations, so a mark left on another host cannot confirm an image
-//! from before the replica ran elsewhere.
+//! from before the replica ran elsewhere. A leader sends the recorded generations ahead of each
+//! membership, so a later voter refuses them too.
 
 use std::collections::BTreeSet;
 
@@ -95,6 +96,13 @@ impl PeerGenerations {
     fn get_record(&self, replica: ReplicaId) -> (u64, Option<u64>) {
         let record = self.0.iter().find(|(peer, ..)| *peer == replica);
         record.map_or((0, None), |&(_, generation, nonce)| (generation, nonce))
+    }
+
+    /// Returns the messages that tell `recipient` the generations of the other peers.
+    pub fn build_reports(&self, recipient: ReplicaId) -> impl Iterator<Item = GroupMessage> {
+        let records =
+            self.0.iter().filter(move |(peer, ..)| peer.get_node() != recipient.get_node());
+        records.map(|&(replica, generation, _)| GroupMessage::Fenced { replica, generation })
     }
 }
 
@@ -290,18 +298,15 @@ impl Replica {
     /// vote that its voter has forgotten. Each of its majorities includes a peer that knows the
     /// voter's new generation, and that peer reports it ahead of its own vote.
     fn report_peer_generations(&self, lane: &mut LaneState, candidate: ReplicaId) {
-        for &(replica, generation, _) in
-            self.peer_generations.0.iter().filter(|(peer, ..)| *peer != candidate)
-        {
-            let message = GroupMessage::Fenced { replica, generation };
+        for message in self.peer_generations.build_reports(candidate) {
             lane.writes.defer_message(candidate.get_node(), self.group, message);
         }
     }
 
     fn learn_peer_generation(&mut self, replica: ReplicaId, generation: u64) {
-        if generation > self.peer_generations.get_record(replica).0
-            && self.raft.get_membership().has_member(replica)
-        {
+        // A learner may not have applied the membership that names `replica`.
+        let is_relevant = self.raft.get_membership().has_member(replica) || !self.raft.is_voter();
+        if is_relevant && generation > self.peer_generations.get_record(replica).0 {
             self.record_generation(replica, generation, None);
         }
     }

@@ -24,7 +24,7 @@ use rand::RngExt;
 use tailfold_protocol::{
     GroupId, LogIndex, NodeId, Term,
     replication::{
-        FollowerStatus, GroupMessage, RaftBody, RaftMessage, ReplicaId, ReplicaStatus,
+        EntryKind, FollowerStatus, GroupMessage, RaftBody, RaftMessage, ReplicaId, ReplicaStatus,
         ReplicaSummary,
     },
 };
@@ -91,11 +91,15 @@ impl Replica {
     }
 
     pub fn build_status(&mut self) -> ReplicaStatus {
+        // A node that has a learner has given up the id under which it votes.
+        let learners = &self.raft.get_membership().learners;
+        let mut voters = self.raft.list_voter_nodes();
+        voters.retain(|node| learners.iter().all(|learner| learner.get_node() != *node));
         ReplicaStatus {
             group: self.group,
             term: self.raft.get_term(),
             leader: self.raft.get_leader(),
-            voters: self.raft.list_voter_nodes(),
+            voters,
             applied_index: self.raft.get_applied_index(),
             unconfirmed_reason: self.explain_unconfirmed_state(),
             corruption: self.describe_corruption(),
@@ -218,12 +222,14 @@ impl Replica {
             if is_comparing || peer == lane.get_node_id() {
                 return;
             }
-            let message = GroupMessage::Raft { generation, message };
-            if requires_durability {
-                lane.writes.defer_message(peer, group, message);
-            } else {
-                lane.peers.queue_message(peer, group, message);
+            let mut send_message = |message| match requires_durability {
+                true => lane.writes.defer_message(peer, group, message),
+                false => lane.peers.queue_message(peer, group, message),
+            };
+            if can_change_membership(&message.body) {
+                self.peer_generations.build_reports(message.to).for_each(&mut send_message);
             }
+            send_message(GroupMessage::Raft { generation, message });
         });
     }
 
@@ -270,6 +276,16 @@ impl Replica {
             self.durable_mark = Some(write.mark);
             self.complete_catch_up();
         }
+    }
+}
+
+/// Returns whether the recipient can obtain a membership from `body`, or from the checkpoint that it names.
+fn can_change_membership(body: &RaftBody) -> bool {
+    match body {
+        RaftBody::Append { entries, .. } => {
+            entries.iter().any(|entry| entry.kind == EntryKind::Membership)
+        }
+        body => matches!(body, RaftBody::Compacted { .. }),
     }
 }
 

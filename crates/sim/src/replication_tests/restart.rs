@@ -127,6 +127,37 @@ fn an_image_that_matches_the_mark_of_an_earlier_host_is_fenced() {
 }
 
 #[test]
+fn a_voter_that_joined_after_a_move_fences_the_image_of_the_earlier_host() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [leader, moved, rejoined] = [nodes[0], nodes[1], nodes[2]];
+        simulation.world.kill_process(moved);
+        let host = simulation.world.get_host(moved);
+        let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
+        simulation.start_node(moved)?;
+        simulation.require_convergence()?;
+        simulation.world.kill_process(rejoined);
+        simulation.world.get_host(rejoined).disk.restore_image(&DiskImage::default());
+        simulation.block_paths(&[rejoined], &[moved], false);
+        simulation.start_node(rejoined)?;
+        simulation.measure_append_latency(3 * SECOND)?;
+        assert_eq!(simulation.fetch_status(rejoined)?.unwrap().unconfirmed_reason, None);
+        simulation.world.kill_process(rejoined);
+        simulation.measure_append_latency(SECOND)?;
+
+        simulation.world.kill_process(leader);
+        simulation.world.kill_process(moved);
+        simulation.world.get_host(moved).disk.restore_image(&image);
+        simulation.world.get_host(moved).mark_disk = marks;
+        simulation.heal_network();
+        simulation.run_for(SECOND)?;
+        [moved, rejoined].into_iter().try_for_each(|node| simulation.start_node(node))?;
+        simulation.require_no_commit()?;
+        simulation.start_node(leader)?;
+        simulation.require_convergence()
+    });
+}
+
+#[test]
 fn a_generation_that_only_a_follower_recorded_is_fenced_before_the_leader_fails() {
     run_scenario(3, 3, |simulation, nodes| {
         let [leader, moved] = [nodes[0], nodes[1]];

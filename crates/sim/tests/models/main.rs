@@ -27,7 +27,12 @@ fn count_threads() -> usize {
 
 /// Explores every state. Each `always` property must hold and each `sometimes` one be reached.
 fn assert_correct(model: impl CheckableModel) {
-    let checker = model.checker().threads(count_threads()).spawn_dfs().join();
+    let checker = model
+        .checker()
+        .threads(count_threads())
+        .finish_when(stateright::HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
     println!("{} states: {:?}", checker.unique_state_count(), checker.model());
     checker.assert_properties();
 }

@@ -49,6 +49,16 @@ fn holds_across_the_replacement_of_a_voter() {
 }
 
 #[test]
+#[ignore = "explores many millions of states"]
+fn holds_across_two_membership_changes_and_a_move_to_another_host_and_back() {
+    assert_correct(RestartModel {
+        max_restarts: 2,
+        max_membership_changes: 2,
+        ..MEMBERSHIP_CHANGES
+    });
+}
+
+#[test]
 fn fails_without_any_one_part_of_the_rule() {
     use Defect::*;
     for defect in [

@@ -92,7 +92,16 @@ impl RestartModel {
         {
             return;
         }
+        let reported_generations = state.nodes[leader].disk.peer_generations;
         let node = &mut state.nodes[follower];
+        let get_last_voters = |log: &Log| log.entries[usize::from(log.last_index)].voters;
+        if get_last_voters(&node.disk.log) != get_last_voters(&log) {
+            for (peer, generation) in reported_generations.into_iter().enumerate() {
+                if peer != follower && generation > node.disk.peer_generations[peer] {
+                    record_generation(node, peer, generation);
+                }
+            }
+        }
         (node.disk.log, node.disk.commit_index) = (log, commit_index.max(node.disk.commit_index));
         if !matches!(node.role, Role::CatchingUp { floor } if log.get_position() < floor) {
             node.role = Role::Follower;
