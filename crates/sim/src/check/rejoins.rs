@@ -25,6 +25,10 @@ impl RejoinTracker {
         self.0.keys().map(|(_, node)| *node)
     }
 
+    pub fn is_rejoining(&self, group: GroupId, node: NodeId) -> bool {
+        self.0.contains_key(&(group, node))
+    }
+
     pub(super) fn observe_membership(&mut self, group: GroupId, membership: &Membership) {
         for voter in &membership.voters {
             let key = (group, voter.get_node());

@@ -50,6 +50,13 @@ impl Simulation {
                 }
                 memberships.extend((!status.voters.is_empty()).then_some(status.voters));
             }
+            // A status omits a rejoining node, whose previous id still counts in a majority's size.
+            let mut rejoining_nodes = self.world.list_nodes(Role::Log);
+            rejoining_nodes.retain(|node| self.world.monitor.rejoins.is_rejoining(shard, *node));
+            for voters in &mut memberships {
+                voters.retain(|voter| !rejoining_nodes.contains(voter));
+                voters.extend(&rejoining_nodes);
+            }
             let has_majority = |voters: &Vec<NodeId>| {
                 2 * voters.iter().filter(|voter| confirmed_nodes.contains(voter)).count()
                     > voters.len()
