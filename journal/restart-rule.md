@@ -68,6 +68,10 @@ The model check, the simulator and a review found these; the scripted tests foun
   on the other host, and so made it apply entries that the leader had replaced. A follower now takes
   a heartbeat's commit index only if its log ends in the leader's term. A review found this; the
   model replicates whole logs, and no random seed had reached it.
+- *A peer that has recorded a generation keeps it.* It loses the record with its own disk. After its
+  rejoin or comparison it was a healthy voter that accepted the moved replica's old image, and two
+  scenarios lost committed entries that way. The leader now sends its records ahead of each membership,
+  and a reply to a comparison carries the sender's generation.
 - *Any single-voter change is safe with one old disk.* The model found two leaders when a group
   shrinks from three voters to two while the removed voter keeps running. A move therefore adds
   before it removes. A rejoin does remove first, but the id that it removes no longer runs.

@@ -257,7 +257,14 @@ impl Replica {
             }
             (generation, _) => GroupMessage::Fenced { replica, generation },
         };
-        lane.writes.defer_message(replica.get_node(), self.group, reply);
+        // An old image of `replica` has also forgotten this replica's generation.
+        let report = GroupMessage::Fenced {
+            replica: self.raft.get_replica_id(),
+            generation: self.generation,
+        };
+        for message in [report, reply] {
+            lane.writes.defer_message(replica.get_node(), self.group, message);
+        }
     }
 
     pub(super) fn handle_summary(&mut self, peer: NodeId, nonce: u64, summary: ReplicaSummary) {
@@ -304,8 +311,9 @@ impl Replica {
     }
 
     fn learn_peer_generation(&mut self, replica: ReplicaId, generation: u64) {
-        // A learner may not have applied the membership that names `replica`.
-        let is_relevant = self.raft.get_membership().has_member(replica) || !self.raft.is_voter();
+        // A learner or an old image may not have applied the membership that names `replica`.
+        let is_relevant = self.raft.get_membership().has_member(replica)
+            || !(self.raft.is_voter() && self.is_confirmed());
         if is_relevant && generation > self.peer_generations.get_record(replica).0 {
             self.record_generation(replica, generation, None);
         }

@@ -128,20 +128,42 @@ fn an_image_that_matches_the_mark_of_an_earlier_host_is_fenced() {
 
 #[test]
 fn a_voter_that_joined_after_a_move_fences_the_image_of_the_earlier_host() {
-    run_scenario(3, 3, |simulation, nodes| {
-        let [leader, moved, rejoined] = [nodes[0], nodes[1], nodes[2]];
-        simulation.world.kill_process(moved);
-        let host = simulation.world.get_host(moved);
-        let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
-        simulation.start_node(moved)?;
-        simulation.require_convergence()?;
-        simulation.world.kill_process(rejoined);
+    require_fence_from_restarted_peer(|simulation, [moved, rejoined], _| {
         simulation.world.get_host(rejoined).disk.restore_image(&DiskImage::default());
         simulation.block_paths(&[rejoined], &[moved], false);
         simulation.start_node(rejoined)?;
         simulation.measure_append_latency(3 * SECOND)?;
         assert_eq!(simulation.fetch_status(rejoined)?.unwrap().unconfirmed_reason, None);
-        simulation.world.kill_process(rejoined);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_voter_that_was_rolled_back_after_a_move_fences_the_image_of_the_earlier_host() {
+    require_fence_from_restarted_peer(|simulation, [_, peer], image| {
+        simulation.world.get_host(peer).disk.restore_image(image);
+        simulation.start_node(peer)?;
+        // This is shorter than the interval between two announcements.
+        simulation.run_for(SECOND / 4)
+    });
+}
+
+/// Moves a replica to another host, and lets `restart_peer` replace the disk on which a peer recorded
+/// that. The replica then returns to its first host as an old image, beside that peer alone.
+fn require_fence_from_restarted_peer(
+    restart_peer: impl Fn(&mut Simulation, [NodeId; 2], &DiskImage) -> Result<(), Violation>,
+) {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [leader, moved, peer] = [nodes[0], nodes[1], nodes[2]];
+        let peer_image = simulation.world.get_host(peer).disk.capture_image();
+        simulation.world.kill_process(moved);
+        let host = simulation.world.get_host(moved);
+        let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
+        simulation.start_node(moved)?;
+        simulation.require_convergence()?;
+        simulation.world.kill_process(peer);
+        restart_peer(simulation, [moved, peer], &peer_image)?;
+        simulation.world.kill_process(peer);
         simulation.measure_append_latency(SECOND)?;
 
         simulation.world.kill_process(leader);
@@ -150,7 +172,7 @@ fn a_voter_that_joined_after_a_move_fences_the_image_of_the_earlier_host() {
         simulation.world.get_host(moved).mark_disk = marks;
         simulation.heal_network();
         simulation.run_for(SECOND)?;
-        [moved, rejoined].into_iter().try_for_each(|node| simulation.start_node(node))?;
+        [moved, peer].into_iter().try_for_each(|node| simulation.start_node(node))?;
         simulation.require_no_commit()?;
         simulation.start_node(leader)?;
         simulation.require_convergence()
