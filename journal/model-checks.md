@@ -13,14 +13,16 @@ enumerates all of them within small bounds.
 |---|---|---|
 | Fencing | 2 owners, 3 inputs, 2 messages in flight | 453,553 |
 | Fencing with one memory fault | 1 message in flight | 363,501 |
-| Restart, 3 replicas | 2 terms, 3 restarts | 1,336,351 |
-| Restart, 5 replicas | 2 terms, 1 restart | 1,991,079 |
-| The same, with a move to another host and back (ignored by default) | 2 terms, 2 restarts | 45,656,106 |
-| Restart, 3 replicas and a spare | 1 membership change, 1 restart | 1,207,013 |
-| The same (ignored by default) | 2 membership changes, 1 restart | 14,925,647 |
+| Restart, 3 replicas | 2 terms, 3 restarts | 1,678,432 |
+| Restart, 5 replicas | 2 terms, 1 restart | 5,257,296 |
+| The same, with a move to another host and back (ignored by default) | 2 terms, 2 restarts | 132,943,507 |
+| Restart, 3 replicas and a spare | 1 membership change, 1 restart | 1,478,342 |
+| The same, run once | 3 terms | 29,255,114 |
+| The same (ignored by default, run in CI) | 2 membership changes, 1 restart | 16,522,863 |
+| The same (ignored by default; 2.7 CPU hours, 10 GB) | 2 membership changes, 2 restarts | 595,909,021 |
 
-The counts are from before the last change to the restart model, except the one with two membership changes. Every
-configuration has one unreliable disk. Two at once among five replicas are covered only by the simulation.
+The other counts with a spare are from before the fix of the third finding below. Every configuration has one unreliable
+disk. Two, at once or in sequence, are covered only by the simulation.
 
 Fencing with 3 messages in flight, and 5 replicas
 without symmetry reduction, did not finish in 15 s. Sorting the interchangeable nodes, and a bound of 2 messages, brought them into CI.

@@ -9,20 +9,17 @@
 //! - Each process uses write sequences above those of every earlier one, so an image that holds an
 //!   earlier process's unmarked write is older than any later mark.
 
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, path::Path};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     GroupId, LaneId,
     replication::{LogPosition, ReplicaId},
 };
-use tailfold_storage::fs::{File, FileSystem, WriteMode};
+use tailfold_storage::fs::FileSystem;
 
-use crate::server::{NodeError, encode_checksummed, read_checksummed};
+use super::tmpfs_file::TmpfsFile;
+use crate::server::NodeError;
 
 /// The write sequences that one process can use.
 const SEQUENCES_PER_PROCESS: u64 = 1 << 42;
@@ -42,9 +39,7 @@ struct Content {
 }
 
 pub struct MarkFile {
-    path: PathBuf,
-    file: Arc<dyn File>,
-    content: Content,
+    file: TmpfsFile<Content>,
     is_dirty: bool,
 }
 
@@ -56,36 +51,27 @@ impl MarkFile {
         lane: LaneId,
         last_write_sequence: u64,
     ) -> Result<Self, NodeError> {
-        let path = directory.join(format!("lane-{lane}"));
-        let mut content: Content = read_checksummed(file_system, &path)?.unwrap_or_default();
-        let previous = content.first_write_sequence.max(last_write_sequence);
-        content.first_write_sequence = (previous + 1).next_multiple_of(SEQUENCES_PER_PROCESS);
-        // Truncating an existing file would lose its marks if the process crashed right here.
-        let file = (file_system.open_file(&path, WriteMode::Buffered))
-            .or_else(|_| {
-                file_system.create_directory(directory)?;
-                file_system.create_file(&path, WriteMode::Buffered)
-            })
-            .map_err(NodeError::map_io("create", &path))?;
-        Ok(Self { path, file, content, is_dirty: true })
+        let mut file = TmpfsFile::<Content>::open(file_system, directory, &format!("lane-{lane}"))?;
+        let previous = file.content.first_write_sequence.max(last_write_sequence);
+        file.content.first_write_sequence = (previous + 1).next_multiple_of(SEQUENCES_PER_PROCESS);
+        Ok(Self { file, is_dirty: true })
     }
 
     pub fn get_first_write_sequence(&self) -> u64 {
-        self.content.first_write_sequence
+        self.file.content.first_write_sequence
     }
 
     pub fn get_mark(&self, group: GroupId) -> Option<Mark> {
-        self.content.marks.get(&group).copied()
+        self.file.content.marks.get(&group).copied()
     }
 
     pub fn set_mark(&mut self, group: GroupId, mark: Mark) {
-        self.is_dirty |= self.content.marks.insert(group, mark) != Some(mark);
+        self.is_dirty |= self.file.content.marks.insert(group, mark) != Some(mark);
     }
 
     pub fn store_marks(&mut self) -> Result<(), NodeError> {
         if std::mem::take(&mut self.is_dirty) {
-            let bytes = encode_checksummed(&self.content);
-            self.file.write_all_at(&bytes, 0).map_err(NodeError::map_io("write", &self.path))?;
+            self.file.store_content()?;
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ mod routing;
 mod sessions;
 mod startup;
 mod state;
+mod time_references;
+mod tmpfs_file;
 mod write_queue;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -52,6 +54,7 @@ pub struct Lane {
     state: LaneState,
     replicas: BTreeMap<GroupId, Replica>,
     marks: MarkFile,
+    time_references: time_references::TimeReferenceFile,
     hosting: Hosting,
     fetcher: Fetcher,
     exports: Exports,
@@ -138,6 +141,7 @@ impl Lane {
     }
 
     fn tick(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
+        self.update_time_references()?;
         let lane = &mut self.state;
         lane.writes.tick();
         lane.cadence.tick(lane.node.config.replication.max_proposal_interval);

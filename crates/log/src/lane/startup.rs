@@ -6,7 +6,10 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::{GroupId, LaneId, Now, machine::Executor};
 use tailfold_storage::wal::{Entry, Record};
 
-use super::{Lane, LaneState, MarkFile, Peers, write_queue::WriteQueue};
+use super::{
+    Lane, LaneState, MarkFile, Peers, time_references::open_time_references,
+    write_queue::WriteQueue,
+};
 use crate::{
     replica::{Replica, StoredGroup, open_store},
     server::{NodeError, NodeState},
@@ -29,6 +32,7 @@ impl Lane {
         let mark_directory = &node.config.mark_directory;
         let marks =
             MarkFile::open(&*node.mark_file_system, mark_directory, id, last_write_sequence)?;
+        let time_references = open_time_references(&*node.mark_file_system, mark_directory, id)?;
         let writer = node.wal.create_writer(executor.clone());
         let state = LaneState {
             id,
@@ -49,6 +53,7 @@ impl Lane {
             state,
             replicas: BTreeMap::new(),
             marks,
+            time_references,
             hosting: Default::default(),
             fetcher: Default::default(),
             exports: Default::default(),

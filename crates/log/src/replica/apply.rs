@@ -13,7 +13,10 @@ use tailfold_protocol::{
 };
 use tailfold_storage::StorageError;
 
-use super::{Replica, clock::GroupClock};
+use super::{
+    Replica,
+    clock::{GroupClock, list_node_times},
+};
 use crate::{
     consensus::RaftNode,
     lane::{LaneState, Peers},
@@ -64,20 +67,12 @@ impl Consensus for ConsensusView<'_> {
 
     fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
         let membership = self.raft.get_membership();
-        let voters = membership.voters.iter().map(|voter| voter.get_node());
-        // A node that rejoins has no vote. Without its clock, a minority of the nodes could set the time.
-        let others = self
-            .placement
-            .iter()
-            .copied()
-            .filter(|node| voters.clone().all(|voter| voter != *node));
-        let nodes = voters.clone().chain(others).take(voters.len().max(self.placement.len()));
-        let node_times = nodes.map(|node| self.peers.estimate_wall_time(node, now));
+        let node_times = list_node_times(membership, self.placement, self.peers, now);
         self.clock.compute_majority_time(now.monotonic, node_times, membership.get_majority_count())
     }
 
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
-        self.clock.record_committed_time(now, time);
+        self.clock.record_time(now, time);
     }
 
     fn find_full_disk(&self) -> Option<NodeId> {

@@ -2,27 +2,37 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::{MonotonicTime, Timestamp};
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{MonotonicTime, NodeId, Now, Timestamp, replication::Membership};
 
-/// How much a group's first time may depend on the clocks that are unknown.
-const MAX_INITIAL_UNCERTAINTY: Duration = Duration::from_secs(5);
+use super::Replica;
+use crate::lane::{LaneState, Peers};
+
+/// How much a time without a reference may depend on the clocks that are unknown.
+const MAX_UNCERTAINTY: Duration = Duration::from_secs(5);
+
+/// A time that was committed or that a majority had reached, minus the monotonic time at which this
+/// node observed it, in microseconds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TimeReference(i64);
 
 #[derive(Default)]
 pub(super) struct GroupClock {
-    /// The committed time that extrapolates to the latest time, and when it was applied.
-    reference: Option<(Timestamp, MonotonicTime)>,
+    /// The highest one that was observed.
+    reference: Option<TimeReference>,
 }
 
 impl GroupClock {
-    pub fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
-        if time != Timestamp::default() && self.extrapolate_time(now) < Some(time) {
-            self.reference = Some((time, now));
+    pub fn record_time(&mut self, now: MonotonicTime, time: Timestamp) {
+        if time != Timestamp::default() {
+            let reference = TimeReference(time.0.saturating_sub_unsigned(now.0));
+            self.reference = self.reference.max(Some(reference));
         }
     }
 
     /// Returns a lower bound on the true time that depends on no current wall clock.
     fn extrapolate_time(&self, now: MonotonicTime) -> Option<Timestamp> {
-        self.reference.map(|(time, applied_at)| time.saturating_add(now.duration_since(applied_at)))
+        self.reference.map(|reference| Timestamp(reference.0.saturating_add_unsigned(now.0)))
     }
 
     /// Returns the latest time that a majority of `node_times` have reached, or `None` if fewer
@@ -30,7 +40,7 @@ impl GroupClock {
     ///
     /// The extrapolated time replaces each unknown clock. Otherwise a clock that is behind would
     /// stop the time while another node is down. A known majority bounds the result on both sides.
-    /// A group without a committed time waits until the known clocks agree, because the correction
+    /// A group without a reference waits until the known clocks agree, because the correction
     /// of a time that is far behind would expire its idempotency keys and trim its inputs.
     pub fn compute_majority_time(
         &self,
@@ -41,20 +51,64 @@ impl GroupClock {
         if node_times.clone().flatten().count() < min_known_count {
             return None;
         }
-        let majority_count = node_times.clone().count() / 2 + 1;
-        let compute_with_substitute = |substitute: Timestamp| {
-            let times = node_times.clone().map(move |time| time.unwrap_or(substitute));
-            let is_reached_by_majority = |time: &Timestamp| {
-                times.clone().filter(|other| other >= time).count() >= majority_count
-            };
-            times.clone().filter(is_reached_by_majority).max()
-        };
-        if let Some(time) = self.extrapolate_time(now) {
-            return compute_with_substitute(time);
+        match self.extrapolate_time(now) {
+            Some(time) => compute_with_substitute(node_times, time),
+            None => compute_certain_time(node_times),
         }
-        let min_time = compute_with_substitute(Timestamp(i64::MIN))?;
-        let max_time = compute_with_substitute(Timestamp(i64::MAX))?;
-        (max_time.duration_since(min_time) <= MAX_INITIAL_UNCERTAINTY).then_some(min_time)
+    }
+}
+
+/// Returns the latest time that a majority has reached, if each unknown clock shows `substitute`.
+fn compute_with_substitute(
+    node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
+    substitute: Timestamp,
+) -> Option<Timestamp> {
+    let majority_count = node_times.clone().count() / 2 + 1;
+    let times = node_times.map(move |time| time.unwrap_or(substitute));
+    let is_reached_by_majority =
+        |time: &Timestamp| times.clone().filter(|other| other >= time).count() >= majority_count;
+    times.clone().filter(is_reached_by_majority).max()
+}
+
+/// Returns the majority's time, unless it depends on the unknown clocks.
+fn compute_certain_time(
+    node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
+) -> Option<Timestamp> {
+    let min_time = compute_with_substitute(node_times.clone(), Timestamp(i64::MIN))?;
+    let max_time = compute_with_substitute(node_times, Timestamp(i64::MAX))?;
+    (max_time.duration_since(min_time) <= MAX_UNCERTAINTY).then_some(min_time)
+}
+
+/// Returns the clock of each of the group's nodes, or `None` for an unreachable one.
+pub(super) fn list_node_times(
+    membership: &Membership,
+    placement: &[NodeId],
+    peers: &Peers,
+    now: Now,
+) -> impl Iterator<Item = Option<Timestamp>> + Clone {
+    let list_voters = move || membership.voters.iter().map(|voter| voter.get_node());
+    // A node that rejoins has no vote. Without its clock, a minority of the nodes could set the time.
+    let others =
+        placement.iter().copied().filter(move |node| list_voters().all(|voter| voter != *node));
+    let nodes = list_voters().chain(others).take(membership.voters.len().max(placement.len()));
+    nodes.map(move |node| peers.estimate_wall_time(node, now))
+}
+
+impl Replica {
+    /// Advances the reference to `stored` and to the time on which the clocks agree, and returns it.
+    pub fn update_time_reference(
+        &mut self,
+        lane: &LaneState,
+        stored: Option<TimeReference>,
+    ) -> Option<TimeReference> {
+        self.clock.reference = self.clock.reference.max(stored);
+        let (membership, placement) = (self.raft.get_membership(), lane.get_placement(self.group));
+        if let Some(time) =
+            compute_certain_time(list_node_times(membership, placement, &lane.peers, lane.now))
+        {
+            self.clock.record_time(lane.now.monotonic, time);
+        }
+        self.clock.reference
     }
 }
 
@@ -74,7 +128,7 @@ mod tests {
         assert_eq!(compute_hour(&clock, [Some(1), Some(9), Some(9)]), Some(9));
         assert_eq!(compute_hour(&clock, [None, Some(9), Some(9)]), Some(9));
         assert_eq!(compute_hour(&clock, [Some(1), Some(9), None]), None);
-        clock.record_committed_time(MonotonicTime(0), Timestamp(8 * HOUR_US));
+        clock.record_time(MonotonicTime(0), Timestamp(8 * HOUR_US));
         assert_eq!(compute_hour(&clock, [Some(1), Some(9), None]), Some(9));
         assert_eq!(compute_hour(&clock, [Some(20), Some(9), None]), Some(9));
         assert_eq!(compute_hour(&clock, [None, Some(9), None]), None);

@@ -37,6 +37,7 @@ use self::{
     leadership::LeadershipState,
 };
 pub use self::{
+    clock::TimeReference,
     hard_state::{HardState, StoredGroup},
     recovery::{OpenedStore, open_store},
 };

@@ -61,3 +61,20 @@ fn two_wrong_clocks_of_five_have_no_effect_while_two_other_replicas_rejoin() {
         simulation.require_convergence()
     });
 }
+
+#[test]
+fn restarted_processes_keep_the_time_beside_a_dead_node_and_a_wrong_clock() {
+    for offset_us in [-YEAR_US, -MINUTE_US / 10, YEAR_US] {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.history.max_time_lag = CLOCK_TOLERANCE;
+            simulation.world.get_host(nodes[1]).clock_offset_us = offset_us;
+            // The last committed time becomes 20 s old.
+            nodes.iter().for_each(|node| simulation.world.cut_power(*node));
+            nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
+            simulation.run_for(10 * SECOND)?;
+            nodes.iter().for_each(|node| simulation.world.kill_process(*node));
+            simulation.run_for(10 * SECOND)?;
+            nodes[..2].iter().try_for_each(|node| simulation.start_node(*node))
+        });
+    }
+}
