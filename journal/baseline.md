@@ -42,3 +42,25 @@ violation. Later commits change a horizon check and the choice of local ports, a
 | Memory, GiB | 10.8, 10.7, 10.7 | 5.5, 5.6, 5.5 |
 | 1,250,000 inputs/s, 12 agents, 40 s: p99 ms | 126, 147, 778 | 24, 28, 25 |
 | CPU s per million | 12.4, 12.4, 11.9 | 9.0, 9.5, 9.1 |
+
+## Commit b357205 against the baseline, on a contended host
+
+Alternately, three runs each with fresh seeds and no violation. The machine ran nothing else, but its host was
+contended: on average 1.6 to 7.7 of the 32 virtual CPUs were waiting for a host CPU, against 0.015 in an earlier
+14-minute run. Both commits miss every latency target there. The baseline builds only without `--locked`, because
+its `Cargo.lock` lacks some dependencies of one workspace crate.
+
+| Case | Baseline | b357205 |
+|---|---|---|
+| Waiting virtual CPUs, mean | 5.4, 4.7, 2.0 | 7.7, 4.7, 1.6 |
+| 1,000 inputs/s, p50 ms | 2.27, 2.64, 2.74 | 2.42, 1.88, 2.14 |
+| 250,000 inputs/s, 300 agents, 60 s: p99 ms | 125, 44, 73 | 78, 31, 31 |
+| p99.9 ms | 268, 140, 157 | 114, 45, 51 |
+| Cores | 15.3, 15.2, 17.3 | 11.7, 13.9, 17.6 |
+| Memory, GiB | 11.2, 11.2, 11.1 | 4.5, 4.5, 4.7 |
+| The same with uniform traffic: p99 ms | | 43, 27, 44 |
+| 1,250,000 inputs/s, 12 agents, 40 s: million inputs/s | 0.77, 1.15, 0.94 | 1.26, 1.25, 1.19 |
+| p99 ms | 26,870, 7,995, 22,807 | 360, 469, 2,966 |
+| CPU s per million | 12.7, 10.0, 12.8 | 11.4, 11.5, 12.7 |
+| Elections | 29, 40, 0 | 0, 0, 8 |
+| Hedges | 44, 26, 1 | 20, 3, 1 |
