@@ -81,11 +81,15 @@ pub async fn copy_logs(session: Session, client: Client) -> HashMap<String, LogC
     let keys = session.shared.keys.iter();
     let mut copies: HashMap<_, _> = keys.map(|key| (key.clone(), LogCopy::default())).collect();
     while session.wait_for_turn(COPY_INTERVAL).await {
-        for (key, LogCopy { inputs, outputs }) in &mut copies {
+        // Sequential reads could each wait for a failover, and together outlast the horizon.
+        let reads = copies.iter_mut().map(|(key, LogCopy { inputs, outputs })| {
             let reader = WorkloadReader { client: &client, app: session.shared.app, key };
-            inputs.extend(reader.read_inputs(inputs.len()).await.unwrap_or_default());
-            outputs.extend(reader.read_outputs(outputs.len()).await.unwrap_or_default());
-        }
+            async move {
+                inputs.extend(reader.read_inputs(inputs.len()).await.unwrap_or_default());
+                outputs.extend(reader.read_outputs(outputs.len()).await.unwrap_or_default());
+            }
+        });
+        futures_util::future::join_all(reads).await;
     }
     copies
 }
