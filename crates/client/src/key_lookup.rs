@@ -16,30 +16,37 @@ const FULL_REQUEST_BYTES: usize = MAX_KEY_QUERY_BATCH_BYTES - 1024;
 
 impl Client {
     /// Returns the status of each query's idempotency key, in order. It needs the permission to
-    /// append. All requests are sent at once, so the caller bounds the size of `queries`.
+    /// append.
     pub async fn find_keys(&self, queries: &KeyQueryBatch) -> Result<Vec<KeyStatus>, Error> {
         let layout = &self.shared.layout;
-        let send_request =
-            |shard, batch| (shard, self.request_shard(shard, ShardRequest::FindKeys(batch)));
-        let mut batches = vec![KeyQueryBatch::default(); layout.shards.len()];
-        let (mut query_shards, mut responses) = (Vec::new(), Vec::new());
+        let mut batches_by_shard = vec![VecDeque::<KeyQueryBatch>::new(); layout.shards.len()];
+        let mut query_shards = Vec::new();
         for query in queries.iter() {
             let query = query?;
             let shard = self.locate_shard(query.app, query.key);
             query_shards.push(shard);
-            let batch = &mut batches[shard.0 as usize];
-            batch.push(&query);
-            if batch.get_size_bytes() >= FULL_REQUEST_BYTES {
-                responses.push(send_request(shard, std::mem::take(batch)));
+            let batches = &mut batches_by_shard[shard.0 as usize];
+            if batches.back().is_none_or(|batch| batch.get_size_bytes() >= FULL_REQUEST_BYTES) {
+                batches.push_back(KeyQueryBatch::default());
             }
+            batches.back_mut().expect("there is an open batch").push(&query);
         }
-        let batches = layout.list_shards().zip(batches).filter(|(_, batch)| !batch.is_empty());
-        responses.extend(batches.map(|(shard, batch)| send_request(shard, batch)));
 
+        // A used key costs a disk read on the lane's thread. With more than one request in flight
+        // for each shard, the lane would miss its heartbeats.
         let mut statuses_by_shard = vec![VecDeque::new(); layout.shards.len()];
-        for (shard, response) in responses {
-            let statuses = expect_variant!(response.await?, ShardResponse::Keys)?;
-            statuses_by_shard[shard.0 as usize].extend(statuses);
+        while batches_by_shard.iter().any(|batches| !batches.is_empty()) {
+            let responses =
+                layout.list_shards().zip(&mut batches_by_shard).filter_map(|(shard, batches)| {
+                    Some((
+                        shard,
+                        self.request_shard(shard, ShardRequest::FindKeys(batches.pop_front()?)),
+                    ))
+                });
+            for (shard, response) in responses.collect::<Vec<_>>() {
+                let statuses = expect_variant!(response.await?, ShardResponse::Keys)?;
+                statuses_by_shard[shard.0 as usize].extend(statuses);
+            }
         }
         let statuses =
             query_shards.iter().map(|shard| statuses_by_shard[shard.0 as usize].pop_front());

@@ -14,7 +14,10 @@ use serde::Serialize;
 use tailfold_client::{AppendError, Client, PendingBatch, Receipt};
 use tokio::sync::mpsc;
 
-use self::source::{Batch, RecordSource};
+use self::{
+    prefix::SkippedRecords,
+    source::{Batch, RecordSource},
+};
 use crate::{
     connection::ClusterArguments, output::OutputArguments, progress::create_byte_bar,
     record_reader::RecordFormat,
@@ -90,10 +93,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (pending_sender, mut pending_batches) = mpsc::channel(MAX_PENDING_BATCH_COUNT);
     let collect_results = async {
         let mut summary = Summary::default();
-        while let Some(Batch { records, line_numbers, end_position_bytes }) =
+        while let Some(Batch { records, line_numbers, skipped, end_position_bytes }) =
             pending_batches.recv().await
         {
             summary.add_results(PendingBatch::wait_for_results(records).await, &line_numbers);
+            summary.add_skipped_records(skipped, line_numbers.last().copied());
             progress.set_position(end_position_bytes);
             if summary.first_failure.is_some() {
                 pending_batches.close();
@@ -136,10 +140,13 @@ async fn submit_batches(
             () = pending.closed() => None,
             batch = batches.recv() => batch,
         };
-        let Some(Batch { records, line_numbers, end_position_bytes }) = batch else { break };
+        let Some(Batch { records, line_numbers, skipped, end_position_bytes }) = batch else {
+            break;
+        };
         slot.send(Batch {
             records: producer.submit_batch(records).await,
             line_numbers,
+            skipped,
             end_position_bytes,
         });
     }
@@ -149,8 +156,7 @@ async fn submit_batches(
 impl Summary {
     fn add_results(&mut self, results: Vec<Result<Receipt, AppendError>>, line_numbers: &[u64]) {
         if let Some(receipt) = results.iter().flatten().next_back() {
-            (self.offset, self.timestamp) =
-                (Some(receipt.offset.0), Some(receipt.timestamp.to_string()));
+            self.set_last_receipt(receipt);
         }
         for (result, line_number) in results.into_iter().zip(line_numbers) {
             match result {
@@ -165,6 +171,21 @@ impl Summary {
                 }
             }
         }
+    }
+
+    fn add_skipped_records(&mut self, skipped: SkippedRecords, last_sent_line: Option<u64>) {
+        self.saved_count += skipped.record_count;
+        self.duplicate_count += skipped.record_count;
+        if let Some((line_number, receipt)) = skipped.last_record
+            && Some(line_number) > last_sent_line
+        {
+            self.set_last_receipt(&receipt);
+        }
+    }
+
+    fn set_last_receipt(&mut self, receipt: &Receipt) {
+        (self.offset, self.timestamp) =
+            (Some(receipt.offset.0), Some(receipt.timestamp.to_string()));
     }
 
     fn format_text(&self) -> String {

@@ -10,7 +10,7 @@
 use std::{collections::HashMap, io::Write, sync::Arc};
 
 use anyhow::{bail, ensure};
-use tailfold_client::{Client, block_on};
+use tailfold_client::{Client, Receipt, block_on};
 use tailfold_protocol::{
     AppId, Timestamp,
     records::{AppendRecord, KeyQuery, KeyQueryBatch, KeyStatus, hash_payload},
@@ -26,7 +26,9 @@ struct Workload {
     /// The number that precedes that of the first record.
     base_number: u64,
     record_count: u64,
-    has_used_key: bool,
+    /// The number of leading records that earlier runs saved, and the receipt of the last one.
+    saved_count: u64,
+    last_receipt: Receipt,
     /// The latest shard time at which a record's key was unused.
     unused_at: Option<Timestamp>,
 }
@@ -42,7 +44,11 @@ impl Workload {
     fn record_status(&mut self, status: KeyStatus) -> anyhow::Result<()> {
         ensure!(!self.is_after_gap(status), describe_gap(&self.key));
         match status {
-            KeyStatus::Used { .. } => self.has_used_key = true,
+            KeyStatus::Used { offset, timestamp, .. } if self.unused_at.is_none() => {
+                self.saved_count += 1;
+                self.last_receipt = Receipt { offset, timestamp, is_duplicate: true };
+            }
+            KeyStatus::Used { .. } => {}
             KeyStatus::Unused { shard_time } => {
                 self.unused_at = self.unused_at.max(Some(shard_time))
             }
@@ -58,6 +64,15 @@ struct QueuedRecord {
     workload_index: Option<usize>,
 }
 
+/// Records of a checked file that are not sent, because earlier runs saved them. Each would cost
+/// every replica a disk read.
+#[derive(Default)]
+pub(super) struct SkippedRecords {
+    pub record_count: u64,
+    /// The line number of the last one, and the receipt of its workload's last saved record.
+    pub last_record: Option<(u64, Receipt)>,
+}
+
 pub(super) struct PrefixKeys {
     client: Client,
     app: AppId,
@@ -71,6 +86,7 @@ pub(super) struct PrefixKeys {
     queued_records: Vec<QueuedRecord>,
     /// Whether an earlier pass has checked the whole input.
     is_checked: bool,
+    skipped: SkippedRecords,
 }
 
 impl PrefixKeys {
@@ -86,23 +102,30 @@ impl PrefixKeys {
             queries: KeyQueryBatch::default(),
             queued_records: Vec::new(),
             is_checked: false,
+            skipped: SkippedRecords::default(),
         }
     }
 
     /// Returns the idempotency key of `record`, which is its own if it has one, and queues its lookup.
+    /// Returns `None` if the record is skipped.
     pub(super) fn assign_key<'a>(
         &'a mut self,
         record: &AppendRecord<'a>,
         line_number: u64,
-    ) -> &'a [u8] {
+    ) -> Option<&'a [u8]> {
         let workload_index =
             record.idempotency_key.is_empty().then(|| self.find_or_add_workload(record.key));
-        let idempotency_key = workload_index.map_or(record.idempotency_key, |index| {
+        let idempotency_key = workload_index.map_or(Some(record.idempotency_key), |index| {
             let workload = &mut self.workloads[index];
             workload.record_count += 1;
+            if self.is_checked && workload.record_count <= workload.saved_count {
+                self.skipped.record_count += 1;
+                self.skipped.last_record = Some((line_number, workload.last_receipt));
+                return None;
+            }
             let number = workload.base_number + workload.record_count;
-            format_key(&mut self.idempotency_key, &self.prefix, number)
-        });
+            Some(format_key(&mut self.idempotency_key, &self.prefix, number))
+        })?;
         if !self.is_checked {
             let payload_hash = hash_payload(record.data);
             self.queries.push(&KeyQuery {
@@ -113,7 +136,12 @@ impl PrefixKeys {
             });
             self.queued_records.push(QueuedRecord { line_number, workload_index });
         }
-        idempotency_key
+        Some(idempotency_key)
+    }
+
+    /// Returns the records that were skipped since the last call.
+    pub(super) fn take_skipped_records(&mut self) -> SkippedRecords {
+        std::mem::take(&mut self.skipped)
     }
 
     fn find_or_add_workload(&mut self, key: &str) -> usize {
@@ -126,7 +154,8 @@ impl PrefixKeys {
             key,
             base_number: 0,
             record_count: 0,
-            has_used_key: false,
+            saved_count: 0,
+            last_receipt: Receipt::default(),
             unused_at: None,
         });
         self.workloads.len() - 1
@@ -163,7 +192,7 @@ impl PrefixKeys {
         self.check_queued_records()?;
         let first_index = std::mem::replace(&mut self.searched_count, self.workloads.len());
         let indexes = (first_index..self.workloads.len())
-            .filter(|index| !self.workloads[*index].has_used_key);
+            .filter(|index| self.workloads[*index].saved_count == 0);
         let indexes: Vec<_> = indexes.collect();
         let distances: Vec<u64> = [0]
             .into_iter()
@@ -207,6 +236,9 @@ impl PrefixKeys {
         self.is_checked = is_checked;
         for workload in &mut self.workloads {
             (workload.record_count, workload.unused_at) = (0, None);
+            if !is_checked {
+                workload.saved_count = 0;
+            }
         }
     }
 

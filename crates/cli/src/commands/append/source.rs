@@ -6,7 +6,11 @@ use tailfold_gateway::lines::LineDecoder;
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
 use tokio::sync::mpsc;
 
-use super::{Arguments, fields::select_fields, prefix::PrefixKeys};
+use super::{
+    Arguments,
+    fields::select_fields,
+    prefix::{PrefixKeys, SkippedRecords},
+};
 use crate::{
     progress::create_byte_bar,
     record_reader::{RecordFormat, RecordReader},
@@ -17,6 +21,7 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 pub(super) struct Batch<Records = RecordBatch> {
     pub records: Records,
     pub line_numbers: Vec<u64>,
+    pub skipped: SkippedRecords,
     pub end_position_bytes: u64,
 }
 
@@ -94,7 +99,8 @@ impl RecordSource {
                 if !matches!(result, Ok(true)) {
                     break result;
                 }
-                line_numbers.push(self.reader.get_line_number());
+                // A skipped record is not in `records`.
+                line_numbers.resize(records.len(), self.reader.get_line_number());
                 if records.get_size_bytes() >= FULL_BATCH_BYTES || self.reader.is_buffer_empty() {
                     break result;
                 }
@@ -110,6 +116,12 @@ impl RecordSource {
             let batch = Batch {
                 records,
                 line_numbers,
+                skipped: self
+                    .parser
+                    .prefix_keys
+                    .as_mut()
+                    .map(PrefixKeys::take_skipped_records)
+                    .unwrap_or_default(),
                 end_position_bytes: self.reader.get_position_bytes(),
             };
             if sender.blocking_send(batch).is_err() || !result? {
@@ -153,8 +165,9 @@ impl RecordParser {
             }
             let idempotency_key = match &mut self.prefix_keys {
                 Some(keys) => keys.assign_key(record, line_number),
-                None => record.idempotency_key,
+                None => Some(record.idempotency_key),
             };
+            let Some(idempotency_key) = idempotency_key else { return Ok(()) };
             Ok(consume(&AppendRecord { idempotency_key, ..*record })?)
         };
         if key.is_none() && key_field.is_none() {
