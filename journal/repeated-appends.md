@@ -39,8 +39,22 @@ Single runs on a machine with a load average near 90, with 4,000 workloads:
 The noise exceeds the differences. Version 0.1.0 was also killed after 181,490 of two million records. The new
 command refused that file with an inserted line, and completed the unchanged one with exactly two million inputs.
 
+## A wrong guess: that lookups are cheap
+
+The 39 s above was not noise. A used key that has left memory costs about 23 µs on the lane's thread, and the first
+version sent 40,000 lookups at once. One workload with 600,000 saved records, on the same busy machine:
+
+| Variant | Time | Leader changes |
+|---|---|---|
+| The lookups only, sent at once | 19 to 43 s | 72 to 179 |
+| The lookups only, with one request in flight for each shard | 13 to 17 s | 0 to 4 |
+| That, and then sending every record again (one run) | 33 s | 27 |
+| **That, and sending only a file's unsaved records** (one run) | 14 s | 1 |
+| Version 0.1.0, which sends every record (one run) | 19 s | 3 |
+
 ## What remains
 
+- Many repeated keys from a pipe, `--idempotency-field` or another client still cost that time in each replica's lane.
 - After all of a workload's keys have expired, a second run saves its records again.
 - Two concurrent runs with one prefix and different files can both pass the lookup.
 - The search can miss the keys of a file that 0.1.0 appended only in part, if more lines of a workload were
