@@ -139,6 +139,11 @@ targeted seeds' early outage now covers that on purpose.
 | 1ac2e9a, a new horizon applies at once | Correct. It is deterministic, and the horizon still never moves backward. |
 | 91dd884, local ports | Correct. It affects no server. |
 
+Each later change to the log, the store and the agent was reviewed too, and no review found a fault. That
+says little: a model check then showed that the reviewed announcements let a candidate keep a forgotten
+vote, and their author found two more ways to forget a generation. All need an old image. A directory
+that returns to an earlier host as an old image is the least proven part of the restart rule.
+
 ## Runs of the first check
 
 All ran in the dev profile on the development machine, beside other builds and tests.
@@ -152,13 +157,14 @@ All ran in the dev profile on the development machine, beside other builds and t
 
 ## The final check
 
-The check ran on commit 6964877 and again on 1ac2e9a, after the last fix of a server. Commit 91dd884
-then changed only how a local cluster selects its ports.
+The last change to a server is commit 1b042d6. Commit 2e645e9 adds one change to the recorder. Later
+commits change only documents and the key lookup of `append --idempotency-prefix`. The check was
+started four times, because three more rounds of fixes followed the first freeze.
 
 ### Separate machines
 
 Three log nodes (4 cores each), three agents (2 cores) and one machine with the clients and two gateways
-(8 cores) were virtual machines about 3 ms apart, whose traffic passes through tunnels on their own
+(8 cores) were virtual machines 2 to 3 ms apart, whose traffic passes through tunnels on their own
 cores. The build was release without LTO. A power loss dropped unsynced writes, and the marks in
 `/dev/shm` were deleted as a reboot does. Two clusters shared the machines and the faults:
 
@@ -168,35 +174,73 @@ cores. The build was release without LTO. A power loss dropped unsynced writes, 
   through a power loss, so they cannot test the default WAL's sync. A preloaded library therefore refused
   `O_DIRECT`, which leaves durability to `O_DSYNC` and `fdatasync`.
 
-| Run | Faults | Recorded inputs | Benchmark inputs | Violations | Longest stall |
+Each run lasted 290 s and had these faults, in order:
+
+1. A power loss of each log node, an emptied disk and an old image.
+2. A log node and an agent frozen for 20 s, a partition and a one-way partition.
+3. A clock an hour behind, a second log node down, and restarts of the other two. In the last run
+   both stayed down for 6 s, which exceeds the bound on timestamps.
+4. A clock a year ahead beside a failed node, and then the loss of two agents.
+5. Three power losses of all log nodes, one of them with all agents.
+
+| Commit | Recorded inputs | Benchmark inputs | Violations | Longest stall in the benchmark while a majority ran | Longest stall, including an outage |
 |---|---|---|---|---|---|
-| 6964877, 320 s | Power loss of each log node; an empty and an old disk; freezes of 20 s; partitions, also one-way; a clock an hour behind and a year ahead beside a failed node; loss of two agents | 1,402,440 | 9,701,276 | 0 | 3.7 s, with one agent left |
-| 6964877, 110 s | Five power losses of all log nodes, one during their start and one with all agents | 472,539 | 3,400,965 | 0 | 8.5 s, including the outage |
-| 1ac2e9a, 250 s | Power loss of each log node and twice of all; an empty and an old disk; freezes; partitions; both clock errors | 1,102,228 | 7,599,026 | 0 | 7.7 s, including the outage; under 1.5 s in the benchmark while a majority ran |
+| 8af6b92 | 1,256,095 | 8,799,304 | 0 | 2.4 s | 11.4 s |
+| 3fee9f1 | 1,244,669 | 8,798,078 | 0 | 3.2 s | 11.0 s |
+| **2e645e9** | 1,249,319 | 8,800,242 | 0 | 1.5 s | 10.9 s |
 
-The last run included 8,736 migrations, 705 refusals before the horizon and 404,279 trimmed inputs.
+The last run included 22,272 migrations, 571 refusals before the horizon and 466,675 trimmed inputs.
+The stalls after a power loss of all log nodes are the closest to the limit of 15 s. The nodes were down
+for about 2.5 s, and in the second run their starts took 2 to 6 s more.
 
-As a control, a third cluster in the second run also had `O_DSYNC` removed. After the power losses no
-replica could vote, and `check-promises` exited with an error about unanswered requests. So the power
-loss does drop unsynced writes.
+As a control, a cluster on 8af6b92 also had `O_DSYNC` removed. After one power loss, `check-promises`
+exited with an error about unanswered requests. So the power loss does drop unsynced writes.
+
+The second model's three runs on 6964877 and 1ac2e9a had 2,977,207 recorded and 20,701,267 benchmark
+inputs, no violation and a longest stall of 8.5 s.
+
+### Overload
+
+On such machines, each log node and agent was pinned to one core, and `tailfold bench --cluster` offered
+more than they sustain. Every output was checked, and every input was read back.
+
+| Commit | Offered | Processed | Inputs held back | Elections | Log node memory after 50 s | Largest WAL |
+|---|---|---|---|---|---|---|
+| 08cdc4f, 180 s | 700,000/s | 568,000/s | 24 million | 81 | 2.4 to 5.2 GB | 12 GB and growing |
+| ae1224a, 150 s | 1,200,000/s | 581,000/s | 93 million | 25 | 3.2 to 6.0 GB | 2.9 GB |
+
+Neither had a violation. In the second run no second after the third processed under 297,000 inputs, and
+agents stayed at 0.55 to 0.74 GB. A log node's memory is bounded but not flat: it follows the replicas
+that lag, and one node needed 110 s to level off.
 
 ### One machine
 
-Dev profile, on virtual machines with 8 cores.
+Dev profile on the development machine, beside the simulation, on 2e645e9.
 
-| Commit | The 43 process fault tests | `survives_many_random_faults`, 180 faults for each seed |
-|---|---|---|
-| 6964877 | All passed | 6 fresh seeds passed |
-| 1ac2e9a | 1 failed | 1 of 3 fresh seeds failed |
-| 91dd884 | All passed; longest stall 2.7 s | The failed seed and 9 fresh ones passed: 882,258 inputs, longest stall 1.5 s |
+| Run | Result |
+|---|---|
+| The 61 process tests of the modules in `docs/guarantees.md`, `audit` and `retention` | All passed; longest stall 2.8 s |
+| `survives_many_random_faults`, six fresh seeds of 180 faults | All passed: 581,198 inputs, longest stall 1.3 s |
+| `survives_random_faults`, three times on 2 cores | All passed |
+| The scripted scenarios, the fixed seeds and the 10 default model checks | All passed |
 
-In both failures a restarted agent found its port in use. Local clusters assumed that the ephemeral
-range starts at 32768, and on these machines it starts at 16384. They now read it.
+The first, second and last rows also passed on 8af6b92 and 3fee9f1. The three ignored models were run by
+the author of the restart rule; see [model-checks.md](model-checks.md). That author also upgraded a
+cluster from 0.1.0 to 2e645e9 node by node under `check-promises`: 112,642 inputs and no violation.
+
+`survives_random_faults` failed once on b357205, at idle priority beside a saturating benchmark: the
+recorder lacked its copy of records that had been trimmed. It read its 96 logs one after another, so
+one pass had most likely outlasted the horizon of 20 s. It now reads them at once. The failure was not
+reproduced.
+
+Two tests had failed on 1ac2e9a because a restarted agent found its port in use. Local clusters assumed
+that the ephemeral range starts at 32768, and now read it.
 
 ### Simulation
 
-100,000 fresh seeds passed on 1ac2e9a. That does not clear the code: 3 of the 200,000 seeds on 6964877
-showed two stalls that are **not fixed**. See [simulation.md](simulation.md).
+175,000 fresh seeds ran on 1b042d6; the goal was 300,000, and the time ran out. None showed a lost input
+or a wrong answer. **One stalled, and its cause is not fixed**; see
+[simulation.md](simulation.md#a-stall-that-is-not-fixed).
 
 ## What this check does not show
 
@@ -204,6 +248,6 @@ showed two stalls that are **not fixed**. See [simulation.md](simulation.md).
   written separately from its WebAssembly text.
 - The limit on timestamps is 5 s, so a smaller error passes. Two simulated scenarios use 0.5 s.
 - The overload test asserts backpressure, correctness and a memory limit. Whether memory is flat and
-  throughput holds is read from a benchmark's timeline. Those figures are in `docs/failover.md`, and
-  this check did not repeat them.
+  throughput holds is read from a benchmark's timeline. The runs above were not repeated on the final
+  commit, which changed the log's buffers.
 - Trimmed records are checked from copies that were read during the run.

@@ -64,12 +64,24 @@ kept their meaning.
 | 50003181, in the lead's sweep | A peer with an old image refused a repeated comparison forever | A repeated comparison proposes no generation |
 | 10213823 on 26dd2c2, 10307151 on ae1224a | **Not a stall.** Two rejoins left five nodes with three voters. Two of those had clocks an hour ahead, and the shard time jumped for good. | The clocks of the placement's other nodes count too |
 | 52009378 on ae1224a | Every node lost power just after a deployment, before storing the new map. While the metadata group waited for a dead peer, a shard that had the application refused its appends. | A leader installs an application only after its node has stored the map |
+| 10664361 on 1e62dfa, untargeted | An image from before a rejoin was added as a learner, while every status still showed three confirmed voters. One more stopped node stalled the shard. | The status omits a voter whose node has a learner |
+| 21005684 on 8af6b92, and 8 of 25,000 on 3fee9f1 | **Not a stall.** Timestamps lagged by 10 to 21 s with one node down, a clock behind and a restarted leader. This was a documented limit, which the bound of 10 s had hidden until the previous fix lengthened some idle waits. | Each replica keeps its time reference beside its marks |
 
 **No seed found the worst fault; reading did.** An image that matches its former host's mark is confirmed until a peer
 fences it. If the leader's heartbeat came first, it committed the image's replaced entries, because the leader remembered
 the index that the replica had matched on the other host. Five versions of the scripted scenario passed, since the fence
 usually wins that race, before `an_image_that_matches_an_earlier_mark_commits_none_of_its_replaced_entries` failed. The
 `ReplicaAgreement` check now also compares the committed positions in votes and announcements.
+
+## A stall that is not fixed
+
+In seed 23133391 on 1b042d6, a rebooted replica with a good disk cannot hear one peer, so after 2 s it rejoins under a
+new id. While the group has two voters, every process crashes, and one of the two finds earlier bit flips at its start and
+discards its state. The group has no majority, although two nodes hold the log. The schedule avoids new damage during a
+rejoin, but cannot stop earlier damage from surfacing then. The check was left as it is.
+
+`docs/guarantees.md` states the limit. A fix would replace the previous id and promote the new one in a single entry, and
+let the replica keep its previous id until then. That changes the restart rule and needs a model check first.
 
 ## Limits that the simulation showed
 
@@ -120,3 +132,6 @@ Each of these first looked like a product fault.
 | 2,400,000 to 2,459,999 | With those three corrected | No violation |
 | 3,000,000 to 3,199,999 | Commit 6964877 | The 3 stalls that announcements fixed (3077569, 3191792, 3087500), the late horizon (3162020) and the wrong minority (3075268) |
 | 4,000,000 to 4,099,999 | Commit 1ac2e9a; 5 minutes on 32 cores | No violation |
+| From 10,000,000, in seven interrupted sweeps | With targeted seeds, up to commit 1e62dfa | The faults under [Targeted seeds](#targeted-seeds) |
+| 22,000,000 to 22,024,999 | Commit 3fee9f1 | 8 lagging timestamps, no other violation |
+| 23,000,000 to 23,174,999 | Commit 1b042d6, the final servers | The unfixed stall (23133391), no other violation |
