@@ -216,12 +216,20 @@ impl Replica {
     }
 
     /// Returns the id under which this replica may ask to join, if any.
-    pub(super) fn get_joining_id(&self) -> Option<ReplicaId> {
+    pub(super) fn get_joining_id(&self, placement: &[NodeId]) -> Option<ReplicaId> {
         let Confirmation::Comparing(comparison) = &self.confirmation else {
             return Some(self.raft.get_replica_id());
         };
         let is_overdue = self.tick_count - comparison.start_tick >= REJOIN_DELAY_TICKS;
-        is_overdue.then_some(comparison.rejoin_id)
+        // Among three nodes a rejoin needs the same peers as the comparison. It also gives up an id
+        // that can still be confirmed, so one damaged disk would then leave no majority for good.
+        let own_node = self.raft.get_replica_id().get_node();
+        let can_wait = placement.len() <= 3
+            && comparison
+                .list_missing_nodes()
+                .chain([own_node])
+                .all(|node| placement.contains(&node));
+        (is_overdue && !can_wait).then_some(comparison.rejoin_id)
     }
 
     fn record_generation(&mut self, replica: ReplicaId, generation: u64, nonce: Option<u64>) {

@@ -120,7 +120,7 @@ impl Replica {
     }
 
     fn request_join(&self, lane: &mut LaneState) {
-        let Some(replica) = self.get_joining_id() else { return };
+        let Some(replica) = self.get_joining_id(lane.get_placement(self.group)) else { return };
         let mut nodes = self.raft.list_voter_nodes();
         nodes.extend(lane.get_placement(self.group));
         // A placement that replaces every voter names no node that can answer.

@@ -89,6 +89,26 @@ fn a_rebooted_node_of_five_rejoins_without_its_dead_peer() {
 }
 
 #[test]
+fn a_rebooted_node_of_three_keeps_its_id_while_it_misses_a_peer() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [leader, follower, rebooted] = [nodes[0], nodes[1], nodes[2]];
+        simulation.world.cut_power(rebooted);
+        simulation.block_paths(&[rebooted], &[follower], false);
+        simulation.start_node(rebooted)?;
+        // The leader's disk is lost during a rejoin, if one starts.
+        simulation.run_until(10 * SECOND, |simulation| {
+            simulation.world.monitor.rejoins.is_rejoining(SHARD, rebooted)
+        })?;
+        simulation.run_for(APPEND_INTERVAL)?;
+        simulation.world.kill_process(leader);
+        simulation.world.get_host(leader).disk.restore_image(&DiskImage::default());
+        simulation.heal_network();
+        simulation.start_node(leader)?;
+        simulation.require_convergence()
+    });
+}
+
+#[test]
 fn an_emptied_leader_rejoins() {
     run_scenario(3, 3, |simulation, nodes| {
         simulation.world.kill_process(nodes[0]);
