@@ -64,3 +64,24 @@ its `Cargo.lock` lacks some dependencies of one workspace crate.
 | CPU s per million | 12.7, 10.0, 12.8 | 11.4, 11.5, 12.7 |
 | Elections | 29, 40, 0 | 0, 0, 8 |
 | Hedges | 44, 26, 1 | 20, 3, 1 |
+
+## Commit 76fe154 against the baseline
+
+The log nodes changed after b357205, so the comparison ran once more, on a new virtual machine. Its host was
+almost idle. Both comparisons began with one unrecorded 15 s run, because the first run on a new machine had been
+slower in earlier benchmarks. No run had a violation. Later commits change a rule for rejoining and the key lookup
+of `append`, which these runs do not use.
+
+| Case | Baseline | 76fe154 |
+|---|---|---|
+| Waiting virtual CPUs, mean, including the fault runs in between | 0.08, 0.03, 0.28 | 0.02, 0.01, 0.02 |
+| 1,000 inputs/s, p50 ms | 1.83, 1.73, 1.87 | 1.22, 1.30, 1.26 |
+| 250,000 inputs/s, 300 agents, 60 s: p99 ms | 16.3, 13.3, 13.3 | 7.8, 8.1, 7.9 |
+| p99.9 ms | 102, 61, 52 | 10.2, 10.9, 10.6 |
+| Cores | 17.2, 16.9, 17.0 | 13.6, 13.7, 13.5 |
+| Memory, GiB | 11.2, 11.2, 11.0 | 4.4, 4.3, 4.3 |
+| 1,250,000 inputs/s, 12 agents, 40 s: p99 ms | 100, 188, 138 | 26, 27, 28 |
+| CPU s per million | 12.6, 11.9, 12.0 | 9.5, 9.1, 9.3 |
+
+Against the first release's figures, memory at the peak fell from 5.5 to 4.3 GiB. The p99 and the CPU time did not
+change, so the goal of 7 CPU seconds per million inputs is still missed.
