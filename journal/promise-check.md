@@ -10,7 +10,7 @@ two for the stopped shard time below, two for stalls and one for the
 horizon in [simulation.md](simulation.md), and one to the selection of local ports.
 
 A third model, which wrote no product code, reviewed those changes, added the targeted simulation seeds
-and ran the final check.
+and ran the final check. A fourth, which wrote no code, repeated that check after the last fix.
 
 ## What is promised, and what was recorded
 
@@ -157,9 +157,9 @@ All ran in the dev profile on the development machine, beside other builds and t
 
 ## The final check
 
-The last change to a server is commit 1b042d6. Commit 2e645e9 adds one change to the recorder. Later
-commits change only documents and the key lookup of `append --idempotency-prefix`. The check was
-started four times, because three more rounds of fixes followed the first freeze.
+This check covers the servers of commit 1b042d6; commit 2e645e9 adds one change to the recorder. It was
+started four times, because three more rounds of fixes followed the first freeze. It found one more stall,
+and was [repeated](#the-repeated-check) after that fix.
 
 ### Separate machines
 
@@ -239,8 +239,35 @@ that the ephemeral range starts at 32768, and now read it.
 ### Simulation
 
 175,000 fresh seeds ran on 1b042d6; the goal was 300,000, and the time ran out. None showed a lost input
-or a wrong answer. **One stalled, and its cause is not fixed**; see
-[simulation.md](simulation.md#a-stall-that-is-not-fixed).
+or a wrong answer. One stalled (23133391), which commit 7474987 fixes.
+
+## The repeated check
+
+Everything here ran on 7474987, the last change to a server.
+
+| Run | Result |
+|---|---|
+| Separate machines, both clusters, 290 s | No violation in 1,262,050 recorded and 8,796,719 benchmark inputs; longest stall 7.0 s, including outages |
+| `cargo test -p tailfold --test cluster` | All 104 passed |
+| `survives_many_random_faults`, two fresh seeds | Both passed: 218,060 inputs, longest stall 1.2 s |
+| 50,000 fresh simulation seeds | No lost input or wrong answer. **One stalled, and its cause is not fixed**; see [simulation.md](simulation.md#a-stall-that-is-not-fixed). |
+| Seed 23133391 and the fix's scenario | Both pass, and both stall with the fix disabled |
+
+The machines had the kinds of fault listed above, with two power losses of all log nodes. In addition, a log
+node rebooted while it was partitioned from one peer. The third node's disk was emptied 20 s later, and the
+partition ended. The rebooted node kept its replica ids, and the cluster recovered without an operator.
+
+**The fix trades one stall for another.** It only withholds a request to join, so it cannot lose data. But if
+the unreachable peer then dies, the shard waits for that peer or for `node force-confirm`. A temporary
+scenario showed that stall, and passed with the fix disabled. The previous stall was rarer, but permanent.
+
+| Correction of the simulator | Verdict |
+|---|---|
+| af938b6, a probe is repeated after a subscription from `Earliest` skips outputs | Correct, and the deadline is unchanged. With a short horizon, the simulator does not check where such a subscription starts. |
+| 8af6b92, an early outage counts rejoining nodes in the size of a majority | Correct. It exempts only the documented limit. |
+| 5b5d8c7, an early outage counts no moved replica as confirmed | Correct that the old image is a second failure, but **it hid a product fault**: that replica's status is wrong, as seed 24012938 shows. It also exempts moved replicas whose disks are current. |
+
+An early outage also accepts a stall if a replica has become unconfirmed meanwhile, without checking why.
 
 ## What this check does not show
 

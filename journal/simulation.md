@@ -66,6 +66,7 @@ kept their meaning.
 | 52009378 on ae1224a | Every node lost power just after a deployment, before storing the new map. While the metadata group waited for a dead peer, a shard that had the application refused its appends. | A leader installs an application only after its node has stored the map |
 | 10664361 on 1e62dfa, untargeted | An image from before a rejoin was added as a learner, while every status still showed three confirmed voters. One more stopped node stalled the shard. | The status omits a voter whose node has a learner |
 | 21005684 on 8af6b92, and 8 of 25,000 on 3fee9f1 | **Not a stall.** Timestamps lagged by 10 to 21 s with one node down, a clock behind and a restarted leader. This was a documented limit, which the bound of 10 s had hidden until the previous fix lengthened some idle waits. | Each replica keeps its time reference beside its marks |
+| 23133391 on 1b042d6 | A rebooted replica with a good disk could not reach one peer, and rejoined under a new id. While the group had two voters, one of them restarted, found earlier bit flips and discarded its state. The group had no majority, although two nodes held the log. | Among three nodes the replica keeps its id; see [restart-rule.md](restart-rule.md) |
 
 **No seed found the worst fault; reading did.** An image that matches its former host's mark is confirmed until a peer
 fences it. If the leader's heartbeat came first, it committed the image's replaced entries, because the leader remembered
@@ -75,13 +76,15 @@ usually wins that race, before `an_image_that_matches_an_earlier_mark_commits_no
 
 ## A stall that is not fixed
 
-In seed 23133391 on 1b042d6, a rebooted replica with a good disk cannot hear one peer, so after 2 s it rejoins under a
-new id. While the group has two voters, every process crashes, and one of the two finds earlier bit flips at its start and
-discards its state. The group has no majority, although two nodes hold the log. The schedule avoids new damage during a
-rejoin, but cannot stop earlier damage from surfacing then. The check was left as it is.
+In seed 24012938 on 7474987, a node is rejoining after an emptied disk. It then returns to its earlier host with the image
+from before the rejoin, which has the previous replica id and matches that host's mark. The leader promotes the new id,
+which no disk holds any more. A status lists nodes, not replica ids, so all three replicas report three confirmed voters.
+The run stops the leader 0.2 s after that start, and the shard stalls.
 
-`docs/guarantees.md` states the limit. A fix would replace the previous id and promote the new one in a single entry, and
-let the replica keep its previous id until then. That changes the restart rule and needs a model check first.
+Two of three replicas have failed, so the stall itself is correct. The fault is the status that omits the first failure.
+The seed fails in the same way without 7474987. In a modified run that restarted the stopped node, the group converged and
+every history was correct. The check was left as it is. A fix would report a replica as confirmed only if its id is in the
+leader's membership.
 
 ## Limits that the simulation showed
 
@@ -134,4 +137,5 @@ Each of these first looked like a product fault.
 | 4,000,000 to 4,099,999 | Commit 1ac2e9a; 5 minutes on 32 cores | No violation |
 | From 10,000,000, in seven interrupted sweeps | With targeted seeds, up to commit 1e62dfa | The faults under [Targeted seeds](#targeted-seeds) |
 | 22,000,000 to 22,024,999 | Commit 3fee9f1 | 8 lagging timestamps, no other violation |
-| 23,000,000 to 23,174,999 | Commit 1b042d6, the final servers | The unfixed stall (23133391), no other violation |
+| 23,000,000 to 23,174,999 | Commit 1b042d6 | 1 stall (23133391), no other violation |
+| 24,000,000 to 24,049,999 | Commit 7474987, the final servers | The unfixed stall (24012938), no other violation |
