@@ -85,3 +85,6 @@ of `append`, which these runs do not use.
 
 Against the first release's figures, memory at the peak fell from 5.5 to 4.3 GiB. The p99 and the CPU time did not
 change, so the goal of 7 CPU seconds per million inputs is still missed.
+
+The fault table and the idle cost are from the same commit. The table of other loads is from b29b33f, on a third
+virtual machine and without an unrecorded first run.
