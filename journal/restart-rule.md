@@ -52,7 +52,7 @@ had died. In the third, only a replica below its floor knew that its promotion h
 Two scripted scenarios reproduce the stalls and fail on their first seed without the announcement.
 The restart model includes it.
 
-**Among three nodes, a replica with a readable disk never rejoins.** A comparison that took over 2 s
+**Among three nodes, a replica with a readable disk rejoins only if a peer was replaced.** A comparison that took over 2 s
 used to become a rejoin. With three nodes that happens only while both peers run and one is
 unreachable from this replica. It gave up a good id, and in one of 175,000 seeds a single corrupt disk
 then left the group without a majority for good. Waiting ends by itself when the partition does. The

@@ -84,6 +84,15 @@ impl RaftNode {
             follower.status = status.unwrap_or(follower.status);
             self.resize_window(message.from);
         }
+        // A node runs one id at a time, so a learner whose node answers under another is not promoted.
+        let is_replaced = |learner: &&ReplicaId| {
+            learner.get_node() == message.from.get_node() && **learner != message.from
+        };
+        if let Some(learner) = self.membership.learners.iter().find(is_replaced)
+            && let Some(follower) = self.followers.get_mut(learner)
+        {
+            follower.silent_ticks = follower.silent_ticks.max(ACTIVITY_TICKS + 1);
+        }
         self.membership.has_member(message.from)
     }
 
