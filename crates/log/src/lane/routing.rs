@@ -226,7 +226,11 @@ impl Lane {
     pub fn build_lane_status(&mut self) -> LaneStatus {
         LaneStatus {
             available_disk_bytes: self.state.node.get_available_bytes(),
-            replicas: self.replicas.values_mut().map(Replica::build_status).collect(),
+            replicas: self
+                .replicas
+                .values_mut()
+                .map(|replica| replica.build_status(&self.state))
+                .collect(),
         }
     }
 }

@@ -18,7 +18,9 @@ pub fn open_time_references(
     directory: &Path,
     lane: LaneId,
 ) -> Result<TimeReferenceFile, NodeError> {
-    TmpfsFile::open(file_system, directory, &format!("times-{lane}"))
+    let file = TmpfsFile::open(file_system, directory, &format!("times-{lane}"))?;
+    // The next start would report an empty file as damaged.
+    file.store_content().map(|()| file)
 }
 
 impl Lane {

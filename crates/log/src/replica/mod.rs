@@ -91,11 +91,15 @@ impl Replica {
         self.raft.build_summary()
     }
 
-    pub fn build_status(&mut self) -> ReplicaStatus {
-        // A node that has a learner has given up the id under which it votes.
+    pub fn build_status(&mut self, lane: &LaneState) -> ReplicaStatus {
+        // A node that has a learner has given up the id under which it votes. One outside the
+        // placement stays listed, because the remaining voters would look like the complete group.
+        let placement = lane.get_placement(self.group);
         let learners = &self.raft.get_membership().learners;
         let mut voters = self.raft.list_voter_nodes();
-        voters.retain(|node| learners.iter().all(|learner| learner.get_node() != *node));
+        voters.retain(|node| {
+            !placement.contains(node) || learners.iter().all(|learner| learner.get_node() != *node)
+        });
         ReplicaStatus {
             group: self.group,
             term: self.raft.get_term(),
