@@ -243,14 +243,14 @@ or a wrong answer. One stalled (23133391), which commit 7474987 fixes.
 
 ## The repeated check
 
-Everything here ran on 7474987, the last change to a server.
+This check ran on 7474987. [Two more fixes](#the-last-two-fixes) followed.
 
 | Run | Result |
 |---|---|
 | Separate machines, both clusters, 290 s | No violation in 1,262,050 recorded and 8,796,719 benchmark inputs; longest stall 7.0 s, including outages |
 | `cargo test -p tailfold --test cluster` | All 104 passed |
 | `survives_many_random_faults`, two fresh seeds | Both passed: 218,060 inputs, longest stall 1.2 s |
-| 50,000 fresh simulation seeds | No lost input or wrong answer. **One stalled, and its cause is not fixed**; see [simulation.md](simulation.md#a-stall-that-is-not-fixed). |
+| 200,000 fresh simulation seeds | No lost input or wrong answer. One stalled (24012938); see [simulation.md](simulation.md#a-stall-that-is-not-fixed). |
 | Seed 23133391 and the fix's scenario | Both pass, and both stall with the fix disabled |
 
 The machines had the kinds of fault listed above, with two power losses of all log nodes. In addition, a log
@@ -268,6 +268,15 @@ scenario showed that stall, and passed with the fix disabled. The previous stall
 | 5b5d8c7, an early outage counts no moved replica as confirmed | Correct that the old image is a second failure, but **it hid a product fault**: that replica's status is wrong, as seed 24012938 shows. It also exempts moved replicas whose disks are current. |
 
 An early outage also accepts a stall if a replica has become unconfirmed meanwhile, without checking why.
+
+### The last two fixes
+
+Commit 920f511 only delays a promotion, and seed 24012938 passes on it, as do the 104 process tests. A run of
+120 s on separate machines had 522,443 recorded and 3,697,866 benchmark inputs, no violation and a longest
+stall of 8.2 s. Its author's sweep then found seed 25011471.
+
+Commit 85ef703 fixes that seed. It changes the status and writes the time reference file at each start.
+**It was reviewed, but the check on separate machines was not repeated on it.**
 
 ## What this check does not show
 

@@ -83,8 +83,13 @@ The run stops the leader 0.2 s after that start, and the shard stalls.
 
 Two of three replicas have failed, so the stall itself is correct. The fault is the status that omits the first failure.
 The seed fails in the same way without 7474987. In a modified run that restarted the stopped node, the group converged and
-every history was correct. The check was left as it is. A fix would report a replica as confirmed only if its id is in the
-leader's membership.
+every history was correct. Since 920f511 the leader promotes no learner whose node answers under another id. An image
+that returns after the promotion still reports itself as confirmed until it reaches a leader.
+
+Seed 25011471 stalls on 7474987 and 920f511 through another omission. A group has four voters during a move, and the new
+placement excludes the one that is rejoining. The status omits that voter, so the other three equal the placement. The run
+stops one of them, which leaves two of four. Since 85ef703 the status lists that voter. A status that lists replica ids
+would also fix the remaining case.
 
 ## Limits that the simulation showed
 
@@ -138,4 +143,5 @@ Each of these first looked like a product fault.
 | From 10,000,000, in seven interrupted sweeps | With targeted seeds, up to commit 1e62dfa | The faults under [Targeted seeds](#targeted-seeds) |
 | 22,000,000 to 22,024,999 | Commit 3fee9f1 | 8 lagging timestamps, no other violation |
 | 23,000,000 to 23,174,999 | Commit 1b042d6 | 1 stall (23133391), no other violation |
-| 24,000,000 to 24,049,999 | Commit 7474987, the final servers | The unfixed stall (24012938), no other violation |
+| 24,000,000 to 24,199,999 | Commit 7474987 | 1 stall (24012938), no other violation |
+| From 25,000,000, unfinished | Commit 920f511 | 1 stall (25011471), no other violation |
