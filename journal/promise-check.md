@@ -276,7 +276,10 @@ Commit 920f511 only delays a promotion, and seed 24012938 passes on it, as do th
 stall of 8.2 s. Its author's sweep then found seed 25011471.
 
 Commit 85ef703 fixes that seed. It changes the status and writes the time reference file at each start.
-**It was reviewed, but the check on separate machines was not repeated on it.**
+It was reviewed, and a model that wrote none of it ran the check on separate machines for 100 s, with power loss of
+one and of all log nodes, an empty and an old disk, a freeze and a partition, but no wrong clock. That run had 436,256
+recorded and 3,099,684 benchmark inputs, no violation and a longest stall of 6.6 s. Its author ran 100,000 fresh seeds
+and `.ci/run`, which passed. Each of the three preceding sweeps had found one new stall, so more are likely to exist.
 
 ## What this check does not show
 

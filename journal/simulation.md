@@ -61,7 +61,7 @@ kept their meaning.
 |---|---|---|
 | 10100463 and 10102727 on af938b6 | A leader that reached no agent handed over, again and again, to a follower that reached only the leader | A backoff after a failed transfer |
 | 10103435 on af938b6 | Each handover took up to 6 s, so two useless ones passed 15 s | A presumed lease no longer delays the timer, and a turn is 4 s |
-| 50003181, in the lead's sweep | A peer with an old image refused a repeated comparison forever | A repeated comparison proposes no generation |
+| 50003181 | A peer with an old image refused a repeated comparison forever | A repeated comparison proposes no generation |
 | 10213823 on 26dd2c2, 10307151 on ae1224a | **Not a stall.** Two rejoins left five nodes with three voters. Two of those had clocks an hour ahead, and the shard time jumped for good. | The clocks of the placement's other nodes count too |
 | 52009378 on ae1224a | Every node lost power just after a deployment, before storing the new map. While the metadata group waited for a dead peer, a shard that had the application refused its appends. | A leader installs an application only after its node has stored the map |
 | 10664361 on 1e62dfa, untargeted | An image from before a rejoin was added as a learner, while every status still showed three confirmed voters. One more stopped node stalled the shard. | The status omits a voter whose node has a learner |
@@ -145,3 +145,4 @@ Each of these first looked like a product fault.
 | 23,000,000 to 23,174,999 | Commit 1b042d6 | 1 stall (23133391), no other violation |
 | 24,000,000 to 24,199,999 | Commit 7474987 | 1 stall (24012938), no other violation |
 | From 25,000,000, unfinished | Commit 920f511 | 1 stall (25011471), no other violation |
+| 26,000,000 to 26,099,999 | Commit 85ef703 | No violation |
