@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use tailfold_agent::{Agent, AgentConfig};
-use tailfold_protocol::{
+use tailfold_protocol::{version::FormatVersion, 
     AppId, ConnectionId, DeploymentId, GroupId, InputOffset, LaneId, NodeId, Now, Role, Term,
     Timestamp, WorkloadIndex,
     agent::{AgentMessage, Assignment, Duty, FeedBatch, FeedItem},
@@ -41,6 +41,10 @@ impl Network for Outbox {
     fn flush(&mut self) {}
 
     fn close(&mut self, _connection: ConnectionId) {}
+
+    fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
+FormatVersion::LATEST
+}
 
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
         0

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Digest,
-    codec::{decode_value, encode_value},
+    codec::{decode_stored, encode_stored},
     deployment::{Boundary, Deployment},
     step::{Position, SnapshotManifest},
 };
@@ -67,7 +67,7 @@ impl<W: Write> FrameWriter<W> {
             self.write_bytes(MAGIC)?;
             self.write_bytes(&[FORMAT_VERSION])?;
         }
-        let compressed = zstd::bulk::compress(&encode_value(frame), COMPRESSION_LEVEL)?;
+        let compressed = zstd::bulk::compress(&encode_stored(frame), COMPRESSION_LEVEL)?;
         self.write_bytes(&(compressed.len() as u32).to_le_bytes())?;
         self.write_bytes(&compressed)?;
         self.write_bytes(self.hasher.finalize().as_bytes())?;
@@ -128,7 +128,7 @@ impl<R: Read> FrameReader<R> {
         let content = zstd::bulk::decompress(&compressed, MAX_FRAME_BYTES)
             .map_err(|error| create_error(format!("is malformed: {error}")))?;
         let frame =
-            decode_value(&content).map_err(|error| create_error(format!("has a {error}")))?;
+            decode_stored(&content).map_err(|error| create_error(format!("has a {error}")))?;
         if matches!(frame, Frame::End { .. }) && self.reader.read(&mut [0])? > 0 {
             return Err(create_error("is the last, and other bytes follow it".into()));
         }

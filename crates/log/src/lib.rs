@@ -16,7 +16,7 @@ pub mod shard;
 
 pub use lane::Lane;
 pub use server::{
-    LogConfig, NodeError, REPLICATION_FORMAT_VERSION, ReplicationConfig, Resources, WAL_DIRECTORY,
+    LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY,
     get_group_directory, list_stored_groups, open_lanes, prepare_data_directory, run_node,
     write_bootstrap_marker,
 };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
 use tailfold_log::{Lane, LogConfig, NodeError, Resources, open_lanes, write_bootstrap_marker};
-use tailfold_protocol::{
+use tailfold_protocol::{version::FormatVersion, 
     ConnectionId, Error, GroupId, NodeId, Now, RequestId, Role,
     access::{Grant, Token, TokenRole},
     cluster::{ClusterMap, NodeInfo},
@@ -46,6 +46,10 @@ impl Network for RecordingNetwork {
     fn close(&mut self, connection: ConnectionId) {
         self.is_closed |= connection == CONNECTION;
     }
+
+    fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
+FormatVersion::LATEST
+}
 
     fn get_queued_bytes(&self, _: ConnectionId) -> usize {
         0

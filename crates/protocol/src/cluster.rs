@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role, access::Grant,
-    machine::Target,
+    machine::Target, version::{FormatVersion, since_v2},
 };
 
 /// The nodes, placements, applications and token hashes of a cluster.
@@ -32,6 +32,9 @@ pub struct ClusterMap {
     pub applications: Vec<Application>,
     /// By token hash.
     pub tokens: BTreeMap<Digest, Grant>,
+    /// The version in which groups store, and whose features they accept. Every node supports it.
+    #[serde(default, with = "since_v2")]
+    pub active_version: FormatVersion,
 }
 
 /// For how long history and idempotency keys are kept.
@@ -88,6 +91,7 @@ impl ClusterMap {
             removed_nodes: Default::default(),
             applications: Vec::new(),
             tokens: BTreeMap::new(),
+            active_version: FormatVersion::LATEST,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentId, Digest, InputOffset, Timestamp, codec::encode_value};
+use crate::{DeploymentId, Digest, InputOffset, Timestamp, codec::encode_stored};
 
 /// Deterministic resource limits. An input that exceeds one is rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +46,18 @@ impl Deployment {
     /// Returns the hash of everything that determines execution. The digest of a workload's first
     /// deployment is its initial chain hash.
     pub fn compute_digest(&self) -> Digest {
-        Digest::from_content(&encode_value(&(self.id, self.module_hash, self.limits)))
+        let Self { id, module_hash, limits, .. } = *self;
+        Digest::from_content(&encode_stored(&DigestPreimage { id, module_hash, limits }))
     }
+}
+
+/// The fields of a [`Deployment`] that determine execution. A versioned field changes the digest
+/// only if it differs from its default.
+#[derive(Serialize)]
+struct DigestPreimage {
+    id: DeploymentId,
+    module_hash: Digest,
+    limits: GuestLimits,
 }
 
 /// The result of moving one workload's state to a deployment.

@@ -1,8 +1,8 @@
 //! Errors that cross the wire.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{GroupId, NodeId, Timestamp, codec::DecodeError};
+use crate::{GroupId, NodeId, Timestamp, codec::{DecodeError, scope::Scope}, version::FormatVersion};
 
 /// Starts the cause of an [`Error::Unavailable`] that is due to the archive. Wire version 1 has no
 /// variant for that error.
@@ -11,6 +11,7 @@ pub const ARCHIVE_UNAVAILABLE: &str = "the archive is unavailable";
 /// The refusal of one request. An error other than `OutcomeUnknown` means that this transmission
 /// had no effect; an earlier transmission of the same request may have had one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(remote = "Self")]
 pub enum Error {
     #[error("the node does not lead group {group}")]
     NotLeader { group: GroupId, leader: Option<NodeId> },
@@ -46,9 +47,53 @@ pub enum Error {
     BeforeHorizon { requested: Timestamp, start: Timestamp, end: Timestamp },
     #[error("time {requested} is in the future; the valid range is {start} to {end}")]
     InFuture { requested: Timestamp, start: Timestamp, end: Timestamp },
+    #[error(
+        "{feature} needs format version {required}, and version {active} is active; upgrade the \
+         nodes that `tailfold status` names"
+    )]
+    VersionNotActive { feature: String, required: FormatVersion, active: FormatVersion },
+}
+
+impl Serialize for Error {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_v1 = Scope::get_current().version == FormatVersion::V1;
+        let substitute = is_v1.then(|| self.find_v1_substitute()).flatten();
+        Self::serialize(substitute.as_ref().unwrap_or(self), serializer)
+    }
+}
+
+impl<'a> Deserialize<'a> for Error {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer)
+    }
 }
 
 impl Error {
+    /// Returns what a version 1 peer receives instead of a variant that it lacks: the same text, in
+    /// `Unavailable` or `Overloaded` if a client retries the error and in `InvalidRequest` if not.
+    fn find_v1_substitute(&self) -> Option<Self> {
+        match self {
+            Self::NotLeader { .. }
+            | Self::OutcomeUnknown(_)
+            | Self::Unavailable(_)
+            | Self::Overloaded(_)
+            | Self::DiskFull { .. }
+            | Self::Unauthenticated
+            | Self::PermissionDenied(_)
+            | Self::InvalidRequest(_)
+            | Self::TooLarge { .. }
+            | Self::UnknownApplication(_)
+            | Self::NotFound(_)
+            | Self::ProducerExpired
+            | Self::SequenceGap { .. }
+            | Self::SequenceReused { .. }
+            | Self::Trimmed { .. }
+            | Self::BeforeHorizon { .. }
+            | Self::InFuture { .. } => None,
+            Self::VersionNotActive { .. } => Some(Self::InvalidRequest(self.to_string())),
+        }
+    }
+
     /// Returns whether a shard refused a read only because it needs the archive.
     pub fn is_archive_unavailable(&self) -> bool {
         matches!(self, Self::Unavailable(cause) if cause.starts_with(ARCHIVE_UNAVAILABLE))

@@ -20,6 +20,7 @@ pub mod snapshot_points;
 pub mod step;
 pub mod text;
 pub mod time;
+pub mod version;
 
 pub use error::{ARCHIVE_UNAVAILABLE, Error};
 pub use ids::*;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{ConnectionId, LaneId, MonotonicTime, NodeId, Now, message::Message};
+use crate::{ConnectionId, LaneId, MonotonicTime, NodeId, Now, message::Message, version::FormatVersion};
 
 /// The destination of an outbound connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +48,10 @@ pub trait Network {
 
     /// Returns the bytes queued and not yet accepted by the kernel. Senders bound this value.
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
+
+    /// Returns the highest version that both ends of `connection` support. Before
+    /// [`Event::Connected`] and after the connection's end, returns [`FormatVersion::V1`].
+    fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion;
 }
 
 /// The logic of one event loop. A driver passes it a batch of events and then polls it.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tailfold_protocol::{
     InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
-    codec::{DecodeError, decode_value},
+    codec::{DecodeError, decode_stored, decode_value},
     records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
 };
 
@@ -127,7 +127,7 @@ impl History<'_> {
         workload: WorkloadIndex,
         offset: u64,
     ) -> Result<ReadResult, StorageError> {
-        let decode = |record: &Record<'_>| decode_value(record.payload);
+        let decode = |record: &Record<'_>| decode_stored(record.payload);
         self.find_record(workload.0, Stream::Snapshots, Bound::Key(offset), decode)
             .map(ReadResult::Snapshot)
     }

@@ -97,10 +97,6 @@ impl Cluster {
             is_draining: false,
         };
         let map = ClusterMap {
-            version: 1,
-            lane_count: 1,
-            replica_count: 1,
-            retention: Retention::default(),
             nodes: (0..agent_count)
                 .map(to_agent)
                 .chain([LOG])
@@ -109,12 +105,11 @@ impl Cluster {
             // Only shard 0 runs. The second one's home agents are available as recruits.
             shards: vec![placement.clone(); 2],
             metadata_group: placement,
-            removed_nodes: Default::default(),
             applications: vec![Application {
                 name: "test".into(),
                 latest_deployment: DeploymentId(0),
             }],
-            tokens: BTreeMap::new(),
+            ..ClusterMap::new(1, 1, Retention::default())
         };
         let mut wires = Wires::default();
         wires.inboxes.extend([LOG, CLIENT].map(|node| (node, Default::default())));

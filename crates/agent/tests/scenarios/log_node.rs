@@ -11,7 +11,7 @@ use tailfold_log::{
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Now, Role, Term, Timestamp,
     cluster::ClusterMap,
-    codec::encode_value,
+    codec::encode_stored_in, version::FormatVersion,
     machine::{Event, Executor},
 };
 use tailfold_storage::{
@@ -97,7 +97,8 @@ impl LogNode {
     }
 
     pub fn propose_command(&mut self, now: Now, command: &Command) {
-        self.consensus.propose_entry(encode_value(&(now.wall, command)).into());
+        let entry = encode_stored_in(FormatVersion::LATEST, &(now.wall, command)).unwrap();
+self.consensus.propose_entry(entry.into());
     }
 
     /// Starts a new term, and loses the uncommitted entries.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tailfold_protocol::{
+use tailfold_protocol::{version::FormatVersion, 
     ConnectionId, NodeId,
     machine::{Event, Network, Target},
     message::Message,
@@ -78,6 +78,10 @@ impl Network for NodeNetwork<'_> {
                 .deliver_event(peer, Event::Disconnected { connection, reason: "closed".into() });
         }
     }
+
+    fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
+FormatVersion::LATEST
+}
 
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
         0

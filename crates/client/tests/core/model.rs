@@ -10,7 +10,7 @@ use std::{
 };
 
 use tailfold_client::core::{ClientCore, CoreConfig};
-use tailfold_protocol::{
+use tailfold_protocol::{version::FormatVersion, 
     ConnectionId, Error, GroupId, InputOffset, MonotonicTime, NodeId, Now, OutputOffset,
     OutputSequence, ProducerId, RequestId, Role, Term, Timestamp,
     cluster::{ClusterMap, GroupPlacement, NodeInfo},
@@ -58,6 +58,10 @@ impl Network for ModelNetwork {
     fn close(&mut self, connection: ConnectionId) {
         self.links.remove(&connection);
     }
+
+    fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
+FormatVersion::LATEST
+}
 
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
         0

@@ -4,7 +4,7 @@ use raft::{StateRole, eraftpb::MessageType};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::{
     NodeId, Term,
-    codec::decode_value,
+    codec::decode_stored,
     replication::{EntryKind, LogEntry, Membership, MembershipVersion, ReplicaId},
 };
 
@@ -82,7 +82,7 @@ impl RaftNode {
         let own_id = self.get_replica_id();
         let is_promotion = |entry: &LogEntry| {
             entry.kind == EntryKind::Membership
-                && decode_value::<Membership>(&entry.data)
+                && decode_stored::<Membership>(&entry.data)
                     .is_ok_and(|membership| membership.voters.contains(&own_id))
         };
         self.is_voter()

@@ -7,7 +7,7 @@ use raft::{
 };
 use tailfold_protocol::{
     LogIndex,
-    codec::encode_value,
+    codec::encode_stored,
     replication::{
         EntryKind, FollowerStatus, LogEntry, Membership, RaftBody, RaftMessage, ReplicaId,
     },
@@ -213,7 +213,7 @@ impl RaftNode {
     pub fn propose_membership(&mut self, mut membership: Membership) {
         assert!(self.can_change_membership(), "a membership change is pending");
         membership.version.index = self.get_log().get_last_position().index + 1;
-        let index = self.propose_entry(EntryKind::Membership, encode_value(&membership).into());
+        let index = self.propose_entry(EntryKind::Membership, encode_stored(&membership).into());
         self.raft.pending_conf_index = index.0;
     }
 

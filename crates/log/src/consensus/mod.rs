@@ -29,7 +29,7 @@ use raft::{
 };
 use tailfold_protocol::{
     LogIndex, NodeId, Term,
-    codec::decode_value,
+    codec::decode_stored,
     replication::{EntryKind, LogEntry, LogPosition, Membership, ReplicaId, ReplicaSummary},
 };
 
@@ -194,7 +194,7 @@ impl RaftNode {
         let mut voters = self.list_voter_nodes();
         let unapplied = self.get_log().list_entries_after(self.get_applied_index());
         for entry in unapplied.filter(|entry| entry.kind == EntryKind::Membership) {
-            let membership = decode_value::<Membership>(&entry.data).unwrap_or_default();
+            let membership = decode_stored::<Membership>(&entry.data).unwrap_or_default();
             voters.extend(membership.voters.iter().map(|voter| voter.get_node()));
             may_have_counted |= membership.voters.contains(&self.get_replica_id())
                 && membership.version.index < last_position.index;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tailfold_protocol::{
+use tailfold_protocol::{version::FormatVersion, 
     ConnectionId, Digest, GroupId, NodeId, Role, Term,
     cluster::ClusterMap,
     machine::{Network, Target},
@@ -127,6 +127,10 @@ impl Network for ServiceNetwork<'_> {
         self.sessions.remove_connection(connection);
         self.network.close(connection);
     }
+
+    fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
+self.network.get_wire_version(connection)
+}
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         self.network.get_queued_bytes(connection)

@@ -13,7 +13,7 @@ use tailfold_protocol::{
     WorkloadIndex,
     access::{Action, Scope},
     cluster::ClusterMap,
-    codec::{DecodeError, decode_value, encode_value},
+    codec::{DecodeError, decode_stored, decode_value, encode_stored, encode_stored_in, encode_value},
     limits::MAX_MODULE_BYTES,
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
@@ -34,6 +34,7 @@ const MAX_PENDING_REQUESTS: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
+#[serde(rename = "MetadataCommand")]
 enum Command {
     /// Replicas can be configured with different maps, so the first one is taken from the log.
     Initialize(Arc<ClusterMap>),
@@ -71,7 +72,7 @@ impl Metadata {
         initial_map: Arc<ClusterMap>,
     ) -> Result<Self, DecodeError> {
         Ok(Self {
-            state: state.map(decode_value).transpose()?.unwrap_or_default(),
+            state: state.map(decode_stored).transpose()?.unwrap_or_default(),
             store,
             initial_map,
             has_proposed_initialization: false,
@@ -94,6 +95,7 @@ impl Metadata {
         let map = self.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
         let actor = authorize_request(map, &session, &request)?;
+        let version = map.active_version;
         if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
             return Err(Error::Overloaded(
                 "the metadata group has too many requests waiting".into(),
@@ -113,7 +115,8 @@ impl Metadata {
         let time =
             time.ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
         let command = Command::Change { change_id, actor, time, change };
-        let index = context.consensus.propose_entry(encode_value(&command).into());
+        let entry = encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
+        let index = context.consensus.propose_entry(entry.into());
         self.proposed.push_back((index, session, requester));
         Ok(())
     }
@@ -222,7 +225,7 @@ impl Service for Metadata {
         index: LogIndex,
         data: &[u8],
     ) -> Result<(), StorageError> {
-        match decode_value(data).expect("entries are checksummed, and the leader encoded them") {
+        match decode_stored(data).expect("entries are checksummed, and the leader encoded them") {
             Command::Initialize(map) => {
                 self.state.metadata.get_or_insert_with(|| MetadataState::new(map));
             }
@@ -257,7 +260,7 @@ impl Service for Metadata {
     }
 
     fn encode_state(&self) -> Vec<u8> {
-        encode_value(&self.state)
+        encode_stored(&self.state)
     }
 
     fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {
@@ -303,7 +306,7 @@ impl Service for Metadata {
             return Some(context.now.monotonic + RETRY_INTERVAL);
         }
         let command = Command::Initialize(self.initial_map.clone());
-        context.consensus.propose_entry(encode_value(&command).into());
+        context.consensus.propose_entry(encode_stored(&command).into());
         self.has_proposed_initialization = true;
         None
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailfold_protocol::{
     ConnectionId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
-    codec::decode_value,
+    codec::decode_stored,
     machine::Network,
     message::Message,
     replication::{EntryKind, LogEntry},
@@ -250,7 +250,7 @@ impl Replica {
                 })?;
             }
             EntryKind::Membership => {
-                let membership = decode_value(&entry.data).map_err(|source| {
+                let membership = decode_stored(&entry.data).map_err(|source| {
                     let name = format!("entry {index} of group {}", self.group);
                     NodeError::Undecodable { name, source }
                 })?;

@@ -8,19 +8,17 @@
 use std::{io, path::Path};
 
 use serde::{Serialize, de::DeserializeOwned};
-use tailfold_protocol::codec::{decode_value, encode_into};
+use tailfold_protocol::{codec::{decode_value_in, encode_oldest_into}, version::FormatVersion};
 use tailfold_storage::fs::{FileSystem, WriteMode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::NodeError;
 
-/// The first byte of every value that this module encodes.
-pub const REPLICATION_FORMAT_VERSION: u8 = 1;
-
+/// Encodes `value` in the oldest version that loses none of it.
 pub fn encode_versioned<T: Serialize>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
-    bytes.push(REPLICATION_FORMAT_VERSION);
-    encode_into(value, &mut bytes);
+    bytes.push(0);
+    bytes[0] = encode_oldest_into(value, &mut bytes).into();
     bytes
 }
 
@@ -29,11 +27,10 @@ pub fn decode_versioned<T: DeserializeOwned>(
     bytes: &[u8],
     describe: impl FnOnce() -> String,
 ) -> Result<T, NodeError> {
-    match bytes.split_first().unwrap_or((&0, bytes)) {
-        (&REPLICATION_FORMAT_VERSION, value) => decode_value(value)
-            .map_err(|source| NodeError::Undecodable { name: describe(), source }),
-        (&version, _) => Err(NodeError::UnsupportedVersion { name: describe(), version }),
-    }
+    let (&number, value) = bytes.split_first().unwrap_or((&0, bytes));
+    FormatVersion::try_from(number)
+        .and_then(|version| decode_value_in(version, value))
+        .map_err(|source| NodeError::Undecodable { name: describe(), source })
 }
 
 pub fn encode_checksummed<T: Serialize>(value: &T) -> Vec<u8> {

@@ -9,8 +9,6 @@ use tailfold_protocol::{NodeId, codec::DecodeError};
 use tailfold_storage::{StorageError, wal::WalError};
 use tailfold_transport::TransportError;
 
-use super::REPLICATION_FORMAT_VERSION;
-
 /// Why a log node stops or cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -26,11 +24,6 @@ pub enum NodeError {
     SyncFailed { path: PathBuf, cause: io::Error },
     #[error("cannot decode {name}; run the release that wrote it")]
     Undecodable { name: String, source: DecodeError },
-    #[error(
-        "{name} has format version {version}, and this release reads \
-         {REPLICATION_FORMAT_VERSION}; run the release that wrote it"
-    )]
-    UnsupportedVersion { name: String, version: u8 },
     #[error("{0} is not a log node; run it with the command of its role")]
     WrongRole(NodeId),
     #[error("{path} is in use by another process; stop it, or correct data_dir")]

@@ -14,7 +14,6 @@ pub use self::{
     data_directory::{
         WAL_DIRECTORY, get_group_directory, list_stored_groups, write_bootstrap_marker,
     },
-    encoding::REPLICATION_FORMAT_VERSION,
     error::NodeError,
     open::open_lanes,
     run::{prepare_data_directory, run_node},

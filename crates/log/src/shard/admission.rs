@@ -1,7 +1,7 @@
 //! The checks that a leader makes before it accepts a request.
 
 use tailfold_protocol::{
-    AppId, Error, Role,
+    AppId, Error, Role, Timestamp,
     access::{Action, Scope},
     cluster::ClusterMap,
     limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES},
@@ -22,6 +22,9 @@ pub fn check_request(
 ) -> Result<(), Error> {
     let map = context.cluster_map;
     let grant = session.find_grant(map)?;
+    if state.time == Timestamp(0) && state.active_version < map.active_version {
+        return Err(build_activation_error(context));
+    }
     match request {
         ShardRequest::OpenProducer => {
             // A session holds no records, so the token's own scope suffices.
@@ -62,6 +65,12 @@ pub fn check_request(
         | ShardRequest::AddCredit { .. }
         | ShardRequest::Unsubscribe { .. } => Ok(()),
     }
+}
+
+/// Returns the retryable error of a shard that has yet to commit the cluster's active version.
+pub fn build_activation_error(context: &Context<'_>) -> Error {
+    let (shard, version) = (context.group, context.cluster_map.active_version);
+    Error::Unavailable(format!("shard {shard} is activating format version {version}"))
 }
 
 /// An agent's request does not consult the map, because a takeover must not depend on the

@@ -6,7 +6,7 @@
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
     Error, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
-    codec::{decode_prefix, decode_sequence},
+    codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
     records::{
         AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
@@ -83,8 +83,10 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<(), StorageError> {
+        let version = read_version_marker(&mut entry).expect(VALIDATED);
+        self.active_version = self.active_version.max(version);
         self.advance_time(decode_prefix(&mut entry).expect(VALIDATED), store);
-        for command in decode_sequence(entry) {
+        for command in decode_sequence_in(version, entry) {
             match command.expect(VALIDATED) {
                 Command::AdvanceTime => observer.handle_result(CommandResult::TimeAdvanced),
                 Command::OpenProducer => {

@@ -1,6 +1,7 @@
 //! The commands of a shard's Raft log.
 //!
-//! An entry is a proposed timestamp followed by concatenated [`Command`] encodings.
+//! An entry is a version marker, a proposed timestamp and concatenated [`Command`] encodings. The
+//! first entry in a version activates that version in the shard.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

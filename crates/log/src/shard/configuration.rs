@@ -1,4 +1,5 @@
-//! Copies deployments and the retention from the metadata group into a shard's own log.
+//! Copies deployments, the retention and the active version from the metadata group into a shard's
+//! own log.
 
 use std::time::Duration;
 
@@ -36,6 +37,9 @@ impl ConfigurationSync {
         proposals: &mut Proposals,
     ) -> Option<MonotonicTime> {
         let map = context.cluster_map;
+        if map.active_version > state.active_version {
+            proposals.activate_version(map.active_version);
+        }
         let known_version = state.retention_map_version.max(self.proposed_retention_version);
         if map.retention != state.retention && map.version > known_version {
             self.proposed_retention_version = map.version;

@@ -13,7 +13,7 @@ use tailfold_protocol::{
 use tailfold_storage::{GroupStore, StorageError};
 
 use super::{
-    admission::check_request,
+    admission::{build_activation_error, check_request},
     answers::{Answer, select_answer},
     apply::{ApplyObserver, CommandResult},
     command::Command,
@@ -79,10 +79,16 @@ impl Leader {
         match message {
             Message::Request { id, request, .. } => {
                 let requester = Requester { connection: session.connection, id };
-                if let Err(error) = self.accept_request(context, state, session, requester, request)
-                {
-                    requester.send_error(context, error);
-                }
+                let error = match self.accept_request(context, state, session, requester, request) {
+                    Ok(()) => return,
+                    Err(Error::VersionNotActive { required, .. })
+                        if context.cluster_map.active_version >= required =>
+                    {
+                        build_activation_error(context)
+                    }
+                    Err(error) => error,
+                };
+                requester.send_error(context, error);
             }
             Message::Agent { message, .. } => {
                 let shard = ShardAccess { state, store, proposals };

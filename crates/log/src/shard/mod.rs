@@ -23,7 +23,7 @@ pub mod workload;
 
 use tailfold_protocol::{
     ConnectionId, LogIndex, MonotonicTime,
-    codec::{DecodeError, encode_value},
+    codec::DecodeError,
     message::Message,
 };
 use tailfold_storage::{GroupStore, StorageError};
@@ -92,7 +92,7 @@ impl Service for Shard {
     }
 
     fn encode_state(&self) -> Vec<u8> {
-        encode_value(&self.state)
+        self.state.encode_checkpoint()
     }
 
     fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tailfold_protocol::{Error, MonotonicTime, Timestamp, codec::encode_into, step::SnapshotPart};
+use tailfold_protocol::{Error, MonotonicTime, Timestamp, codec::{encode_into, encode_into_in, write_version_marker}, version::FormatVersion, step::SnapshotPart};
 
 use super::{command::Command, forecast::Forecast, reads::PendingRead, state::ShardState};
 use crate::{request::Requester, service::Context};
@@ -73,6 +73,7 @@ impl CommandQueue {
     fn drain_into(
         &mut self,
         entry: &mut Vec<u8>,
+        version: FormatVersion,
         budget_bytes: usize,
         record_command: &mut impl FnMut(Command, Option<Waiter>),
     ) {
@@ -82,7 +83,7 @@ impl CommandQueue {
             && let Some((command, waiter)) = self.commands.pop_front()
         {
             self.size_bytes -= estimate_size_bytes(&command);
-            encode_into(&command, entry);
+            encode_into_in(version, &command, entry).expect("a command is queued only if the active version has it");
             record_command(command, waiter);
         }
     }
@@ -102,9 +103,19 @@ pub struct Proposals {
     pub(super) commit_latency: Duration,
     /// The next multiple of the proposal interval.
     due_at: MonotonicTime,
+    /// The version of the next entry, unless the shard's active version is higher.
+    version: FormatVersion,
 }
 
 impl Proposals {
+    /// Proposes an entry in `version`, and every later one too.
+    pub(super) fn activate_version(&mut self, version: FormatVersion) {
+        if version > self.version {
+            self.version = version;
+            self.push_idle_entry();
+        }
+    }
+
     /// Queues a command that no client waits for. Snapshot parts keep their order, and follow the
     /// steps queued before them.
     pub fn push_command(&mut self, command: Command) {
@@ -186,6 +197,7 @@ impl Proposals {
                 return Some(now + RETRY_INTERVAL);
             };
             self.forecast.begin_entry(state, time);
+            self.version = self.version.max(state.active_version);
             let entry = self.build_entry(time, append_budget_bytes);
             self.unapplied_entries.push_back((entry.len(), now));
             context.consensus.propose_entry(entry.into());
@@ -213,12 +225,13 @@ impl Proposals {
             self.proposed_waiters.extend(waiter);
             self.forecast.push_command(command);
         };
+        write_version_marker(self.version, &mut entry);
         encode_into(&time, &mut entry);
-        self.steps.drain_into(&mut entry, STEP_BUDGET_BYTES, record_command);
+        self.steps.drain_into(&mut entry, self.version, STEP_BUDGET_BYTES, record_command);
 
-        self.appends.drain_into(&mut entry, append_budget_bytes, record_command);
+        self.appends.drain_into(&mut entry, self.version, append_budget_bytes, record_command);
         if self.steps.commands.is_empty() {
-            self.snapshots.drain_into(&mut entry, SNAPSHOT_BUDGET_BYTES, record_command);
+            self.snapshots.drain_into(&mut entry, self.version, SNAPSHOT_BUDGET_BYTES, record_command);
         }
         entry
     }

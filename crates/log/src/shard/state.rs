@@ -8,7 +8,7 @@ use tailfold_protocol::{
     AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex,
     agent::Placement,
     cluster::Retention,
-    codec::{DecodeError, decode_value},
+    codec::{DecodeError, decode_stored, encode_into_in, write_version_marker}, version::{FormatVersion, since_v2},
     deployment::Deployment,
 };
 
@@ -34,6 +34,9 @@ pub struct ShardState {
     pub(super) producers: Producers,
     /// By workload index.
     pub workloads: Vec<Workload>,
+    /// The highest version of an applied entry. It decides how entries apply.
+    #[serde(default, with = "since_v2")]
+    pub active_version: FormatVersion,
     #[serde(skip)]
     index_by_key: HashTable<WorkloadIndex>,
     /// Random for each process. The table is never iterated, so the seed has no visible effect.
@@ -53,8 +56,16 @@ pub struct ShardCounters {
 }
 
 impl ShardState {
+    pub fn encode_checkpoint(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        write_version_marker(self.active_version, &mut bytes);
+        encode_into_in(self.active_version, self, &mut bytes)
+            .expect("the state results from entries of the active version");
+        bytes
+    }
+
     pub fn decode_checkpoint(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut state: Self = decode_value(bytes)?;
+        let mut state: Self = decode_stored(bytes)?;
         for index in 0..state.workloads.len() {
             state.index_workload(WorkloadIndex(index as u32));
         }

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tailfold_protocol::{
     cluster::Retention,
-    codec::{encode_into, encode_value},
+    codec::{encode_into, encode_stored_in, encode_value}, version::FormatVersion,
     deployment::{Deployment, GuestLimits, MigrationVerdict},
     records::{AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
     shard::{Append, AppendResult},
@@ -62,6 +62,10 @@ impl ApplyObserver for Effects {
     }
 }
 
+fn encode_entry(time: Timestamp, command: &Command) -> Vec<u8> {
+    encode_stored_in(FormatVersion::LATEST, &(time, command)).unwrap()
+}
+
 /// A shard with one deployment and producer 0.
 struct TestShard {
     state: ShardState,
@@ -84,7 +88,7 @@ impl TestShard {
 
     fn apply_command(&mut self, command: Command) -> Effects {
         let mut effects = Effects::default();
-        let entry = encode_value(&(self.clock, command));
+        let entry = encode_entry(self.clock, &command);
         self.state.apply_entry(&entry, &mut self.store, &mut effects).unwrap();
         effects
     }
@@ -297,7 +301,7 @@ fn refuses_a_manifest_whose_chunk_is_past_the_horizon() {
 fn deduplicates_by_sequence_across_a_checkpoint() {
     let mut shard = TestShard::new();
     let original = shard.send_batch(0, "merchant", b"", b"first").unwrap();
-    shard.state = ShardState::decode_checkpoint(&encode_value(&shard.state)).unwrap();
+    shard.state = ShardState::decode_checkpoint(&shard.state.encode_checkpoint()).unwrap();
     assert_eq!(shard.send_batch(0, "merchant", b"", b"first"), Ok(original));
     assert_eq!(
         shard.send_batch(0, "merchant", b"", b"other"),
@@ -379,7 +383,7 @@ fn forecast_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec
         });
         shard
             .state
-            .apply_entry(&encode_value(&(time, command)), &mut shard.store, &mut checker)
+            .apply_entry(&encode_entry(time, &command), &mut shard.store, &mut checker)
             .unwrap();
         checker.0.record_applied_entry(shard.state.time);
         offsets

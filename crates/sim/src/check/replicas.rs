@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 use tailfold_protocol::{
     GroupId, LogIndex, Term,
     agent::{AgentMessage, FeedItem},
-    codec::decode_value,
+    codec::decode_stored,
     message::Message,
     replication::{
         EntryKind, GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
@@ -98,7 +98,7 @@ impl ReplicaMonitor {
             if entry.kind == EntryKind::Membership {
                 self.rejoins.observe_membership(
                     group,
-                    &decode_value(&entry.data).expect("a membership decodes"),
+                    &decode_stored(&entry.data).expect("a membership decodes"),
                 );
             }
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tailfold_client::core::Recipient;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Role,
-    codec::decode_value,
+    codec::decode_stored,
     message::{Request, Response},
     metadata::Change,
     replication::{EntryKind, LogEntry, Membership, RaftBody, ReplicaStatus},
@@ -161,7 +161,7 @@ impl Simulation {
         is_match: impl Fn(Membership) -> bool,
     ) -> Result<(), Violation> {
         let is_matching_entry = |entry: &LogEntry| {
-            entry.kind == EntryKind::Membership && is_match(decode_value(&entry.data).unwrap())
+            entry.kind == EntryKind::Membership && is_match(decode_stored(&entry.data).unwrap())
         };
         self.wait_for_message(node, |body| {
             matches!(body, RaftBody::Append { entries, .. } if entries.iter().any(is_matching_entry))

@@ -10,7 +10,7 @@ use std::{
 };
 
 use rand::RngExt;
-use tailfold_protocol::{
+use tailfold_protocol::{version::FormatVersion, 
     ConnectionId, MonotonicTime, NodeId,
     codec::{decode_value, encode_value},
     machine::{Event, Network, Target},
@@ -338,6 +338,12 @@ impl Network for LoopNetwork<'_> {
             self.network.send_packet(self.scheduler, get_peer(connection), Packet::Close);
         }
     }
+
+    fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
+let endpoint = self.network.endpoints.get(connection.0 as usize);
+let is_open = endpoint.is_some_and(|endpoint| matches!(endpoint.state, State::Open));
+if is_open { FormatVersion::LATEST } else { FormatVersion::V1 }
+}
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         let endpoint = self.network.endpoints.get(connection.0 as usize);

@@ -6,7 +6,7 @@
 //! that snapshot. So the chunks of one snapshot and all later chunks serve every later snapshot.
 
 use tailfold_protocol::{
-    codec::{DecodeError, decode_value},
+    codec::{DecodeError, decode_stored},
     step::SnapshotRecord,
 };
 
@@ -31,7 +31,7 @@ pub(crate) struct SnapshotReferences {
 
 impl SnapshotReferences {
     pub fn decode(record: &Record<'_>) -> Result<Self, DecodeError> {
-        let snapshot: SnapshotRecord = decode_value(record.payload)?;
+        let snapshot: SnapshotRecord = decode_stored(record.payload)?;
         let chunk_offsets = snapshot.chunk_offsets.iter().map(|offset| offset.0).collect();
         Ok(Self { next_input_offset: record.id.key, chunk_tail: record.id.order, chunk_offsets })
     }

@@ -29,7 +29,7 @@ use bytes::Bytes;
 pub use plan::ReadPlan;
 use tailfold_protocol::{
     ChunkOffset, Digest, LogIndex, OutputSequence, Timestamp, WorkloadIndex,
-    codec::{encode_into, encode_value},
+    codec::{encode_into, encode_stored},
     records::{InputRecord, OutputBody, OutputRecord},
     step::SnapshotRecord,
 };
@@ -116,7 +116,7 @@ impl GroupStore {
             key: record.manifest.position.next_input_offset.0,
             order: self.active.get_stream(Stream::Chunks).get_tail(workload.0).key_end,
         };
-        self.append_bytes(Stream::Snapshots, id, &encode_value(record));
+        self.append_bytes(Stream::Snapshots, id, &encode_stored(record));
     }
 
     /// Blobs are never trimmed.

@@ -1,9 +1,45 @@
 //! The binary encoding (postcard) of messages, commands and stored records.
 //!
 //! Enum variants are encoded by index and struct fields by order, so reordering either changes
-//! the wire protocol and the stored formats.
+//! the wire protocol and the stored formats. [`crate::version`] has the rules for changing a type.
+//!
+//! | Destination | Functions |
+//! |---|---|
+//! | Memory, or a format with a version number of its own | [`encode_value`], [`decode_value`] |
+//! | A connection | [`encode_into_in`], [`decode_value_in`] |
+//! | Storage or a hash | [`encode_stored`], [`encode_stored_in`], [`decode_stored`] |
+
+pub mod batch;
+pub(crate) mod scope;
+mod stored;
+mod v1_serializer;
 
 use serde::{Deserialize, Serialize};
+
+use self::scope::Scope;
+pub use self::stored::{
+    decode_stored, encode_oldest_into, encode_stored, encode_stored_in, read_version_marker,
+    write_version_marker,
+};
+use crate::version::FormatVersion;
+
+/// Names the variant or the field of a value that the requested version lacks.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct EncodeError(String);
+
+impl EncodeError {
+    /// Returns the refusal of the request that failed to encode in the version `active`.
+    pub fn into_refusal(self, active: FormatVersion) -> crate::Error {
+        crate::Error::VersionNotActive { feature: self.0, required: FormatVersion::LATEST, active }
+    }
+}
+
+impl serde::ser::Error for EncodeError {
+    fn custom<T: std::fmt::Display>(message: T) -> Self {
+        Self(message.to_string())
+    }
+}
 
 /// Why bytes are not the encoding of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -12,6 +48,8 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("malformed encoding: {0} trailing bytes")]
     TrailingBytes(usize),
+    #[error("unknown format version {0}; this release reads up to {latest}", latest = FormatVersion::LATEST)]
+    UnsupportedVersion(u8),
 }
 
 struct BufferWriter<'a>(&'a mut Vec<u8>);
@@ -75,35 +113,32 @@ pub fn decode_sequence<'a, T: Deserialize<'a>>(
     })
 }
 
-/// Defines a buffer of concatenated `$item` encodings. Items borrow from the buffer, so a batch
-/// costs one allocation whatever its item count.
-#[macro_export]
-macro_rules! define_batch {
-    ($name:ident of $item:ident) => {
-        #[doc = concat!("Concatenated encodings of [`", stringify!($item), "`].")]
-        #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-        pub struct $name(#[serde(with = "serde_bytes")] pub Vec<u8>);
+/// Like [`encode_into`], in `version`. Omits the fields that `version` lacks, and fails on a variant
+/// that it lacks. `buffer` is unchanged after an error.
+#[inline]
+pub fn encode_into_in<T: Serialize + ?Sized>(
+    version: FormatVersion,
+    value: &T,
+    buffer: &mut Vec<u8>,
+) -> Result<(), EncodeError> {
+    Scope::new(version).encode_into(value, buffer)
+}
 
-        impl $name {
-            #[inline]
-            pub fn push(&mut self, item: &$item<'_>) {
-                $crate::codec::encode_into(item, &mut self.0);
-            }
+/// Like [`decode_value`], in `version`.
+#[inline]
+pub fn decode_value_in<'a, T: Deserialize<'a>>(
+    version: FormatVersion,
+    bytes: &'a [u8],
+) -> Result<T, DecodeError> {
+    Scope::new(version).enter(|| decode_value(bytes))
+}
 
-            #[inline]
-            pub fn iter(
-                &self,
-            ) -> impl Iterator<Item = Result<$item<'_>, $crate::codec::DecodeError>> {
-                $crate::codec::decode_sequence(&self.0)
-            }
-
-            pub fn get_size_bytes(&self) -> usize {
-                self.0.len()
-            }
-
-            pub fn is_empty(&self) -> bool {
-                self.0.is_empty()
-            }
-        }
-    };
+/// Like [`decode_sequence`], in `version`.
+#[inline]
+pub fn decode_sequence_in<'a, T: Deserialize<'a>>(
+    version: FormatVersion,
+    bytes: &'a [u8],
+) -> impl Iterator<Item = Result<T, DecodeError>> {
+    let mut values = decode_sequence(bytes);
+    std::iter::from_fn(move || Scope::new(version).enter(|| values.next()))
 }

@@ -1,0 +1,101 @@
+//! The version of the wire protocol and of the stored formats.
+//!
+//! One number covers both. A connection uses the highest version that its two ends support. A
+//! group stores in the cluster's active version, which rises once every node supports a higher one.
+//!
+//! # Changing a format
+//!
+//! - A new field takes `#[serde(default, with = "since_v2")]`. Its default must mean version 1's
+//!   behavior.
+//! - A new enum variant goes last. The codec refuses to encode it in version 1.
+//! - A change in how entries apply needs an active version that has it: see
+//!   [`FormatVersion::require`].
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, codec::DecodeError};
+
+/// A version of the wire protocol and of the stored formats. The default is the version of data
+/// that states none.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(into = "u8", try_from = "u8")]
+pub enum FormatVersion {
+    /// Release 0.1.
+    #[default]
+    V1 = 1,
+    /// Release 0.2.
+    V2 = 2,
+}
+
+impl FormatVersion {
+    /// The version of new clusters, and of every encoding that stays in memory.
+    pub const LATEST: Self = Self::V2;
+    /// The versions that this release reads and writes, oldest first.
+    pub const SUPPORTED: [Self; 2] = [Self::V1, Self::V2];
+
+    /// Refuses `feature` with [`Error::VersionNotActive`] unless `self`, the active version, is at
+    /// least `required`. `feature` starts the error's sentence, as in "pausing a workload".
+    pub fn require(self, required: Self, feature: &str) -> Result<(), Error> {
+        if self >= required {
+            return Ok(());
+        }
+        Err(Error::VersionNotActive { feature: feature.to_owned(), required, active: self })
+    }
+}
+
+impl From<FormatVersion> for u8 {
+    fn from(version: FormatVersion) -> Self {
+        version as Self
+    }
+}
+
+impl TryFrom<u8> for FormatVersion {
+    type Error = DecodeError;
+
+    fn try_from(number: u8) -> Result<Self, DecodeError> {
+        let version = Self::SUPPORTED.into_iter().find(|version| *version as u8 == number);
+        version.ok_or(DecodeError::UnsupportedVersion(number))
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (*self as u8).fmt(formatter)
+    }
+}
+
+/// A serde `with` module for a field that version 2 added. Version 1 omits the field and decodes
+/// it as its default. Human-readable formats always carry it.
+pub mod since_v2 {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
+
+    use super::FormatVersion;
+    use crate::codec::scope::Scope;
+
+    #[inline]
+    pub fn serialize<T: Serialize + Default, S: Serializer>(
+        value: &T,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let scope = Scope::get_current();
+        if scope.version >= FormatVersion::V2 || serializer.is_human_readable() {
+            return value.serialize(serializer);
+        }
+        scope.check_omission(value).map_err(S::Error::custom)?;
+        serializer.serialize_unit()
+    }
+
+    #[inline]
+    pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        if Scope::get_current().version >= FormatVersion::V2 || deserializer.is_human_readable() {
+            return T::deserialize(deserializer);
+        }
+        Ok(T::default())
+    }
+}
