@@ -6,16 +6,17 @@
 use std::time::{Duration, Instant};
 
 use tailfold_agent::{Agent, AgentConfig};
-use tailfold_protocol::{version::FormatVersion, 
+use tailfold_protocol::{
     AppId, ConnectionId, DeploymentId, GroupId, InputOffset, LaneId, NodeId, Now, Role, Term,
     Timestamp, WorkloadIndex,
-    agent::{AgentMessage, Assignment, Duty, FeedBatch, FeedItem},
+    agent::{AgentMessage, Assignment, AssignmentRole, FeedBatch, FeedItem},
     deployment::{Deployment, GuestLimits},
     machine::{Event, Network, StateMachine, Target},
     message::{Message, Response},
     records::InputRecord,
     shard::ShardResponse,
     step::{Position, SnapshotPart},
+    version::FormatVersion,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tailfold_storage::ManualExecutor;
@@ -43,8 +44,8 @@ impl Network for Outbox {
     fn close(&mut self, _connection: ConnectionId) {}
 
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
-FormatVersion::LATEST
-}
+        FormatVersion::LATEST
+    }
 
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
         0
@@ -78,7 +79,7 @@ fn start_agent(runtime: &Runtime, outbox: &mut Outbox, workload_count: u32) -> A
     for workload in (0..workload_count).map(WorkloadIndex) {
         assignments.push(&FeedItem::Assign(Box::new(Assignment {
             workload,
-            duty: Duty { is_owner: true, takes_snapshots: true },
+            role: AssignmentRole { is_owner: true, takes_snapshots: true },
             app: AppId(0),
             initial_deployment: id,
             boundaries: Vec::new(),

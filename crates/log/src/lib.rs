@@ -5,7 +5,6 @@
 
 mod consensus;
 mod controller;
-pub mod dispatch;
 mod lane;
 pub mod metadata;
 mod replica;
@@ -16,7 +15,6 @@ pub mod shard;
 
 pub use lane::Lane;
 pub use server::{
-    LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY,
-    get_group_directory, list_stored_groups, open_lanes, prepare_data_directory, run_node,
-    write_bootstrap_marker,
+    LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY, get_group_directory,
+    list_stored_groups, open_lanes, prepare_data_directory, run_node, write_bootstrap_marker,
 };

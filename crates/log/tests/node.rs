@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
 use tailfold_log::{Lane, LogConfig, NodeError, Resources, open_lanes, write_bootstrap_marker};
-use tailfold_protocol::{version::FormatVersion, 
+use tailfold_protocol::{
     ConnectionId, Error, GroupId, NodeId, Now, RequestId, Role,
     access::{Grant, Token, TokenRole},
     cluster::{ClusterMap, NodeInfo},
@@ -12,6 +12,7 @@ use tailfold_protocol::{version::FormatVersion,
     placement::assign_initial_placements,
     replication::{ReplicaStatus, ReplicationMessage},
     shard::ShardRequest,
+    version::FormatVersion,
 };
 use tailfold_storage::{
     ManualExecutor, Storage, StoreConfig,
@@ -48,8 +49,8 @@ impl Network for RecordingNetwork {
     }
 
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
-FormatVersion::LATEST
-}
+        FormatVersion::LATEST
+    }
 
     fn get_queued_bytes(&self, _: ConnectionId) -> usize {
         0

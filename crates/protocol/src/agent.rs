@@ -97,7 +97,7 @@ define_batch!(FeedBatch of FeedItem);
 
 /// What an agent does for one workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duty {
+pub struct AssignmentRole {
     /// An owner sends steps. Any other assignee folds up to the committed position only.
     pub is_owner: bool,
     pub takes_snapshots: bool,
@@ -107,7 +107,7 @@ pub struct Duty {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     pub workload: WorkloadIndex,
-    pub duty: Duty,
+    pub role: AssignmentRole,
     pub app: AppId,
     /// The deployment that governs input 0.
     pub initial_deployment: DeploymentId,

@@ -8,8 +8,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role, access::Grant,
-    machine::Target, version::{FormatVersion, since_v2},
+    AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role,
+    access::Grant,
+    machine::Target,
+    version::{FormatVersion, since_v2},
 };
 
 /// The nodes, placements, applications and token hashes of a cluster.

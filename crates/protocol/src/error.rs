@@ -2,7 +2,11 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{GroupId, NodeId, Timestamp, codec::{DecodeError, scope::Scope}, version::FormatVersion};
+use crate::{
+    GroupId, NodeId, Timestamp,
+    codec::{DecodeError, scope::Scope},
+    version::FormatVersion,
+};
 
 /// Starts the cause of an [`Error::Unavailable`] that is due to the archive. Wire version 1 has no
 /// variant for that error.

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use crate::{ConnectionId, LaneId, MonotonicTime, NodeId, Now, message::Message, version::FormatVersion};
+use crate::{
+    ConnectionId, LaneId, MonotonicTime, NodeId, Now, message::Message, version::FormatVersion,
+};
 
 /// The destination of an outbound connection.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use tailfold_agent::AgentConfig;
 use tailfold_client::core::CoreConfig;
 use tailfold_log::{
     ReplicationConfig,
-    dispatch::{DispatchConfig, TakeoverPolicy},
+    shard::dispatch::{DispatchConfig, TakeoverPolicy},
 };
 use tailfold_protocol::{
     NodeId, Role,

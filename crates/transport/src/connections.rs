@@ -13,10 +13,11 @@ use std::{
 };
 
 use rustix::event::epoll::{self, EventData, EventFlags};
-use tailfold_protocol::{version::FormatVersion, 
+use tailfold_protocol::{
     ConnectionId, MonotonicTime, Role,
     machine::{Event, JobClass, Network, Target},
     message::Message,
+    version::FormatVersion,
 };
 
 use crate::{
@@ -323,9 +324,9 @@ impl Network for Connections {
     }
 
     fn get_wire_version(&self, id: ConnectionId) -> FormatVersion {
-let peer = self.connections.get(&id).and_then(|connection| connection.get_peer());
-peer.map_or(FormatVersion::V1, |_| FormatVersion::LATEST)
-}
+        let peer = self.connections.get(&id).and_then(|connection| connection.get_peer());
+        peer.map_or(FormatVersion::V1, |_| FormatVersion::LATEST)
+    }
 
     fn get_queued_bytes(&self, id: ConnectionId) -> usize {
         self.connections.get(&id).map_or(0, |connection| connection.get_queued_bytes())

@@ -23,7 +23,7 @@ impl Slots {
         for entry in &mut self.0 {
             let Some(slot) = entry else { continue };
             let (used_at, idle_duration) = (slot.used_at, scope.now.duration_since(slot.used_at));
-            if slot.duty.is_none()
+            if slot.role.is_none()
                 && (used_at < cutoff || idle_duration >= RELEASED_TIMEOUT.min(idle_timeout))
             {
                 slot.evict(scope);

@@ -62,7 +62,7 @@ impl Slot {
 
     /// Does one quantum of the work that is not done when an input arrives.
     pub fn run(&mut self, scope: &mut Scope<'_>) -> Need {
-        if self.duty.is_none() {
+        if self.role.is_none() {
             return Need::Event;
         }
         if scope.now < self.retry_at {

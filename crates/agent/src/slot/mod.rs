@@ -19,7 +19,7 @@ use std::{fmt::Display, time::Duration};
 
 use tailfold_protocol::{
     AppId, DeploymentId, Digest, InputOffset, MonotonicTime, Timestamp, WorkloadIndex,
-    agent::{Assignment, Duty, Notice},
+    agent::{Assignment, AssignmentRole, Notice},
     deployment::Boundary,
     snapshot_points,
     step::{Position, StepVerdict},
@@ -69,7 +69,7 @@ pub struct QueueFlags {
 pub struct Slot {
     pub index: WorkloadIndex,
     /// `None` while the workload is not assigned. The instance remains as a cache.
-    pub duty: Option<Duty>,
+    pub role: Option<AssignmentRole>,
     pub flags: QueueFlags,
     pub used_at: MonotonicTime,
     /// The estimated fold time since the shard last reset it.
@@ -108,7 +108,7 @@ impl Slot {
     pub fn new(assignment: &Assignment) -> Self {
         Self {
             index: assignment.workload,
-            duty: None,
+            role: None,
             flags: QueueFlags::default(),
             used_at: MonotonicTime(0),
             load_ns: 0,
@@ -137,7 +137,7 @@ impl Slot {
 
     #[inline]
     pub fn is_owner(&self) -> bool {
-        self.duty.is_some_and(|duty| duty.is_owner)
+        self.role.is_some_and(|role| role.is_owner)
     }
 
     /// Verdicts may have been lost before an assignment, so an owner resends from its position.
@@ -148,7 +148,7 @@ impl Slot {
             self.evict(scope);
         }
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
-        (self.duty, self.used_at) = (Some(assignment.duty), scope.now);
+        (self.role, self.used_at) = (Some(assignment.role), scope.now);
         (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
         (self.input_tail, self.committed_offset, self.sent_offset) =
             (assignment.input_tail, offset, offset);
@@ -159,7 +159,7 @@ impl Slot {
     }
 
     pub fn release(&mut self, scope: &mut Scope<'_>) {
-        (self.duty, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
+        (self.role, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
         self.account_bytes(scope);
     }
 
@@ -172,7 +172,7 @@ impl Slot {
             }
             self.input_tail = self.committed_offset;
             self.release(scope);
-        } else if self.duty.is_some() {
+        } else if self.role.is_some() {
             self.release(scope);
         }
     }
@@ -221,7 +221,9 @@ impl Slot {
         position: Position,
         is_snapshot_point: bool,
     ) {
-        if is_snapshot_point && self.duty == Some(Duty { is_owner: false, takes_snapshots: true }) {
+        if is_snapshot_point
+            && self.role == Some(AssignmentRole { is_owner: false, takes_snapshots: true })
+        {
             let targets = &mut self.snapshot.targets;
             snapshot_points::push_point(targets, position, snapshot_points::STANDBY_CAPACITY);
         }
@@ -244,7 +246,7 @@ impl Slot {
         if self.unverified.is_some() {
             self.verify_position(scope);
         }
-        if self.duty.is_some() {
+        if self.role.is_some() {
             self.plan_snapshot(scope);
         }
         let is_owner = self.is_owner();
@@ -291,7 +293,7 @@ impl Slot {
 
     #[inline]
     fn send_ready_notice(&mut self, scope: &mut Scope<'_>) {
-        if std::mem::take(&mut self.is_ready_notice_due) && self.duty.is_some() {
+        if std::mem::take(&mut self.is_ready_notice_due) && self.role.is_some() {
             scope.port.push_notice(Notice::Ready(self.index));
         }
     }

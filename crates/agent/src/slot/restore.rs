@@ -163,7 +163,7 @@ impl Slot {
         result: Result<Box<History>, Error>,
     ) {
         let History { snapshot, chunks, inputs } = match result {
-            Ok(history) if self.duty.is_some() => *history,
+            Ok(history) if self.role.is_some() => *history,
             Ok(_) => return,
             Err(error) => return self.handle_read_error(scope, error),
         };

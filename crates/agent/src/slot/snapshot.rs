@@ -43,14 +43,14 @@ impl Slot {
     /// Declares a snapshot point or begins a capture if one is due at the instance's position.
     #[inline]
     pub(super) fn plan_snapshot(&mut self, scope: &mut Scope<'_>) {
-        let (Instance::Present(replica), Some(duty)) = (&mut self.instance, self.duty) else {
+        let (Instance::Present(replica), Some(role)) = (&mut self.instance, self.role) else {
             return;
         };
         let (offset, state, config) =
             (replica.get_offset(), &mut self.snapshot, &scope.host.config);
         let seed = scope.host.seed ^ u64::from(self.index.0);
         replica.schedule.update_threshold(seed, || replica.instance.estimate_snapshot_duration());
-        let is_due = if duty.is_owner {
+        let is_due = if role.is_owner {
             if !self.has_requested_standby && replica.schedule.is_slow_to_restore(config) {
                 self.has_requested_standby = true;
                 scope.port.push_notice(Notice::StandbyNeeded(self.index));
@@ -69,7 +69,7 @@ impl Slot {
             return;
         }
         // A standby cannot capture a position that no step declares.
-        if duty.takes_snapshots || (state.is_requested && offset == self.committed_offset) {
+        if role.takes_snapshots || (state.is_requested && offset == self.committed_offset) {
             let is_busy = replica.is_capturing || state.captured.is_some() || state.is_encoding;
             if is_busy || !scope.uploader.has_capacity(is_small(replica)) {
                 return;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tailfold_agent::{Agent, AgentConfig};
-use tailfold_log::{dispatch::DispatchConfig, shard::command::Command};
+use tailfold_log::{shard::command::Command, shard::dispatch::DispatchConfig};
 use tailfold_protocol::{
     AppId, ConnectionId, DeploymentId, Error, LaneId, MonotonicTime, NodeId, Now, OutputOffset,
     OutputSequence, ProducerId, RequestId, Role, Timestamp,
@@ -102,7 +102,7 @@ impl Cluster {
                 .chain([LOG])
                 .map(|node| (node, create_info(node)))
                 .collect(),
-            // Only shard 0 runs. The second one's home agents are available as recruits.
+            // Only shard 0 runs. The second one's home agents are available as substitutes.
             shards: vec![placement.clone(); 2],
             metadata_group: placement,
             applications: vec![Application {

@@ -4,15 +4,16 @@ use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 use tailfold_log::{
-    dispatch::DispatchConfig,
     service::{Consensus, Context, Service, Session},
+    shard::dispatch::DispatchConfig,
     shard::{Shard, command::Command},
 };
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Now, Role, Term, Timestamp,
     cluster::ClusterMap,
-    codec::encode_stored_in, version::FormatVersion,
+    codec::encode_stored_in,
     machine::{Event, Executor},
+    version::FormatVersion,
 };
 use tailfold_storage::{
     Checkpoint, GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem,
@@ -98,7 +99,7 @@ impl LogNode {
 
     pub fn propose_command(&mut self, now: Now, command: &Command) {
         let entry = encode_stored_in(FormatVersion::LATEST, &(now.wall, command)).unwrap();
-self.consensus.propose_entry(entry.into());
+        self.consensus.propose_entry(entry.into());
     }
 
     /// Starts a new term, and loses the uncommitted entries.

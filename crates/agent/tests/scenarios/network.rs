@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tailfold_protocol::{version::FormatVersion, 
+use tailfold_protocol::{
     ConnectionId, NodeId,
     machine::{Event, Network, Target},
     message::Message,
+    version::FormatVersion,
 };
 
 #[derive(Default)]
@@ -80,8 +81,8 @@ impl Network for NodeNetwork<'_> {
     }
 
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
-FormatVersion::LATEST
-}
+        FormatVersion::LATEST
+    }
 
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
         0

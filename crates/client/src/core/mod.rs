@@ -2,11 +2,11 @@
 //! unless the core is dropped first. A submission takes effect in the next `poll`.
 
 mod batch;
-mod cadence;
 mod context;
 mod producer;
 mod requests;
 mod router;
+mod send_interval;
 mod subscriptions;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -28,11 +28,11 @@ pub use self::{
     subscriptions::{OutputChunk, OutputSink, ShardSubscription, SubscriptionId},
 };
 use self::{
-    cadence::Cadence,
     context::{Context, Owner},
     producer::ShardProducer,
     requests::Requests,
     router::Router,
+    send_interval::SendInterval,
     subscriptions::Subscriptions,
 };
 
@@ -65,7 +65,7 @@ pub struct ClientCore {
     requests: Requests,
     producers: BTreeMap<GroupId, ShardProducer>,
     subscriptions: Subscriptions,
-    cadence: Cadence,
+    send_interval: SendInterval,
     request_count: u64,
     is_stopping: bool,
 }
@@ -78,7 +78,7 @@ impl ClientCore {
             requests: Requests::default(),
             producers: BTreeMap::new(),
             subscriptions: Subscriptions::new(config.timeout),
-            cadence: Cadence::new(config.max_flush_interval),
+            send_interval: SendInterval::new(config.max_flush_interval),
             request_count: 0,
             is_stopping: false,
         }
@@ -159,7 +159,7 @@ impl StateMachine for ClientCore {
             Owner::Subscription(_) => {}
             Owner::Producer(shard) => {
                 if let Some(producer) = self.producers.get_mut(&shard) {
-                    producer.handle_response(context, &mut self.cadence, id, result);
+                    producer.handle_response(context, &mut self.send_interval, id, result);
                 }
             }
         }
@@ -174,10 +174,10 @@ impl StateMachine for ClientCore {
             router: &mut self.router,
             request_count: &mut self.request_count,
         };
-        let flush_time = self.cadence.get_flush_time();
+        let flush_time = self.send_interval.get_flush_time();
         let mut deadline = None;
         for producer in self.producers.values_mut() {
-            let producer_deadline = producer.poll(context, flush_time, &mut self.cadence);
+            let producer_deadline = producer.poll(context, flush_time, &mut self.send_interval);
             deadline = select_earliest(deadline, producer_deadline);
         }
         deadline = select_earliest(deadline, self.requests.poll(context, has_route_changed));

@@ -23,11 +23,11 @@ use tailfold_protocol::{
 
 use super::{
     batch::{AppendQueue, Batch, ShardAppend},
-    cadence::Cadence,
     compute_backoff,
     context::{Context, Owner, build_request},
     is_transient,
     router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
+    send_interval::SendInterval,
 };
 use crate::{AppendError, error::describe_wrong_response};
 
@@ -91,7 +91,7 @@ impl ShardProducer {
     pub(super) fn handle_response(
         &mut self,
         context: &mut Context<'_>,
-        cadence: &mut Cadence,
+        send_interval: &mut SendInterval,
         id: RequestId,
         result: Result<Response, Error>,
     ) {
@@ -120,7 +120,7 @@ impl ShardProducer {
             match response {
                 Ok(result) => {
                     let batch = self.pop_acknowledged_batch();
-                    cadence.record_round_trip(context.now.duration_since(batch.sent_at));
+                    send_interval.record_round_trip(context.now.duration_since(batch.sent_at));
                     batch.complete_appends(result);
                 }
                 Err(error) => self.handle_refusal(context, error),
@@ -210,7 +210,7 @@ impl ShardProducer {
         &mut self,
         context: &mut Context<'_>,
         flush_time: MonotonicTime,
-        cadence: &mut Cadence,
+        send_interval: &mut SendInterval,
     ) -> Option<MonotonicTime> {
         let now = context.now;
         if now >= self.get_deadline()? {
@@ -245,7 +245,7 @@ impl ShardProducer {
                 }
                 let Some(batch) = Batch::from_queue(self.shard, &mut self.queue) else { break };
                 self.batches.push_back(batch);
-                cadence.record_flush(now);
+                send_interval.record_flush(now);
             }
             let batch = &mut self.batches[self.sent_count];
             let append = batch.get_append();

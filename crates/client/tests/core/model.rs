@@ -10,7 +10,7 @@ use std::{
 };
 
 use tailfold_client::core::{ClientCore, CoreConfig};
-use tailfold_protocol::{version::FormatVersion, 
+use tailfold_protocol::{
     ConnectionId, Error, GroupId, InputOffset, MonotonicTime, NodeId, Now, OutputOffset,
     OutputSequence, ProducerId, RequestId, Role, Term, Timestamp,
     cluster::{ClusterMap, GroupPlacement, NodeInfo},
@@ -18,6 +18,7 @@ use tailfold_protocol::{version::FormatVersion,
     message::{Message, Request, Response},
     records::{AppendOutcome, KeyedOutput, KeyedOutputBatch, OutputBody},
     shard::{Append, AppendResult, ShardRequest, ShardResponse, SubscriptionStart},
+    version::FormatVersion,
 };
 
 pub const SHARD: GroupId = GroupId(0);
@@ -60,8 +61,8 @@ impl Network for ModelNetwork {
     }
 
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
-FormatVersion::LATEST
-}
+        FormatVersion::LATEST
+    }
 
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
         0

@@ -11,7 +11,6 @@
 //!
 //! A lane that fails stops at once and sends nothing more.
 
-mod cadence;
 mod exports;
 mod fetcher;
 mod hosting;
@@ -19,6 +18,7 @@ mod marks;
 mod node_duties;
 mod peers;
 mod pending_job;
+mod proposal_interval;
 mod routing;
 mod sessions;
 mod startup;
@@ -144,7 +144,7 @@ impl Lane {
         self.update_time_references()?;
         let lane = &mut self.state;
         lane.writes.tick();
-        lane.cadence.tick(lane.node.config.replication.max_proposal_interval);
+        lane.proposal_interval.tick(lane.node.config.replication.max_proposal_interval);
         let disconnected_peers = lane.peers.tick(network);
         for replica in self.replicas.values_mut() {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
@@ -258,7 +258,7 @@ impl StateMachine for Lane {
     }
 
     fn get_read_interval(&self) -> Duration {
-        self.state.cadence.get_interval()
+        self.state.proposal_interval.get_interval()
     }
 
     fn is_stopped(&self) -> bool {

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tailfold_protocol::{version::FormatVersion, 
+use tailfold_protocol::{
     ConnectionId, Digest, GroupId, NodeId, Role, Term,
     cluster::ClusterMap,
     machine::{Network, Target},
     message::Message,
+    version::FormatVersion,
 };
 
 use crate::service::Session;
@@ -129,8 +130,8 @@ impl Network for ServiceNetwork<'_> {
     }
 
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
-self.network.get_wire_version(connection)
-}
+        self.network.get_wire_version(connection)
+    }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         self.network.get_queued_bytes(connection)

@@ -45,7 +45,7 @@ impl Lane {
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             catching_up_until: Default::default(),
             stop_deadline: None,
-            cadence: Default::default(),
+            proposal_interval: Default::default(),
             cut_off_until: Default::default(),
             node,
         };

@@ -7,7 +7,9 @@ use tailfold_protocol::{
     GroupId, LaneId, MonotonicTime, NodeId, Now, cluster::ClusterMap, machine::Executor,
 };
 
-use super::{cadence::Cadence, peers::Peers, sessions::Sessions, write_queue::WriteQueue};
+use super::{
+    peers::Peers, proposal_interval::ProposalInterval, sessions::Sessions, write_queue::WriteQueue,
+};
 use crate::server::{NodeState, ReplicationConfig};
 
 pub struct LaneState {
@@ -21,7 +23,7 @@ pub struct LaneState {
     pub peers: Peers,
     pub sessions: Sessions,
     pub writes: WriteQueue,
-    pub cadence: Cadence,
+    pub proposal_interval: ProposalInterval,
     /// Until this time, peers do not return leaderships to this lane, which reached no agent.
     pub cut_off_until: MonotonicTime,
     /// Until this time, peers do not return leaderships to this lane, one of whose replicas lags.

@@ -13,7 +13,9 @@ use tailfold_protocol::{
     WorkloadIndex,
     access::{Action, Scope},
     cluster::ClusterMap,
-    codec::{DecodeError, decode_stored, decode_value, encode_stored, encode_stored_in, encode_value},
+    codec::{
+        DecodeError, decode_stored, decode_value, encode_stored, encode_stored_in, encode_value,
+    },
     limits::MAX_MODULE_BYTES,
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
@@ -115,7 +117,8 @@ impl Metadata {
         let time =
             time.ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
         let command = Command::Change { change_id, actor, time, change };
-        let entry = encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
+        let entry =
+            encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
         let index = context.consensus.propose_entry(entry.into());
         self.proposed.push_back((index, session, requester));
         Ok(())

@@ -119,7 +119,7 @@ impl Replica {
                 placement: lane.map.get_placement(self.group).map_or(&[], |group| &group.replicas),
                 clock: &mut self.clock,
                 max_unapplied_bytes,
-                proposal_interval: lane.cadence.get_interval(),
+                proposal_interval: lane.proposal_interval.get_interval(),
             },
             executor: &lane.executor,
             cluster_map: &lane.map,
@@ -224,7 +224,7 @@ impl Replica {
         }
         if applied_bytes > 0 {
             self.leadership.count_applied_bytes(applied_bytes);
-            lane.cadence.record_applied_bytes(applied_bytes);
+            lane.proposal_interval.record_applied_bytes(applied_bytes);
             let (config, durable_index) =
                 (lane.get_config(), self.get_service().get_store().get_durable_index());
             self.raft.compact_log(

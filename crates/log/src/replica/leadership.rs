@@ -89,7 +89,7 @@ impl Replica {
         let applied_index = self.raft.get_applied_index();
         if let Some((_, proposed_at)) = timed_proposal.take_if(|(index, _)| *index <= applied_index)
         {
-            lane.cadence.record_commit_latency(now.duration_since(proposed_at));
+            lane.proposal_interval.record_commit_latency(now.duration_since(proposed_at));
         }
         let last_index = self.raft.get_log().get_last_position().index;
         if last_index > previous_last_index {

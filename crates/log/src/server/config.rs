@@ -8,7 +8,7 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{Storage, fs::FileSystem, wal::WalConfig};
 
-use crate::dispatch::DispatchConfig;
+use crate::shard::dispatch::DispatchConfig;
 
 /// What [`crate::open_lanes`] needs to know about a node.
 #[derive(Clone, Debug)]

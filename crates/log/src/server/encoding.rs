@@ -8,7 +8,10 @@
 use std::{io, path::Path};
 
 use serde::{Serialize, de::DeserializeOwned};
-use tailfold_protocol::{codec::{decode_value_in, encode_oldest_into}, version::FormatVersion};
+use tailfold_protocol::{
+    codec::{decode_value_in, encode_oldest_into},
+    version::FormatVersion,
+};
 use tailfold_storage::fs::{FileSystem, WriteMode};
 use xxhash_rust::xxh3::xxh3_64;
 

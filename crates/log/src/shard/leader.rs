@@ -18,6 +18,7 @@ use super::{
     apply::{ApplyObserver, CommandResult},
     command::Command,
     configuration::ConfigurationSync,
+    dispatch::{DispatchConfig, Dispatcher, ShardAccess},
     latency::LatencyRecorder,
     proposals::{Admission, Proposals, Waiter},
     reads::{PendingRead, Reads},
@@ -27,7 +28,6 @@ use super::{
     workload::{SnapshotRefusal, Workload},
 };
 use crate::{
-    dispatch::{DispatchConfig, Dispatcher, ShardAccess},
     request::Requester,
     service::{Context, Session},
 };
@@ -152,7 +152,7 @@ impl Leader {
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;
         self.proposals.record_applied_entry(context.now.monotonic);
-        self.proposals.forecast.record_applied_entry(state.time);
+        self.proposals.speculative_inputs.record_applied_entry(state.time);
         self.last_entry_at = context.now.monotonic;
         if state.workloads.len() > workload_count {
             self.reads.notify_waiting(context.now.monotonic, None);
@@ -210,9 +210,13 @@ impl Leader {
     fn dispatch_proposed_inputs(&mut self, state: &ShardState, store: &GroupStore) -> bool {
         self.dispatcher.is_early_dispatch_enabled()
             && self.proposals.commit_latency < MAX_EARLY_DISPATCH_LATENCY
-            && self.proposals.forecast.visit_new_inputs(state, store, |index, workload, input| {
-                self.dispatcher.handle_proposed_input(index, workload, input);
-            })
+            && self.proposals.speculative_inputs.visit_new_inputs(
+                state,
+                store,
+                |index, workload, input| {
+                    self.dispatcher.handle_proposed_input(index, workload, input);
+                },
+            )
     }
 
     fn advance_idle_time(
@@ -274,7 +278,7 @@ struct LeaderObserver<'a, 'b> {
 impl ApplyObserver for LeaderObserver<'_, '_> {
     #[inline]
     fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
-        self.leader.proposals.forecast.record_applied_input(index, input);
+        self.leader.proposals.speculative_inputs.record_applied_input(index, input);
         self.leader.latency.record_input(index, input);
         self.leader.dispatcher.handle_input(index, workload, input);
     }

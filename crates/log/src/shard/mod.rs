@@ -1,18 +1,20 @@
 //! A shard: the input logs, output logs, snapshots and deployments of one hash range.
 //!
 //! Every replica runs `apply` on `state`. The other modules serve requests on the leader.
+//! Imports run one way: `leader`, then `dispatch`, then `proposals`, then the replicated state.
 
 mod admission;
 mod answers;
 pub mod apply;
 pub mod command;
 mod configuration;
-mod forecast;
+pub mod dispatch;
 mod latency;
 mod leader;
 mod producers;
 pub mod proposals;
 mod reads;
+mod speculative_inputs;
 pub mod state;
 mod status;
 pub mod store_reader;
@@ -22,15 +24,12 @@ mod tests;
 pub mod workload;
 
 use tailfold_protocol::{
-    ConnectionId, LogIndex, MonotonicTime,
-    codec::DecodeError,
-    message::Message,
+    ConnectionId, LogIndex, MonotonicTime, codec::DecodeError, message::Message,
 };
 use tailfold_storage::{GroupStore, StorageError};
 
-use self::{leader::Leader, state::ShardState};
+use self::{dispatch::DispatchConfig, leader::Leader, state::ShardState};
 use crate::{
-    dispatch::DispatchConfig,
     request::Requester,
     service::{Context, Service, Session},
 };

@@ -5,9 +5,16 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tailfold_protocol::{Error, MonotonicTime, Timestamp, codec::{encode_into, encode_into_in, write_version_marker}, version::FormatVersion, step::SnapshotPart};
+use tailfold_protocol::{
+    Error, MonotonicTime, Timestamp,
+    codec::{encode_into, encode_into_in, write_version_marker},
+    step::SnapshotPart,
+    version::FormatVersion,
+};
 
-use super::{command::Command, forecast::Forecast, reads::PendingRead, state::ShardState};
+use super::{
+    command::Command, reads::PendingRead, speculative_inputs::SpeculativeInputs, state::ShardState,
+};
 use crate::{request::Requester, service::Context};
 
 /// Each queue contributes up to its budget to an entry, plus one command.
@@ -83,7 +90,8 @@ impl CommandQueue {
             && let Some((command, waiter)) = self.commands.pop_front()
         {
             self.size_bytes -= estimate_size_bytes(&command);
-            encode_into_in(version, &command, entry).expect("a command is queued only if the active version has it");
+            encode_into_in(version, &command, entry)
+                .expect("a command is queued only if the active version has it");
             record_command(command, waiter);
         }
     }
@@ -96,7 +104,7 @@ pub struct Proposals {
     appends: CommandQueue,
     snapshots: CommandQueue,
     proposed_waiters: VecDeque<Waiter>,
-    pub(super) forecast: Forecast,
+    pub(super) speculative_inputs: SpeculativeInputs,
     /// The size and the proposal time of each.
     unapplied_entries: VecDeque<(usize, MonotonicTime)>,
     /// The time from the proposal of the last applied entry to its apply.
@@ -196,7 +204,7 @@ impl Proposals {
             let Some(time) = time.filter(|_| context.consensus.can_propose()) else {
                 return Some(now + RETRY_INTERVAL);
             };
-            self.forecast.begin_entry(state, time);
+            self.speculative_inputs.begin_entry(state, time);
             self.version = self.version.max(state.active_version);
             let entry = self.build_entry(time, append_budget_bytes);
             self.unapplied_entries.push_back((entry.len(), now));
@@ -217,13 +225,13 @@ impl Proposals {
         for (command, _) in &mut self.steps.commands {
             // A time that this shard has already passed would change the answers for past states.
             if let Command::Deploy { deployment, .. } = command {
-                deployment.created_at = self.forecast.get_entry_time();
+                deployment.created_at = self.speculative_inputs.get_entry_time();
             }
         }
         let mut entry = Vec::new();
         let record_command = &mut |command, waiter| {
             self.proposed_waiters.extend(waiter);
-            self.forecast.push_command(command);
+            self.speculative_inputs.push_command(command);
         };
         write_version_marker(self.version, &mut entry);
         encode_into(&time, &mut entry);
@@ -231,7 +239,12 @@ impl Proposals {
 
         self.appends.drain_into(&mut entry, self.version, append_budget_bytes, record_command);
         if self.steps.commands.is_empty() {
-            self.snapshots.drain_into(&mut entry, self.version, SNAPSHOT_BUDGET_BYTES, record_command);
+            self.snapshots.drain_into(
+                &mut entry,
+                self.version,
+                SNAPSHOT_BUDGET_BYTES,
+                record_command,
+            );
         }
         entry
     }

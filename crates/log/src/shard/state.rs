@@ -8,8 +8,9 @@ use tailfold_protocol::{
     AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex,
     agent::Placement,
     cluster::Retention,
-    codec::{DecodeError, decode_stored, encode_into_in, write_version_marker}, version::{FormatVersion, since_v2},
+    codec::{DecodeError, decode_stored, encode_into_in, write_version_marker},
     deployment::Deployment,
+    version::{FormatVersion, since_v2},
 };
 
 use super::{producers::Producers, workload::Workload};

@@ -5,8 +5,10 @@ use tailfold_protocol::{
     shard::{ShardStatus, WorkloadInfo},
 };
 
-use super::{latency::LatencyRecorder, state::ShardState, workload::Workload};
-use crate::{dispatch::Dispatcher, service::Context};
+use super::{
+    dispatch::Dispatcher, latency::LatencyRecorder, state::ShardState, workload::Workload,
+};
+use crate::service::Context;
 
 const MAX_LAGGING_WORKLOADS: usize = 10;
 const MAX_LISTED_WORKLOADS: u32 = 4096;

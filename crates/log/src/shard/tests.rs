@@ -5,11 +5,12 @@ use std::{path::Path, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tailfold_protocol::{
     cluster::Retention,
-    codec::{encode_into, encode_stored_in, encode_value}, version::FormatVersion,
+    codec::{encode_into, encode_stored_in, encode_value},
     deployment::{Deployment, GuestLimits, MigrationVerdict},
     records::{AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
     shard::{Append, AppendResult},
     step::*,
+    version::FormatVersion,
     *,
 };
 use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
@@ -17,7 +18,7 @@ use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::Mem
 use super::{
     apply::{ApplyObserver, CommandResult},
     command::Command,
-    forecast::Forecast,
+    speculative_inputs::SpeculativeInputs,
     state::ShardState,
     workload::{SnapshotRefusal, Workload},
 };
@@ -358,10 +359,10 @@ fn never_moves_time_or_the_horizon_backward() {
     assert!(shard.state.horizon_start >= horizon_start);
 }
 
-/// Proposes `first` and then a plain append, and applies both with the forecast's assertions.
-/// Returns the offsets that were forecast before `first` was applied, and those after it.
-fn forecast_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec<u64>; 2] {
-    struct Checker(Forecast);
+/// Proposes `first` and then a plain append, and applies both with the predicted's assertions.
+/// Returns the offsets that were predicted before `first` was applied, and those after it.
+fn predict_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec<u64>; 2] {
+    struct Checker(SpeculativeInputs);
     impl ApplyObserver for Checker {
         fn handle_input(&mut self, index: WorkloadIndex, _: &Workload, input: &InputRecord<'_>) {
             self.0.record_applied_input(index, input);
@@ -371,7 +372,7 @@ fn forecast_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec
     shard.apply_command(build_append(0, "merchant", &["saved"]));
     let time = shard.clock.saturating_add(delay);
     let commands = [first, build_append(next_sequence, "merchant", &[""])];
-    let mut checker = Checker(Forecast::default());
+    let mut checker = Checker(SpeculativeInputs::default());
     for command in &commands {
         checker.0.begin_entry(&shard.state, time);
         checker.0.push_command(command.clone());
@@ -404,13 +405,13 @@ fn build_append(sequence: u64, key: &str, idempotency_keys: &[&str]) -> Command 
 }
 
 #[test]
-fn forecasts_consecutive_entries_before_either_is_applied() {
+fn predicts_consecutive_entries_before_either_is_applied() {
     let first = build_append(1, "merchant", &["", "new"]);
-    assert_eq!(forecast_offsets(first, Duration::ZERO, 2), [vec![1, 2, 3], vec![]]);
+    assert_eq!(predict_offsets(first, Duration::ZERO, 2), [vec![1, 2, 3], vec![]]);
 }
 
 #[test]
-fn forecast_waits_for_an_entry_with_an_uncertain_effect() {
+fn speculation_waits_for_an_entry_with_an_uncertain_effect() {
     let cases = [
         (build_append(0, "merchant", &["saved"]), 1, [vec![], vec![1]]),
         (build_append(5, "merchant", &[""]), 1, [vec![], vec![1]]),
@@ -421,7 +422,7 @@ fn forecast_waits_for_an_entry_with_an_uncertain_effect() {
     ];
     for (first, next_sequence, expected) in cases {
         assert_eq!(
-            forecast_offsets(first.clone(), Duration::ZERO, next_sequence),
+            predict_offsets(first.clone(), Duration::ZERO, next_sequence),
             expected,
             "{first:?}"
         );
@@ -429,7 +430,7 @@ fn forecast_waits_for_an_entry_with_an_uncertain_effect() {
 }
 
 #[test]
-fn forecasts_nothing_for_a_session_that_its_entry_expires() {
-    let offsets = forecast_offsets(build_append(1, "merchant", &[""]), 2 * HOUR, 2);
+fn predicts_nothing_for_a_session_that_its_entry_expires() {
+    let offsets = predict_offsets(build_append(1, "merchant", &[""]), 2 * HOUR, 2);
     assert!(offsets.iter().all(Vec::is_empty), "{offsets:?}");
 }

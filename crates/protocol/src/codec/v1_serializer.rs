@@ -11,7 +11,8 @@ use super::{BufferWriter, EncodeError};
 /// never changes: an enum that is renamed keeps its name here with `#[serde(rename)]`.
 fn count_v1_variants(name: &str) -> u32 {
     match name {
-        "KeyStatus" | "MetadataCommand" | "MigrationVerdict" | "OutputBody" | "ReplicationMessage" | "Result" | "SnapshotPart" | "StoredGroup" | "WorkloadRef" => 2,
+        "KeyStatus" | "MetadataCommand" | "MigrationVerdict" | "OutputBody"
+        | "ReplicationMessage" | "Result" | "SnapshotPart" | "StoredGroup" | "WorkloadRef" => 2,
         "AppendOutcome" | "EntryKind" | "StepVerdict" | "SubscriptionStart" | "VoteKind" => 3,
         "MetadataRequest" | "MetadataResponse" | "Notice" | "Response" | "Role" | "TokenRole" => 4,
         "Frame" | "Request" => 5,
@@ -118,7 +119,12 @@ impl Serializer for &mut V1Serializer<'_> {
         Ok(self)
     }
 
-    fn serialize_unit_variant(self, name: &str, index: u32, variant: &str) -> Result<(), EncodeError> {
+    fn serialize_unit_variant(
+        self,
+        name: &str,
+        index: u32,
+        variant: &str,
+    ) -> Result<(), EncodeError> {
         self.write_variant(name, index, variant)
     }
 

@@ -5,7 +5,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use tailfold_agent::{Agent, AgentConfig};
 use tailfold_client::core::{ClientCore, CoreConfig};
 use tailfold_log::{
-    Lane, LogConfig, NodeError, ReplicationConfig, Resources, dispatch::DispatchConfig, open_lanes,
+    Lane, LogConfig, NodeError, ReplicationConfig, Resources, open_lanes,
+    shard::dispatch::DispatchConfig,
 };
 use tailfold_protocol::{
     MonotonicTime, NodeId, Now, Role, Timestamp,

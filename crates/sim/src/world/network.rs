@@ -10,11 +10,12 @@ use std::{
 };
 
 use rand::RngExt;
-use tailfold_protocol::{version::FormatVersion, 
+use tailfold_protocol::{
     ConnectionId, MonotonicTime, NodeId,
     codec::{decode_value, encode_value},
     machine::{Event, Network, Target},
     message::Message,
+    version::FormatVersion,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -340,10 +341,10 @@ impl Network for LoopNetwork<'_> {
     }
 
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
-let endpoint = self.network.endpoints.get(connection.0 as usize);
-let is_open = endpoint.is_some_and(|endpoint| matches!(endpoint.state, State::Open));
-if is_open { FormatVersion::LATEST } else { FormatVersion::V1 }
-}
+        let endpoint = self.network.endpoints.get(connection.0 as usize);
+        let is_open = endpoint.is_some_and(|endpoint| matches!(endpoint.state, State::Open));
+        if is_open { FormatVersion::LATEST } else { FormatVersion::V1 }
+    }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         let endpoint = self.network.endpoints.get(connection.0 as usize);

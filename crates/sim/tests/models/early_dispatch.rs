@@ -9,7 +9,7 @@
 //! - Raft is one log whose entries commit in order; the restart model covers its replication.
 //! - An input is the term that proposed it, and a position is the sequence of folded inputs.
 //! - Each entry has one command, so a count of inputs stands for a timestamp.
-//! - The leader's forecast is exact. The log asserts that, and the simulation exercises it.
+//! - The leader's speculative inputs are exact. The log asserts that, and the simulation exercises it.
 
 use std::collections::VecDeque;
 
@@ -93,7 +93,7 @@ pub enum Action {
 }
 
 impl State {
-    fn forecast_inputs(&self) -> Inputs {
+    fn predict_inputs(&self) -> Inputs {
         let proposed = self.uncommitted.iter().filter(|entry| **entry == Entry::Input);
         self.inputs.iter().copied().chain(proposed.map(|_| self.term)).collect()
     }
@@ -122,7 +122,7 @@ impl State {
 impl EarlyDispatchModel {
     fn propose_input(&self, state: &mut State) -> Option<()> {
         state.uncommitted.push_back(Entry::Input);
-        let inputs = state.forecast_inputs();
+        let inputs = state.predict_inputs();
         let input_count = inputs.len();
         state.push_item(FeedItem::Input(inputs));
         if self.defect == Some(Defect::ConfirmsAtProposal) {

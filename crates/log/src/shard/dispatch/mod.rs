@@ -4,15 +4,15 @@
 //! whether a step commits, so none of its state has to survive a change of leader.
 
 mod affinity;
+mod agent_table;
 mod balancer;
 mod config;
+mod connector;
 mod detector;
 mod dormancy;
 mod health;
 mod history;
 mod link;
-mod recruiter;
-mod roster;
 mod route;
 mod router;
 mod supervision;
@@ -31,13 +31,13 @@ use tailfold_protocol::{
 use tailfold_storage::GroupStore;
 
 use self::{
+    agent_table::{AgentTable, LinkIndex},
     balancer::Balancer,
+    connector::AgentConnector,
     detector::{FailureDetector, get_confirmation_delay},
     dormancy::DormancyScanner,
     history::{HistoryReader, HistoryRequest},
     link::Urgency,
-    recruiter::Recruiter,
-    roster::{LinkIndex, Roster},
     router::Router,
 };
 use crate::{
@@ -89,7 +89,7 @@ impl DispatchCounters {
 /// Assigns one shard's workloads to agents and feeds them, for one term.
 pub struct Dispatcher {
     router: Router,
-    recruiter: Recruiter,
+    connector: AgentConnector,
     detector: FailureDetector,
     balancer: Balancer,
     dormancy_scanner: DormancyScanner,
@@ -115,12 +115,13 @@ impl Dispatcher {
         seed: u64,
     ) -> Self {
         let now = context.now.monotonic;
-        let mut roster = Roster::new(context.group, config, &state.placement);
-        let recruiter = Recruiter::new(context, &mut roster, &state.placement, term, seed);
-        roster.update_statuses(now);
+        let mut agent_table = AgentTable::new(context.group, config, &state.placement);
+        let connector =
+            AgentConnector::new(context, &mut agent_table, &state.placement, term, seed);
+        agent_table.update_statuses(now);
         Self {
-            router: Router::new(roster, state, now),
-            recruiter,
+            router: Router::new(agent_table, state, now),
+            connector,
             detector: FailureDetector::default(),
             balancer: Balancer::new(now, seed),
             dormancy_scanner: DormancyScanner::default(),
@@ -179,8 +180,8 @@ impl Dispatcher {
         index: LinkIndex,
         report: Report,
     ) {
-        let hedge_timeout = self.router.roster.config.get_hedge_timeout();
-        let link = self.router.roster.get_link_mut(index);
+        let hedge_timeout = self.router.agent_table.config.get_hedge_timeout();
+        let link = self.router.agent_table.get_link_mut(index);
         link.channel.acknowledge_bytes(now, report.acknowledged_bytes);
         link.channel.is_saturated = report.is_saturated;
         let unanswered_since = link.channel.get_unanswered_since();
@@ -193,7 +194,7 @@ impl Dispatcher {
             shard.proposals.push_command(Command::Steps { agent: link.node, steps: report.steps });
         }
         for notice in report.notices {
-            let channel = &mut self.router.roster.get_link_mut(index).channel;
+            let channel = &mut self.router.agent_table.get_link_mut(index).channel;
             match notice {
                 Notice::Ready(workload) => {
                     self.router.update_route(shard.state, workload, |route| {
@@ -219,18 +220,18 @@ impl Dispatcher {
 
     pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
         let Some(index) = self.find_link(connection) else { return };
-        let roster = &mut self.router.roster;
-        if roster.get_link(index).health.has_lease {
-            let agent = roster.get_link(index).node;
-            tracing::info!(shard = %roster.shard, %agent, "the agent disconnected");
-            roster.counters.record_move("disconnection");
+        let agent_table = &mut self.router.agent_table;
+        if agent_table.get_link(index).health.has_lease {
+            let agent = agent_table.get_link(index).node;
+            tracing::info!(shard = %agent_table.shard, %agent, "the agent disconnected");
+            agent_table.counters.record_move("disconnection");
         }
-        roster.get_link_mut(index).disconnect(context);
+        agent_table.get_link_mut(index).disconnect(context);
         self.next_check_at = self.next_check_at.min(context.now.monotonic);
     }
 
     fn find_link(&self, connection: ConnectionId) -> Option<LinkIndex> {
-        self.router.roster.find_link(|link| link.channel.connection == Some(connection))
+        self.router.agent_table.find_link(|link| link.channel.connection == Some(connection))
     }
 
     /// Runs after entries are applied and before the queued commands are proposed.
@@ -242,7 +243,7 @@ impl Dispatcher {
         let state = shard.state;
         self.committed_time = state.time;
         self.history_reader.collect_reads(context, state, shard.store);
-        let is_new_map = self.recruiter.apply_cluster_map(context, &mut self.router.roster);
+        let is_new_map = self.connector.apply_cluster_map(context, &mut self.router.agent_table);
         let deployment_count = state.deployments.iter().map(Vec::len).sum();
         let is_deployed =
             std::mem::replace(&mut self.deployment_count, deployment_count) != deployment_count;
@@ -260,12 +261,12 @@ impl Dispatcher {
         state: &ShardState,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
-        let roster = &mut self.router.roster;
+        let agent_table = &mut self.router.agent_table;
         let (hedge_timeout, limit_bytes) =
-            (roster.config.get_hedge_timeout(), roster.config.window_bytes / 2);
+            (agent_table.config.get_hedge_timeout(), agent_table.config.window_bytes / 2);
         let (mut has_flushed, mut deadline) = (false, None);
         let (mut has_agent, mut has_full_window, mut is_saturated) = (false, false, false);
-        for link in &mut roster.links {
+        for link in &mut agent_table.links {
             let channel = &mut link.channel;
             match channel.schedule_flush(now) {
                 Some(flush_at) if flush_at <= now => {
@@ -280,7 +281,7 @@ impl Dispatcher {
                 && now < link.health.renewed_at + hedge_timeout;
         }
         if has_flushed {
-            let first_stage = hedge_timeout - get_confirmation_delay(&roster.config);
+            let first_stage = hedge_timeout - get_confirmation_delay(&agent_table.config);
             self.next_check_at = self.next_check_at.min(now + first_stage);
         }
         let waiting_count = state.counters.input_count - state.counters.processed_input_count;
@@ -301,7 +302,7 @@ impl Dispatcher {
     }
 
     pub fn is_early_dispatch_enabled(&self) -> bool {
-        self.router.roster.config.early_dispatch
+        self.router.agent_table.config.early_dispatch
     }
 
     /// Handles an input that is saved exactly as given if its proposed entry commits.
@@ -322,16 +323,16 @@ impl Dispatcher {
 
     /// Returns the workload's owner and standby.
     pub fn get_assignment(&self, workload: WorkloadIndex) -> (Option<NodeId>, Option<NodeId>) {
-        let roster = &self.router.roster;
+        let agent_table = &self.router.agent_table;
         let feeds =
             self.router.routes.get(workload.0 as usize).map_or(&[][..], |route| &route.feeds);
         let find_assignee = |is_owner: bool| {
             let mut links =
-                feeds.iter().filter(|feed| feed.duty.is_owner == is_owner).map(|feed| feed.link);
-            links.find(|link| roster.get_link(*link).status.is_responsive())
+                feeds.iter().filter(|feed| feed.role.is_owner == is_owner).map(|feed| feed.link);
+            links.find(|link| agent_table.get_link(*link).status.is_responsive())
         };
-        let owner = find_assignee(true).or_else(|| roster.select_owner(workload));
-        let get_node = |link| roster.get_link(link).node;
+        let owner = find_assignee(true).or_else(|| agent_table.select_owner(workload));
+        let get_node = |link| agent_table.get_link(link).node;
         (
             owner.map(get_node),
             find_assignee(false).filter(|link| Some(*link) != owner).map(get_node),
@@ -345,16 +346,16 @@ impl Dispatcher {
 
     /// Returns the agents that hold a lease.
     pub fn list_agents(&self) -> Vec<NodeId> {
-        self.router.roster.list_lease_holders()
+        self.router.agent_table.list_lease_holders()
     }
 
     pub fn get_counters(&self) -> DispatchCounters {
-        self.router.roster.counters
+        self.router.agent_table.counters
     }
 
     /// Closes the connections when the leadership ends.
     pub fn close(mut self, context: &mut Context<'_>) {
-        for link in &mut self.router.roster.links {
+        for link in &mut self.router.agent_table.links {
             // The agent keeps the instances whose inputs it knows to be committed.
             link.channel.flush_outbox(context, self.committed_time);
             link.disconnect(context);
@@ -380,7 +381,7 @@ impl ApplyObserver for Dispatcher {
     }
 
     fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {
-        let mut links = self.router.roster.links.iter_mut();
+        let mut links = self.router.agent_table.links.iter_mut();
         if let Some(link) = links.find(|link| link.node == agent && link.is_connected()) {
             let urgency =
                 if size_bytes >= 32 << 10 { Urgency::NextFlush } else { Urgency::Piggyback };
@@ -397,7 +398,7 @@ impl ApplyObserver for Dispatcher {
         _workload: &Workload,
     ) {
         if let Err(refusal) = verdict {
-            let shard = self.router.roster.shard;
+            let shard = self.router.agent_table.shard;
             tracing::debug!(%shard, %agent, workload = %index, "refused a snapshot: {refusal}");
             metrics::counter!("tailfold_refused_snapshots_total").increment(1);
         }

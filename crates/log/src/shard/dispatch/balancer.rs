@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailfold_protocol::{MonotonicTime, WorkloadIndex};
 
-use super::{link::Link, roster::Roster};
+use super::{agent_table::AgentTable, link::Link};
 
 /// Long enough for the load reports to reflect the last move. The leaders of an agent's shards
 /// decide independently, so each adds a random delay of up to the same length.
@@ -25,22 +25,22 @@ impl Balancer {
     }
 
     /// Adds at most one override.
-    pub fn balance_load(&mut self, now: MonotonicTime, roster: &mut Roster) {
+    pub fn balance_load(&mut self, now: MonotonicTime, agent_table: &mut AgentTable) {
         if now < self.next_check_at {
             return;
         }
         let random = xxhash_rust::xxh3::xxh3_64_with_seed(&now.0.to_le_bytes(), self.seed);
         let jitter = Duration::from_micros(random % MOVE_INTERVAL.as_micros() as u64);
         self.next_check_at = now + MOVE_INTERVAL + jitter;
-        let Some((workload, target)) = select_move(&roster.links) else { return };
+        let Some((workload, target)) = select_move(&agent_table.links) else { return };
         let agent = target.node;
-        tracing::info!(shard = %roster.shard, %workload, %agent, "moving a hot workload");
-        if roster.overrides.len() >= MAX_OVERRIDES {
-            roster.overrides.pop_last();
+        tracing::info!(shard = %agent_table.shard, %workload, %agent, "moving a hot workload");
+        if agent_table.overrides.len() >= MAX_OVERRIDES {
+            agent_table.overrides.pop_last();
         }
-        roster.overrides.insert(workload, agent);
-        roster.epoch += 1;
-        roster.counters.record_move("load");
+        agent_table.overrides.insert(workload, agent);
+        agent_table.epoch += 1;
+        agent_table.counters.record_move("load");
     }
 }
 

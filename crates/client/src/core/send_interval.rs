@@ -10,13 +10,13 @@ use tailfold_protocol::MonotonicTime;
 
 const FLUSHES_PER_ROUND_TRIP: u32 = 4;
 
-pub(super) struct Cadence {
+pub(super) struct SendInterval {
     max_interval: Duration,
     smoothed_round_trip: Duration,
     last_flush: MonotonicTime,
 }
 
-impl Cadence {
+impl SendInterval {
     pub(super) fn new(max_interval: Duration) -> Self {
         Self { max_interval, smoothed_round_trip: Duration::ZERO, last_flush: MonotonicTime(0) }
     }

@@ -20,20 +20,20 @@ impl Dispatcher {
     pub(super) fn check_agents(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) {
         let (now, state) = (context.now.monotonic, shard.state);
         let is_tick = self.next_tick_at <= now;
-        self.detector.detect_silent_agents(context, &mut self.router.roster);
+        self.detector.detect_silent_agents(context, &mut self.router.agent_table);
         if is_tick {
-            detect_slow_agents(now, &mut self.router.roster);
+            detect_slow_agents(now, &mut self.router.agent_table);
         }
         self.router.set_time(now);
-        let is_changed = self.router.roster.update_statuses(now);
+        let is_changed = self.router.agent_table.update_statuses(now);
         let has_waiting_inputs = state.counters.processed_input_count < state.counters.input_count;
         let is_handover =
-            self.router.roster.links.iter().any(|link| link.status == Status::Leaving);
+            self.router.agent_table.links.iter().any(|link| link.status == Status::Leaving);
         if is_changed || is_handover || (is_tick && has_waiting_inputs) {
             let feed_counts = self.router.sweep_routes(state);
             self.dismiss_agents(context, &feed_counts);
             // A link must be down, without assignments, before it is dialed again.
-            if self.router.roster.update_statuses(now) {
+            if self.router.agent_table.update_statuses(now) {
                 self.router.sweep_routes(state);
             }
         }
@@ -42,24 +42,24 @@ impl Dispatcher {
             let interval_us = TICK_INTERVAL.as_micros() as u64;
             self.next_tick_at = MonotonicTime((now.0 + 1).next_multiple_of(interval_us));
             self.dormancy_scanner.request_snapshots(now, state, &mut self.router);
-            self.balancer.balance_load(now, &mut self.router.roster);
+            self.balancer.balance_load(now, &mut self.router.agent_table);
             self.replicate_placement(shard.proposals);
         }
-        let roster = &mut self.router.roster;
+        let agent_table = &mut self.router.agent_table;
         let has_workloads = !state.workloads.is_empty();
         let dial_deadline =
-            self.recruiter.dial_agents(context, roster, has_workloads, has_waiting_inputs);
-        for link in roster.links.iter_mut().filter(|link| link.is_connected()) {
+            self.connector.dial_agents(context, agent_table, has_workloads, has_waiting_inputs);
+        for link in agent_table.links.iter_mut().filter(|link| link.is_connected()) {
             link.channel.send_deployments(context, &state.deployments);
         }
         let is_outage = has_waiting_inputs
-            && !roster
+            && !agent_table
                 .links
                 .iter()
                 .any(|link| link.status.is_responsive() && link.health.has_reported)
             && context.cluster_map.list_nodes(Role::Agent).next().is_some();
         self.outage_since = is_outage.then(|| self.outage_since.unwrap_or(now));
-        let failure_deadline = self.detector.get_deadline(now, roster);
+        let failure_deadline = self.detector.get_deadline(now, agent_table);
         let handover_deadline = is_handover.then(|| now + HANDOVER_CHECK_INTERVAL);
         let deadlines = [dial_deadline, failure_deadline, handover_deadline];
         self.next_check_at = deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min);
@@ -67,13 +67,13 @@ impl Dispatcher {
 
     /// Disconnects the leaving agents that have no assignments or cannot hand them over.
     fn dismiss_agents(&mut self, context: &mut Context<'_>, feed_counts: &[u32]) {
-        let roster = &mut self.router.roster;
-        let has_substitute = roster.links.iter().any(|link| link.status > Status::Leaving);
-        for (link, feed_count) in roster.links.iter_mut().zip(feed_counts) {
+        let agent_table = &mut self.router.agent_table;
+        let has_substitute = agent_table.links.iter().any(|link| link.status > Status::Leaving);
+        for (link, feed_count) in agent_table.links.iter_mut().zip(feed_counts) {
             let is_done = if has_substitute { *feed_count == 0 } else { link.channel.is_stopping };
             if link.status == Status::Leaving && is_done {
                 if link.is_home {
-                    roster.counters.record_move("drain");
+                    agent_table.counters.record_move("drain");
                 }
                 link.disconnect(context);
             }
@@ -81,9 +81,11 @@ impl Dispatcher {
     }
 
     fn replicate_placement(&mut self, proposals: &mut Proposals) {
-        let roster = &self.router.roster;
-        let placement =
-            Placement { agents: roster.list_lease_holders(), overrides: roster.overrides.clone() };
+        let agent_table = &self.router.agent_table;
+        let placement = Placement {
+            agents: agent_table.list_lease_holders(),
+            overrides: agent_table.overrides.clone(),
+        };
         if placement != self.proposed_placement {
             self.proposed_placement = placement.clone();
             proposals.push_command(Command::SetPlacement(placement));

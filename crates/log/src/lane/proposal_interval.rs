@@ -20,7 +20,7 @@ const MAX_COMMIT_SAMPLE: Duration = Duration::from_millis(16);
 const COMMIT_SMOOTHING_SAMPLES: u32 = 64;
 
 #[derive(Default)]
-pub struct Cadence {
+pub struct ProposalInterval {
     bytes_in_tick: u64,
     /// The smoothed rate of applied entries, over the lane's leaders and followers.
     bytes_per_second: u64,
@@ -29,7 +29,7 @@ pub struct Cadence {
     interval: Duration,
 }
 
-impl Cadence {
+impl ProposalInterval {
     pub fn record_applied_bytes(&mut self, size_bytes: usize) {
         self.bytes_in_tick += size_bytes as u64;
     }
@@ -59,14 +59,14 @@ mod tests {
     use super::*;
 
     fn compute_interval_us(bytes_per_second: u64, commit_latencies_us: &[u64]) -> u128 {
-        let mut cadence = Cadence::default();
+        let mut proposal_interval = ProposalInterval::default();
         for latency_us in commit_latencies_us {
-            cadence
+            proposal_interval
                 .record_applied_bytes((bytes_per_second / crate::lane::TICKS_PER_SECOND) as usize);
-            cadence.record_commit_latency(Duration::from_micros(*latency_us));
-            cadence.tick(Duration::from_micros(8192));
+            proposal_interval.record_commit_latency(Duration::from_micros(*latency_us));
+            proposal_interval.tick(Duration::from_micros(8192));
         }
-        cadence.get_interval().as_micros()
+        proposal_interval.get_interval().as_micros()
     }
 
     #[test]

@@ -7,14 +7,14 @@
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
     InputOffset, WorkloadIndex,
-    agent::{Assignment, Duty, FeedItem},
+    agent::{Assignment, AssignmentRole, FeedItem},
 };
 
 use super::{
+    agent_table::{AgentTable, LinkIndex},
     config::TakeoverPolicy,
     health::Status,
     link::Urgency,
-    roster::{LinkIndex, Roster},
 };
 use crate::shard::workload::Workload;
 
@@ -25,7 +25,7 @@ const MAX_FEEDS: usize = 3;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Feed {
     pub link: LinkIndex,
-    pub duty: Duty,
+    pub role: AssignmentRole,
     pub is_ready: bool,
     /// Whether items were skipped, so that the agent needs the assignment again.
     pub is_stale: bool,
@@ -37,7 +37,7 @@ pub(super) struct Route {
     /// The offset after the last input that this leader routed. Inputs that are sent before their
     /// commit put it above the workload's input tail.
     pub routed_tail: InputOffset,
-    /// The roster epoch that `feeds` reflects.
+    /// The epoch of the agent table that `feeds` reflects.
     pub epoch: u32,
     /// The number of boundaries in the latest assignments.
     pub boundary_count: u32,
@@ -50,14 +50,14 @@ pub(super) struct Route {
     pub is_stalled: bool,
 }
 
-type Plan = ArrayVec<(LinkIndex, Duty), MAX_FEEDS>;
+type Plan = ArrayVec<(LinkIndex, AssignmentRole), MAX_FEEDS>;
 
 impl Feed {
     /// Queues `item` unless the agent's window is full. A skipped item makes the feed stale.
     #[inline]
     pub fn push_item(
         &mut self,
-        roster: &mut Roster,
+        agent_table: &mut AgentTable,
         index: WorkloadIndex,
         item: &FeedItem<'_>,
         urgency: Urgency,
@@ -65,8 +65,8 @@ impl Feed {
         if self.is_stale {
             return;
         }
-        let window_bytes = roster.config.window_bytes;
-        let channel = &mut roster.get_link_mut(self.link).channel;
+        let window_bytes = agent_table.config.window_bytes;
+        let channel = &mut agent_table.get_link_mut(self.link).channel;
         if channel.get_unacknowledged_bytes() < window_bytes {
             channel.push_item(item, urgency);
         } else {
@@ -77,14 +77,14 @@ impl Feed {
 
     pub fn push_assignment(
         &mut self,
-        roster: &mut Roster,
+        agent_table: &mut AgentTable,
         index: WorkloadIndex,
         workload: &Workload,
         routed_tail: InputOffset,
     ) {
         let assignment = Assignment {
             workload: index,
-            duty: self.duty,
+            role: self.role,
             app: workload.app,
             initial_deployment: workload.initial_deployment,
             boundaries: workload.boundaries.clone(),
@@ -92,15 +92,15 @@ impl Feed {
             input_tail: workload.input_tail.max(routed_tail),
         };
         self.push_item(
-            roster,
+            agent_table,
             index,
             &FeedItem::Assign(Box::new(assignment)),
             Urgency::NeedsAnswer,
         );
     }
 
-    pub fn push_release(&self, roster: &mut Roster, index: WorkloadIndex) {
-        let channel = &mut roster.get_link_mut(self.link).channel;
+    pub fn push_release(&self, agent_table: &mut AgentTable, index: WorkloadIndex) {
+        let channel = &mut agent_table.get_link_mut(self.link).channel;
         channel.push_item(&FeedItem::Release(index), Urgency::NextFlush);
     }
 }
@@ -110,28 +110,33 @@ impl Route {
         self.feeds.iter_mut().find(|feed| feed.link == link)
     }
 
-    /// Moves the assignments one step toward the roster's choice.
-    pub fn reconcile(&mut self, roster: &mut Roster, index: WorkloadIndex, workload: &Workload) {
-        self.epoch = roster.epoch;
-        let Some(plan) = self.plan_duties(roster, index) else { return };
+    /// Moves the assignments one step toward the agent table's choice.
+    pub fn reconcile(
+        &mut self,
+        agent_table: &mut AgentTable,
+        index: WorkloadIndex,
+        workload: &Workload,
+    ) {
+        self.epoch = agent_table.epoch;
+        let Some(plan) = self.plan_roles(agent_table, index) else { return };
         self.feeds.retain(|feed| {
             let is_planned = plan.iter().any(|(link, _)| *link == feed.link);
             if !is_planned {
-                feed.push_release(roster, index);
+                feed.push_release(agent_table, index);
             }
             is_planned
         });
         let routed_tail = self.routed_tail;
-        for (link, duty) in plan {
+        for (link, role) in plan {
             match self.find_feed(link) {
-                Some(feed) if feed.duty == duty => {}
+                Some(feed) if feed.role == role => {}
                 Some(feed) => {
-                    feed.duty = duty;
-                    feed.push_assignment(roster, index, workload, routed_tail);
+                    feed.role = role;
+                    feed.push_assignment(agent_table, index, workload, routed_tail);
                 }
                 None => {
-                    let mut feed = Feed { link, duty, is_ready: false, is_stale: false };
-                    feed.push_assignment(roster, index, workload, routed_tail);
+                    let mut feed = Feed { link, role, is_ready: false, is_stale: false };
+                    feed.push_assignment(agent_table, index, workload, routed_tail);
                     self.feeds.push(feed);
                 }
             }
@@ -139,49 +144,49 @@ impl Route {
     }
 
     /// Returns `None` if no agent responds.
-    fn plan_duties(&self, roster: &Roster, index: WorkloadIndex) -> Option<Plan> {
-        let policy = roster.config.takeover_policy;
-        let intended = roster.select_owner(index)?;
+    fn plan_roles(&self, agent_table: &AgentTable, index: WorkloadIndex) -> Option<Plan> {
+        let policy = agent_table.config.takeover_policy;
+        let intended = agent_table.select_owner(index)?;
         let has_second_owner = self.is_stalled || policy == TakeoverPolicy::TwoOwnersForTests;
         let requires_standby = policy.requires_standby(self.is_slow_to_restore);
         let successor = (has_second_owner || requires_standby)
-            .then(|| roster.select_successor(index, Some(intended)))
+            .then(|| agent_table.select_successor(index, Some(intended)))
             .flatten();
 
-        let get_status = |feed: &Feed| roster.get_link(feed.link).status;
+        let get_status = |feed: &Feed| agent_table.get_link(feed.link).status;
         let intended_feed = self.feeds.iter().find(|feed| feed.link == intended);
         let is_settled = intended_feed.is_some_and(|feed| feed.is_ready);
         // The agent that keeps the workload going until the intended owner is ready.
         let interim = (self.feeds.iter())
             .filter(|feed| {
-                !is_settled && feed.link != intended && (feed.duty.is_owner || feed.is_ready)
+                !is_settled && feed.link != intended && (feed.role.is_owner || feed.is_ready)
             })
             .max_by_key(|feed| {
-                (get_status(feed).is_responsive(), feed.duty.is_owner, feed.is_ready)
+                (get_status(feed).is_responsive(), feed.role.is_owner, feed.is_ready)
             });
         let intended_owns = has_second_owner
-            || intended_feed.is_some_and(|feed| feed.duty.is_owner)
+            || intended_feed.is_some_and(|feed| feed.role.is_owner)
             || interim.is_none_or(|feed| get_status(feed) == Status::Suspected);
 
         let mut plan = Plan::new();
-        let mut add_duty =
+        let mut add_role =
             |link, is_owner: bool| match plan.iter_mut().find(|entry| entry.0 == link) {
-                Some((_, duty)) => duty.is_owner |= is_owner,
-                None => plan.push((link, Duty { is_owner, takes_snapshots: false })),
+                Some((_, role)) => role.is_owner |= is_owner,
+                None => plan.push((link, AssignmentRole { is_owner, takes_snapshots: false })),
             };
         if let Some(feed) = interim {
-            add_duty(feed.link, true);
+            add_role(feed.link, true);
         }
-        add_duty(intended, intended_owns);
+        add_role(intended, intended_owns);
         if let Some(successor) = successor {
-            add_duty(successor, has_second_owner);
+            add_role(successor, has_second_owner);
         }
 
         let is_ready = |link| self.feeds.iter().any(|feed| feed.link == link && feed.is_ready);
         let ready_standby = (plan.iter())
-            .position(|(link, duty)| Some(*link) == successor && !duty.is_owner && is_ready(*link));
-        let acting_owner = (plan.iter()).position(|(link, duty)| {
-            duty.is_owner && roster.get_link(*link).status.is_responsive()
+            .position(|(link, role)| Some(*link) == successor && !role.is_owner && is_ready(*link));
+        let acting_owner = (plan.iter()).position(|(link, role)| {
+            role.is_owner && agent_table.get_link(*link).status.is_responsive()
         });
         plan[ready_standby.or(acting_owner)?].1.takes_snapshots = true;
         Some(plan)

@@ -1,6 +1,6 @@
 //! Decides which agents a shard's leader dials.
 //!
-//! The home agents are always dialed. Other agents are recruited while the shard has too few
+//! The home agents are always dialed. Other agents are dialed as substitutes while the shard has too few
 //! agents or zones, and many at a time while inputs wait and no agent responds.
 
 use std::time::Duration;
@@ -9,18 +9,18 @@ use tailfold_protocol::{MonotonicTime, NodeId, Role, Term, agent::Placement};
 
 use super::{
     affinity::list_home_agents,
+    agent_table::{AgentTable, LinkIndex},
     health::Status,
     link::Link,
-    roster::{LinkIndex, Roster},
 };
 use crate::service::Context;
 
-const RECRUIT_INTERVAL: Duration = Duration::from_millis(250);
-const OUTAGE_RECRUIT_INTERVAL: Duration = Duration::from_millis(50);
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+const OUTAGE_DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The number of dials doubles in each round of an outage, up to this count.
 const MAX_DIALS_PER_ROUND: usize = 32;
 
-pub(super) struct Recruiter {
+pub(super) struct AgentConnector {
     term: Term,
     map_version: u64,
     /// The agents that are not home agents, in the order of their next dials.
@@ -30,11 +30,11 @@ pub(super) struct Recruiter {
     outage_dial_count: usize,
 }
 
-impl Recruiter {
+impl AgentConnector {
     /// Dials the agents of `placement` and presumes their leases, so that no workload moves.
     pub fn new(
         context: &mut Context<'_>,
-        roster: &mut Roster,
+        agent_table: &mut AgentTable,
         placement: &Placement,
         term: Term,
         seed: u64,
@@ -43,41 +43,45 @@ impl Recruiter {
             let mut link = Link::new(*node);
             link.dial(context, term);
             link.health.has_lease = link.is_connected();
-            roster.links.push(link);
+            agent_table.links.push(link);
         }
         let last_round_at = context.now.monotonic;
         let candidates = Vec::new();
-        let mut recruiter =
+        let mut connector =
             Self { term, map_version: 0, candidates, seed, last_round_at, outage_dial_count: 1 };
-        recruiter.apply_cluster_map(context, roster);
-        recruiter
+        connector.apply_cluster_map(context, agent_table);
+        connector
     }
 
     /// Updates the links from the cluster map, and returns whether the map is new.
-    pub fn apply_cluster_map(&mut self, context: &Context<'_>, roster: &mut Roster) -> bool {
+    pub fn apply_cluster_map(
+        &mut self,
+        context: &Context<'_>,
+        agent_table: &mut AgentTable,
+    ) -> bool {
         let map = context.cluster_map;
         if std::mem::replace(&mut self.map_version, map.version) == map.version {
             return false;
         }
         self.candidates = map.list_nodes(Role::Agent).map(|(node, _)| node).collect();
-        let min_count = roster.config.min_agents_per_shard.max(1);
+        let min_count = agent_table.config.min_agents_per_shard.max(1);
         let home = list_home_agents(&self.candidates, context.group, map.shards.len(), min_count);
         self.candidates.retain(|node| !home.contains(node));
         let start = self.seed % self.candidates.len().max(1) as u64;
         self.candidates.rotate_left(start as usize);
         let mut is_changed = false;
-        for link in &mut roster.links {
+        for link in &mut agent_table.links {
             let is_home = home.contains(&link.node);
             is_changed |= std::mem::replace(&mut link.is_home, is_home) != is_home;
         }
         for node in home {
-            let index = find_or_add_link(roster, node);
-            is_changed |= !std::mem::replace(&mut roster.get_link_mut(index).is_home, true);
+            let index = find_or_add_link(agent_table, node);
+            is_changed |= !std::mem::replace(&mut agent_table.get_link_mut(index).is_home, true);
         }
-        for link in &mut roster.links {
+        for link in &mut agent_table.links {
             is_changed |= copy_node_info(context, link);
         }
-        roster.epoch += u32::from(is_changed);
+        agent_table.epoch += u32::from(is_changed);
         true
     }
 
@@ -85,32 +89,40 @@ impl Recruiter {
     pub fn dial_agents(
         &mut self,
         context: &mut Context<'_>,
-        roster: &mut Roster,
+        agent_table: &mut AgentTable,
         has_workloads: bool,
         has_waiting_inputs: bool,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
-        let is_outage = has_waiting_inputs && !roster.has_responsive_agent();
-        let is_wanted =
+        let is_outage = has_waiting_inputs && !agent_table.has_responsive_agent();
+        let should_dial =
             |link: &Link| link.is_home && !link.is_connected() && (is_outage || !link.is_draining);
-        for link in roster.links.iter_mut().filter(|link| is_wanted(link) && link.redial_at <= now)
+        for link in
+            agent_table.links.iter_mut().filter(|link| should_dial(link) && link.redial_at <= now)
         {
             link.dial(context, self.term);
         }
-        let interval = if is_outage { OUTAGE_RECRUIT_INTERVAL } else { RECRUIT_INTERVAL };
+        let interval = if is_outage { OUTAGE_DIAL_INTERVAL } else { DIAL_INTERVAL };
         let is_first_round = is_outage && self.outage_dial_count == 1;
         if has_workloads && (is_first_round || self.last_round_at + interval <= now) {
             self.last_round_at = now;
-            self.recruit_agents(context, roster, is_outage);
+            self.dial_substitutes(context, agent_table, is_outage);
         }
-        let redials = roster.links.iter().filter(|link| is_wanted(link)).map(|link| link.redial_at);
+        let redials =
+            agent_table.links.iter().filter(|link| should_dial(link)).map(|link| link.redial_at);
         redials.chain(is_outage.then(|| self.last_round_at + interval)).min()
     }
 
-    fn recruit_agents(&mut self, context: &mut Context<'_>, roster: &mut Roster, is_outage: bool) {
+    fn dial_substitutes(
+        &mut self,
+        context: &mut Context<'_>,
+        agent_table: &mut AgentTable,
+        is_outage: bool,
+    ) {
         let is_member = |link: &&Link| !matches!(link.status, Status::Down | Status::Leaving);
-        let zones: Vec<_> = roster.links.iter().filter(is_member).map(|link| &link.zone).collect();
-        let missing_count = roster.config.min_agents_per_shard.saturating_sub(zones.len());
+        let zones: Vec<_> =
+            agent_table.links.iter().filter(is_member).map(|link| &link.zone).collect();
+        let missing_count = agent_table.config.min_agents_per_shard.saturating_sub(zones.len());
         self.outage_dial_count =
             if is_outage { MAX_DIALS_PER_ROUND.min(self.outage_dial_count * 2) } else { 1 };
         let (mut dial_count, excluded_zone) = match missing_count {
@@ -129,8 +141,8 @@ impl Recruiter {
             if (info.is_draining && !is_outage) || Some(&info.zone) == excluded_zone.as_ref() {
                 continue;
             }
-            let index = find_or_add_link(roster, *node);
-            let link = roster.get_link_mut(index);
+            let index = find_or_add_link(agent_table, *node);
+            let link = agent_table.get_link_mut(index);
             if !link.is_connected() {
                 copy_node_info(context, link);
                 link.dial(context, self.term);
@@ -141,17 +153,17 @@ impl Recruiter {
     }
 }
 
-fn find_or_add_link(roster: &mut Roster, node: NodeId) -> LinkIndex {
-    if let Some(index) = roster.find_link(|link| link.node == node) {
+fn find_or_add_link(agent_table: &mut AgentTable, node: NodeId) -> LinkIndex {
+    if let Some(index) = agent_table.find_link(|link| link.node == node) {
         return index;
     }
     let is_unused =
         |link: &Link| !link.is_home && !link.is_connected() && link.status == Status::Down;
-    let Some(index) = roster.find_link(is_unused) else {
-        roster.links.push(Link::new(node));
-        return (roster.links.len() - 1) as LinkIndex;
+    let Some(index) = agent_table.find_link(is_unused) else {
+        agent_table.links.push(Link::new(node));
+        return (agent_table.links.len() - 1) as LinkIndex;
     };
-    *roster.get_link_mut(index) = Link::new(node);
+    *agent_table.get_link_mut(index) = Link::new(node);
     index
 }
 

@@ -58,7 +58,7 @@ pub(super) struct Link {
     pub is_home: bool,
     /// Whether the cluster map marks the agent as draining or lacks it.
     pub is_draining: bool,
-    /// Changes in `Roster::update_statuses` only.
+    /// Changes in `AgentTable::update_statuses` only.
     pub status: Status,
     pub health: Health,
     pub channel: Channel,

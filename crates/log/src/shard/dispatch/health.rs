@@ -24,7 +24,7 @@ pub(super) enum Status {
     /// Has failed repeatedly, so it gets workloads only if no other agent can.
     OnProbation,
     /// Is healthy and substitutes for a home agent.
-    Recruit,
+    Substitute,
     Home,
 }
 
@@ -34,7 +34,7 @@ impl Status {
     }
 
     pub fn is_healthy(self) -> bool {
-        self >= Self::Recruit
+        self >= Self::Substitute
     }
 }
 

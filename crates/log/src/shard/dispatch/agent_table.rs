@@ -14,10 +14,10 @@ use super::{
     DispatchCounters, affinity::compute_score, config::DispatchConfig, health::Status, link::Link,
 };
 
-/// An index in [`Roster::links`].
+/// An index in [`AgentTable::links`].
 pub(super) type LinkIndex = u16;
 
-pub(super) struct Roster {
+pub(super) struct AgentTable {
     pub shard: GroupId,
     pub config: DispatchConfig,
     pub links: Vec<Link>,
@@ -26,7 +26,7 @@ pub(super) struct Roster {
     pub counters: DispatchCounters,
 }
 
-impl Roster {
+impl AgentTable {
     pub fn new(shard: GroupId, config: DispatchConfig, placement: &Placement) -> Self {
         Self {
             shard,
@@ -66,12 +66,12 @@ impl Roster {
     /// Derives each link's status, and returns whether one changed.
     pub fn update_statuses(&mut self, now: MonotonicTime) -> bool {
         let mut statuses: Vec<_> = self.links.iter().map(|link| derive_status(link, now)).collect();
-        // A recruit stays while the shard has too few agents, or too few zones, without it.
+        // A substitute stays while the shard has too few agents, or too few zones, without it.
         let is_member = |link: &&Link| link.is_home && derive_status(link, now).is_healthy();
         let mut zones: Vec<_> =
             self.links.iter().filter(is_member).map(|link| &link.zone).collect();
         for (link, status) in self.links.iter().zip(&mut statuses) {
-            if *status == Status::Recruit {
+            if *status == Status::Substitute {
                 let adds_zone = zones.iter().all(|zone| *zone == zones[0] && **zone != link.zone);
                 if zones.len() < self.config.min_agents_per_shard || adds_zone {
                     zones.push(&link.zone);
@@ -121,7 +121,7 @@ impl Roster {
         let get_rank = |link: &Link| {
             let is_other_zone = Some(&link.zone) != owner_zone;
             let score = compute_score(self.shard, workload, link.node);
-            (link.status.min(Status::Recruit), is_other_zone, link.status, score)
+            (link.status.min(Status::Substitute), is_other_zone, link.status, score)
         };
         (self.enumerate_links())
             .filter(|(index, link)| Some(*index) != owner && link.status.is_responsive())
@@ -146,6 +146,6 @@ fn derive_status(link: &Link, now: MonotonicTime) -> Status {
     } else if link.is_home {
         Status::Home
     } else {
-        Status::Recruit
+        Status::Substitute
     }
 }

@@ -8,10 +8,10 @@ use std::{ops::Range, time::Duration};
 use tailfold_protocol::MonotonicTime;
 
 use super::{
+    agent_table::AgentTable,
     balancer::BUSY_LOAD,
     config::{DispatchConfig, TakeoverPolicy},
     link::Link,
-    roster::Roster,
 };
 use crate::service::Context;
 
@@ -50,9 +50,13 @@ impl FailureDetector {
     }
 
     /// Suspects agents that leave inputs unanswered, and disconnects those whose lease expired.
-    pub fn detect_silent_agents(&mut self, context: &mut Context<'_>, roster: &mut Roster) {
-        let (now, config) = (context.now.monotonic, &roster.config);
-        for link in &mut roster.links {
+    pub fn detect_silent_agents(
+        &mut self,
+        context: &mut Context<'_>,
+        agent_table: &mut AgentTable,
+    ) {
+        let (now, config) = (context.now.monotonic, &agent_table.config);
+        for link in &mut agent_table.links {
             if self.get_link_deadline(now, link, config).is_none_or(|deadline| now < deadline) {
                 continue;
             }
@@ -60,25 +64,29 @@ impl FailureDetector {
                 link.channel.overdue_since = Some(now);
             } else if get_lease_end(link, config).is_some_and(|end| end <= now) {
                 if link.health.has_lease {
-                    tracing::warn!(shard = %roster.shard, agent = %link.node, "the lease expired");
-                    roster.counters.record_move("lease_expiry");
+                    tracing::warn!(shard = %agent_table.shard, agent = %link.node, "the lease expired");
+                    agent_table.counters.record_move("lease_expiry");
                 }
                 link.disconnect(context);
             } else if self.get_hedge_time(now, link, config).is_some_and(|time| time <= now) {
-                tracing::info!(shard = %roster.shard, agent = %link.node, "inputs are unanswered");
+                tracing::info!(shard = %agent_table.shard, agent = %link.node, "inputs are unanswered");
                 link.health.suspect(now);
                 self.budget_full_at = self.budget_full_at.max(now) + HEDGE_REFILL_INTERVAL;
-                roster.counters.record_hedge();
+                agent_table.counters.record_hedge();
             }
         }
     }
 
     /// Returns the earliest time at which [`Self::detect_silent_agents`] can have an effect.
-    pub fn get_deadline(&self, now: MonotonicTime, roster: &Roster) -> Option<MonotonicTime> {
-        roster
+    pub fn get_deadline(
+        &self,
+        now: MonotonicTime,
+        agent_table: &AgentTable,
+    ) -> Option<MonotonicTime> {
+        agent_table
             .links
             .iter()
-            .filter_map(|link| self.get_link_deadline(now, link, &roster.config))
+            .filter_map(|link| self.get_link_deadline(now, link, &agent_table.config))
             .min()
     }
 
@@ -130,23 +138,23 @@ fn get_lease_end(link: &Link, config: &DispatchConfig) -> Option<MonotonicTime> 
 ///
 /// An agent that is slow because of its own load is left to the balancer, because its workloads
 /// would make any other agent as slow.
-pub(super) fn detect_slow_agents(now: MonotonicTime, roster: &mut Roster) {
+pub(super) fn detect_slow_agents(now: MonotonicTime, agent_table: &mut AgentTable) {
     let take_answer_time =
         |link: &mut Link| link.channel.take_mean_answer_time().filter(|_| link.status.is_healthy());
-    let answer_times: Vec<_> = roster.links.iter_mut().map(take_answer_time).collect();
+    let answer_times: Vec<_> = agent_table.links.iter_mut().map(take_answer_time).collect();
     let Some(fastest) = answer_times.iter().flatten().min() else { return };
     let limit = MIN_SLOW_ANSWER_TIME.max(*fastest * SLOW_ANSWER_FACTOR);
-    for (link, answer_time) in roster.links.iter_mut().zip(&answer_times) {
+    for (link, answer_time) in agent_table.links.iter_mut().zip(&answer_times) {
         let Some(answer_time) = answer_time else { continue };
         let is_slow = *answer_time > limit && link.channel.load.total < BUSY_LOAD;
         link.channel.slow_tick_count = if is_slow { link.channel.slow_tick_count + 1 } else { 0 };
         if link.channel.slow_tick_count >= SLOW_TICK_COUNT
-            && roster.config.takeover_policy.is_hedging()
+            && agent_table.config.takeover_policy.is_hedging()
         {
-            tracing::warn!(shard = %roster.shard, agent = %link.node, ?answer_time, "the agent is slow");
+            tracing::warn!(shard = %agent_table.shard, agent = %link.node, ?answer_time, "the agent is slow");
             link.channel.slow_tick_count = 0;
             link.health.record_slowness(now);
-            roster.counters.record_move("slow");
+            agent_table.counters.record_move("slow");
         }
     }
 }

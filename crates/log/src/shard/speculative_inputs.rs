@@ -3,9 +3,9 @@
 //!
 //! # Invariants
 //!
-//! - A forecast input is saved exactly as forecast if its entry commits. The forecast stops at the
+//! - A speculative input is saved exactly as predicted if its entry commits. Speculation stops at the
 //!   first command or record whose effect is uncertain, until that entry is applied.
-//! - An input is forecast only after its entry is proposed. A step that this leader proposes for it
+//! - An input is predicted only after its entry is proposed. A step that this leader proposes for it
 //!   has the same term and a higher index, so Raft commits the step only after that exact entry.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,24 +31,24 @@ struct ProposedEntry {
 }
 
 #[derive(Default)]
-pub(super) struct Forecast {
-    /// The proposed entries that are neither forecast nor applied.
+pub(super) struct SpeculativeInputs {
+    /// The proposed entries that are neither predicted nor applied.
     entries: VecDeque<ProposedEntry>,
     /// The time of the last proposed entry.
     last_time: Timestamp,
-    /// The forecast resumes when the shard time reaches this value.
+    /// Speculation resumes when the shard time reaches this value.
     blocked_until: Timestamp,
-    /// The forecast inputs that are not applied, in order.
+    /// The speculative inputs that are not applied, in order.
     inputs: VecDeque<(WorkloadIndex, InputOffset, Timestamp)>,
-    /// The input tail after the forecast inputs, by workload index. The applied tail can be higher.
+    /// The input tail after the speculative inputs, by workload index. The applied tail can be higher.
     input_tails: Vec<InputOffset>,
-    /// The sequence after each producer's last forecast append, and the time of that append.
+    /// The sequence after each producer's last speculative append, and the time of that append.
     next_sequences: BTreeMap<ProducerId, (u64, Timestamp)>,
-    /// The hashes of the forecast inputs' idempotency keys, and the time of each input.
+    /// The hashes of the speculative inputs' idempotency keys, and the time of each input.
     key_hashes: hashbrown::HashMap<u128, Timestamp>,
 }
 
-impl Forecast {
+impl SpeculativeInputs {
     /// Starts the next proposed entry.
     pub fn begin_entry(&mut self, state: &ShardState, proposed_time: Timestamp) {
         self.last_time = compute_entry_time(self.last_time.max(state.time), proposed_time);
@@ -86,9 +86,9 @@ impl Forecast {
     ) -> bool {
         let input_count = self.inputs.len();
         while let Some(entry) = self.entries.pop_front_if(|_| self.blocked_until <= state.time) {
-            let forecast_append =
-                |append| self.forecast_append(state, store, entry.time, append, &mut visit);
-            if !(entry.appends.iter().all(forecast_append) && entry.is_certain) {
+            let predict_append =
+                |append| self.predict_append(state, store, entry.time, append, &mut visit);
+            if !(entry.appends.iter().all(predict_append) && entry.is_certain) {
                 self.blocked_until = entry.time;
             }
         }
@@ -96,7 +96,7 @@ impl Forecast {
     }
 
     /// Returns whether every record of `append` is certain.
-    fn forecast_append(
+    fn predict_append(
         &mut self,
         state: &ShardState,
         store: &GroupStore,
@@ -137,7 +137,11 @@ impl Forecast {
     #[inline]
     pub fn record_applied_input(&mut self, index: WorkloadIndex, input: &InputRecord<'_>) {
         if let Some(expected) = self.inputs.pop_front() {
-            assert_eq!(expected, (index, input.offset, input.timestamp), "the forecast is wrong");
+            assert_eq!(
+                expected,
+                (index, input.offset, input.timestamp),
+                "the applied input differs from the speculative one"
+            );
         }
     }
 
@@ -147,6 +151,6 @@ impl Forecast {
         self.next_sequences.retain(|_, (_, append_time)| *append_time > time);
         self.key_hashes.retain(|_, input_time| *input_time > time);
         let unsaved = self.inputs.front().filter(|(.., timestamp)| *timestamp <= time);
-        assert!(unsaved.is_none(), "a forecast input was not saved: {unsaved:?}");
+        assert!(unsaved.is_none(), "a speculative input was not saved: {unsaved:?}");
     }
 }

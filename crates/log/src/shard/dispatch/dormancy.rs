@@ -26,7 +26,7 @@ impl DormancyScanner {
         state: &ShardState,
         router: &mut Router,
     ) {
-        let max_age = Duration::from_millis(router.roster.config.max_snapshot_age_ms)
+        let max_age = Duration::from_millis(router.agent_table.config.max_snapshot_age_ms)
             .min(state.retention.audit_horizon / 4);
         if now < self.scanned_at + max_age / 4 {
             return;
@@ -45,10 +45,10 @@ impl DormancyScanner {
                 && snapshots.latest_offset < workload.position.next_input_offset
             {
                 request_count += 1;
-                route.reconcile(&mut router.roster, index, workload);
-                for feed in route.feeds.iter_mut().filter(|feed| feed.duty.is_owner) {
+                route.reconcile(&mut router.agent_table, index, workload);
+                for feed in route.feeds.iter_mut().filter(|feed| feed.role.is_owner) {
                     let request = FeedItem::SnapshotRequest(index);
-                    feed.push_item(&mut router.roster, index, &request, Urgency::NextFlush);
+                    feed.push_item(&mut router.agent_table, index, &request, Urgency::NextFlush);
                 }
             }
         }

@@ -10,9 +10,9 @@ use tailfold_protocol::{
 };
 
 use super::{
+    agent_table::{AgentTable, LinkIndex},
     health::Status,
     link::Urgency,
-    roster::{LinkIndex, Roster},
     route::Route,
 };
 use crate::shard::{state::ShardState, workload::Workload};
@@ -28,7 +28,7 @@ const IDLE_TICK_COUNT: u32 = 8;
 const MAX_BACKLOG_PER_WORKLOAD: u64 = 2048;
 
 pub(super) struct Router {
-    pub roster: Roster,
+    pub agent_table: AgentTable,
     /// By workload index.
     pub routes: Vec<Route>,
     /// The sum of `backlog_count` over the routes that are not stalled.
@@ -37,8 +37,8 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub fn new(roster: Roster, state: &ShardState, now: MonotonicTime) -> Self {
-        let mut router = Self { roster, routes: Vec::new(), backlog_count: 0, tick: 0 };
+    pub fn new(agent_table: AgentTable, state: &ShardState, now: MonotonicTime) -> Self {
+        let mut router = Self { agent_table, routes: Vec::new(), backlog_count: 0, tick: 0 };
         router.set_time(now);
         for (index, workload) in (0..).map(WorkloadIndex).zip(&state.workloads) {
             router.routes.push(Route::default());
@@ -87,11 +87,11 @@ impl Router {
         if route.boundary_count as usize != workload.boundaries.len() {
             route.boundary_count = workload.boundaries.len() as u32;
             for feed in &mut route.feeds {
-                feed.push_assignment(&mut self.roster, index, workload, route.routed_tail);
+                feed.push_assignment(&mut self.agent_table, index, workload, route.routed_tail);
             }
         }
-        if route.epoch != self.roster.epoch {
-            route.reconcile(&mut self.roster, index, workload);
+        if route.epoch != self.agent_table.epoch {
+            route.reconcile(&mut self.agent_table, index, workload);
         }
         if input.offset < route.routed_tail {
             return;
@@ -99,7 +99,7 @@ impl Router {
         route.routed_tail = input.offset + 1;
         let item = FeedItem::Input { workload: index, input: *input };
         for feed in &mut route.feeds {
-            feed.push_item(&mut self.roster, index, &item, Urgency::NeedsAnswer);
+            feed.push_item(&mut self.agent_table, index, &item, Urgency::NeedsAnswer);
         }
     }
 
@@ -116,7 +116,7 @@ impl Router {
         self.record_backlog(index, workload, is_committed);
         let route = &mut self.routes[index.0 as usize];
         for feed in &mut route.feeds {
-            let is_author = self.roster.get_link(feed.link).node == agent;
+            let is_author = self.agent_table.get_link(feed.link).node == agent;
             let (item, urgency) = match (is_committed, is_author) {
                 (true, true) => {
                     let next_input_offset = position.next_input_offset;
@@ -144,7 +144,7 @@ impl Router {
             // An agent stops at a limit of uncommitted outputs, so it waits for a large step.
             let is_large = step.outputs.len() >= 64 << 10;
             feed.push_item(
-                &mut self.roster,
+                &mut self.agent_table,
                 index,
                 &item,
                 if is_large { Urgency::NextFlush } else { urgency },
@@ -153,7 +153,7 @@ impl Router {
         if is_committed && route.is_stalled {
             route.is_stalled = false;
             self.backlog_count += u64::from(route.backlog_count);
-            route.reconcile(&mut self.roster, index, workload);
+            route.reconcile(&mut self.agent_table, index, workload);
         }
     }
 
@@ -190,14 +190,14 @@ impl Router {
             && !route.feeds.is_empty()
         {
             update(route);
-            route.reconcile(&mut self.roster, index, &state.workloads[index.0 as usize]);
+            route.reconcile(&mut self.agent_table, index, &state.workloads[index.0 as usize]);
         }
     }
 
     /// Repeats the assignments of stale feeds while the agent's window is at most half full.
     pub fn refresh_stale_feeds(&mut self, state: &ShardState, link: LinkIndex) {
-        let limit_bytes = self.roster.config.window_bytes / 2;
-        while let channel = &mut self.roster.get_link_mut(link).channel
+        let limit_bytes = self.agent_table.config.window_bytes / 2;
+        while let channel = &mut self.agent_table.get_link_mut(link).channel
             && channel.get_unacknowledged_bytes() <= limit_bytes
             && let Some(index) = channel.stale_workloads.pop_front()
         {
@@ -206,7 +206,7 @@ impl Router {
             if let Some(feed) = route.find_feed(link) {
                 feed.is_stale = false;
                 let workload = &state.workloads[index.0 as usize];
-                feed.push_assignment(&mut self.roster, index, workload, routed_tail);
+                feed.push_assignment(&mut self.agent_table, index, workload, routed_tail);
             }
         }
     }
@@ -214,10 +214,10 @@ impl Router {
     /// Reconciles the routes that cannot wait for their next input, and hedges stalled workloads.
     /// Returns the number of assignments of each link.
     pub fn sweep_routes(&mut self, state: &ShardState) -> Vec<u32> {
-        let roster = &mut self.roster;
-        let mut feed_counts = vec![0; roster.links.len()];
-        let has_substitute = roster.has_responsive_agent();
-        let can_hedge = roster.config.takeover_policy.is_hedging();
+        let agent_table = &mut self.agent_table;
+        let mut feed_counts = vec![0; agent_table.links.len()];
+        let has_substitute = agent_table.has_responsive_agent();
+        let can_hedge = agent_table.config.takeover_policy.is_hedging();
         let mut hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_SWEEP } else { 0 };
         for ((index, route), workload) in
             (0..).map(WorkloadIndex).zip(&mut self.routes).zip(&state.workloads)
@@ -225,10 +225,10 @@ impl Router {
             let idle_tick_count = self.tick.wrapping_sub(route.progress_tick);
             let is_needed = route.backlog_count > 0 || route.is_slow_to_restore;
             let mut is_leaving = false;
-            route.feeds.retain(|feed| match roster.get_link(feed.link).status {
+            route.feeds.retain(|feed| match agent_table.get_link(feed.link).status {
                 Status::Down => false,
                 Status::Leaving if !is_needed && idle_tick_count >= IDLE_TICK_COUNT => {
-                    feed.push_release(roster, index);
+                    feed.push_release(agent_table, index);
                     route.epoch = 0;
                     false
                 }
@@ -237,13 +237,17 @@ impl Router {
                     // The agent must report again that it is ready after it recovers.
                     if status == Status::Suspected && has_substitute && !feed.is_stale {
                         (feed.is_ready, feed.is_stale) = (false, true);
-                        roster.get_link_mut(feed.link).channel.stale_workloads.push_back(index);
+                        agent_table
+                            .get_link_mut(feed.link)
+                            .channel
+                            .stale_workloads
+                            .push_back(index);
                     }
                     true
                 }
             });
-            if route.epoch != roster.epoch && (is_needed || is_leaving) {
-                route.reconcile(roster, index, workload);
+            if route.epoch != agent_table.epoch && (is_needed || is_leaving) {
+                route.reconcile(agent_table, index, workload);
                 if !route.is_stalled {
                     route.progress_tick = self.tick;
                 }
@@ -257,9 +261,9 @@ impl Router {
                 self.backlog_count -= u64::from(route.backlog_count);
                 for feed in &mut route.feeds {
                     feed.is_ready = false;
-                    feed.push_assignment(roster, index, workload, route.routed_tail);
+                    feed.push_assignment(agent_table, index, workload, route.routed_tail);
                 }
-                route.reconcile(roster, index, workload);
+                route.reconcile(agent_table, index, workload);
             }
             for feed in &route.feeds {
                 feed_counts[usize::from(feed.link)] += 1;
