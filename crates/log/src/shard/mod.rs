@@ -6,6 +6,8 @@
 mod admission;
 mod answers;
 pub mod apply;
+mod checkpoint;
+mod checkpoint_v1;
 pub mod command;
 mod configuration;
 pub mod dispatch;

@@ -24,18 +24,18 @@ const MAX_SESSION_COUNT: usize = 32_768;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Producers {
-    sessions: BTreeMap<ProducerId, ProducerSession>,
-    next_id: ProducerId,
-    next_expiry_at: Timestamp,
+    pub(super) sessions: BTreeMap<ProducerId, ProducerSession>,
+    pub(super) next_id: ProducerId,
+    pub(super) next_expiry_at: Timestamp,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-struct ProducerSession {
+pub(super) struct ProducerSession {
     /// The sequence of `results[0]`.
-    first_sequence: u64,
+    pub(super) first_sequence: u64,
     /// The checksum of each unacknowledged batch, and its result.
-    results: VecDeque<(u64, AppendResult)>,
-    last_active_at: Timestamp,
+    pub(super) results: VecDeque<(u64, AppendResult)>,
+    pub(super) last_active_at: Timestamp,
 }
 
 impl ProducerSession {

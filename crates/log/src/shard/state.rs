@@ -5,12 +5,8 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex,
-    agent::Placement,
-    cluster::Retention,
-    codec::{DecodeError, decode_stored, encode_into_in, write_version_marker},
-    deployment::Deployment,
-    version::{FormatVersion, since_v2},
+    AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex, agent::Placement,
+    cluster::Retention, deployment::Deployment, version::FormatVersion,
 };
 
 use super::{producers::Producers, workload::Workload};
@@ -36,13 +32,12 @@ pub struct ShardState {
     /// By workload index.
     pub workloads: Vec<Workload>,
     /// The highest version of an applied entry. It decides how entries apply.
-    #[serde(default, with = "since_v2")]
     pub active_version: FormatVersion,
     #[serde(skip)]
-    index_by_key: HashTable<WorkloadIndex>,
+    pub(super) index_by_key: HashTable<WorkloadIndex>,
     /// Random for each process. The table is never iterated, so the seed has no visible effect.
     #[serde(skip)]
-    key_hasher: foldhash::fast::RandomState,
+    pub(super) key_hasher: foldhash::fast::RandomState,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,20 +52,11 @@ pub struct ShardCounters {
 }
 
 impl ShardState {
-    pub fn encode_checkpoint(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        write_version_marker(self.active_version, &mut bytes);
-        encode_into_in(self.active_version, self, &mut bytes)
-            .expect("the state results from entries of the active version");
-        bytes
-    }
-
-    pub fn decode_checkpoint(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut state: Self = decode_stored(bytes)?;
-        for index in 0..state.workloads.len() {
-            state.index_workload(WorkloadIndex(index as u32));
+    /// Builds the index by key of a decoded state.
+    pub(super) fn index_workloads(&mut self) {
+        for index in 0..self.workloads.len() {
+            self.index_workload(WorkloadIndex(index as u32));
         }
-        Ok(state)
     }
 
     #[inline]

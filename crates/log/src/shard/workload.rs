@@ -47,17 +47,17 @@ pub struct SnapshotState {
     pub latest_size_bytes: u64,
     /// The commit time of the latest snapshot, or of the first input.
     pub latest_at: Timestamp,
-    points: Vec<Position>,
-    chunk_tail: ChunkOffset,
+    pub(super) points: Vec<Position>,
+    pub(super) chunk_tail: ChunkOffset,
     /// Chunks stored since the latest snapshot.
-    pending_chunks: BTreeMap<Digest, PendingChunk>,
+    pub(super) pending_chunks: BTreeMap<Digest, PendingChunk>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct PendingChunk {
-    offset: ChunkOffset,
-    size_bytes: u64,
-    stored_at: Timestamp,
+pub(super) struct PendingChunk {
+    pub(super) offset: ChunkOffset,
+    pub(super) size_bytes: u64,
+    pub(super) stored_at: Timestamp,
 }
 
 /// Why a shard did not accept a snapshot.
