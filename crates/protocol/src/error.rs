@@ -56,6 +56,9 @@ pub enum Error {
          nodes that `tailfold status` names"
     )]
     VersionNotActive { feature: String, required: FormatVersion, active: FormatVersion },
+    /// Unlike `Overloaded`, a retry does not help until an operator acts.
+    #[error("quota exceeded: {0}")]
+    QuotaExceeded(String),
 }
 
 impl Serialize for Error {
@@ -94,6 +97,7 @@ impl Error {
             | Self::Trimmed { .. }
             | Self::BeforeHorizon { .. }
             | Self::InFuture { .. } => None,
+            Self::QuotaExceeded(_) => Some(Self::InvalidRequest(self.to_string())),
             Self::VersionNotActive { .. } => Some(Self::InvalidRequest(self.to_string())),
         }
     }

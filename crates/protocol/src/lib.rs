@@ -19,6 +19,7 @@ pub mod shard;
 pub mod snapshot_points;
 pub mod step;
 pub mod text;
+pub mod throttle;
 pub mod time;
 pub mod version;
 

@@ -186,6 +186,10 @@ pub struct ShardStatus {
     /// Up to ten workloads with waiting inputs, longest without progress first. Empty for a
     /// scoped token.
     pub lagging_workloads: Vec<WorkloadInfo>,
+    /// What the leader's node and the shard's agents delay or refuse. A scoped token sees only the
+    /// throttles that apply to it.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub throttles: Vec<crate::throttle::Throttle>,
 }
 
 /// The length of [`ShardStatus::latency_counts`].

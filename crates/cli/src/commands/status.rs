@@ -56,6 +56,7 @@ fn format_cluster(report: &ClusterReport) -> String {
     let applications: Vec<_> = report.applications.iter().map(|app| app.name.as_str()).collect();
     let available_count = report.shards.iter().filter(|shard| shard.counts.is_some()).count();
     let mut text = format_problems(&report.problems, "The cluster is healthy.");
+    text.extend(report.throttles.iter().map(|throttle| format!("{}\n\n", throttle.description)));
     text += &format_fields([
         (
             "Applications",

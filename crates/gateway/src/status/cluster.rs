@@ -15,6 +15,7 @@ use super::{
     GatewayReport, Problem, WorkloadReport,
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
     gateways::probe_gateways,
+    throttles::{ThrottleReport, describe_throttles},
 };
 
 const MAX_LAGGING_WORKLOAD_COUNT: usize = 10;
@@ -26,6 +27,8 @@ pub struct ClusterReport {
     pub time: String,
     pub is_healthy: bool,
     pub problems: Vec<Problem>,
+    /// Throttling protects other work, and does not make the cluster unhealthy.
+    pub throttles: Vec<ThrottleReport>,
     /// Sums over the shards that answered.
     pub totals: Counts,
     pub applications: Vec<ApplicationReport>,
@@ -167,6 +170,7 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
         time: time.to_string(),
         is_healthy: problems.is_empty(),
         problems,
+        throttles: describe_throttles(map, answered_shards().flat_map(|shard| &shard.throttles)),
         totals,
         applications: list_application_reports(map),
         log_nodes,

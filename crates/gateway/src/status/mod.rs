@@ -4,6 +4,7 @@ mod cluster;
 mod diagnosis;
 mod gateways;
 mod series;
+mod throttles;
 mod workload;
 
 pub use cluster::{
@@ -13,4 +14,5 @@ pub use cluster::{
 pub use diagnosis::{Problem, format_list};
 pub use gateways::GatewayReport;
 pub(crate) use series::render_cluster_metrics;
+pub use throttles::ThrottleReport;
 pub use workload::{WorkloadReport, fetch_workload_report, list_workload_reports};

@@ -185,7 +185,7 @@ impl ShardState {
         observer: &mut impl ApplyObserver,
     ) -> Result<AppendOutcome, StorageError> {
         let deployment = self.get_latest_deployment(record.app);
-        let workload = &mut self.workloads[index.0 as usize];
+        let workload = self.workloads.get_mut(index).expect("the caller found or created it");
         if !record.idempotency_key.is_empty() {
             let key_hash = hash_idempotency_key(index, record.idempotency_key);
             let payload_hash = hash_payload(record.data);
@@ -235,7 +235,7 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
-        let Some(workload) = self.workloads.get_mut(step.workload.0 as usize) else {
+        let Some(workload) = self.workloads.get_mut(step.workload) else {
             self.counters.refused_step_count += 1;
             return;
         };
@@ -283,7 +283,7 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
-        let Some(workload) = self.workloads.get_mut(index.0 as usize) else { return };
+        let Some(workload) = self.workloads.get_mut(index) else { return };
         match part {
             SnapshotPart::Chunk(chunk) => {
                 store.append_chunk(index, workload.add_chunk(&chunk, self.time), &chunk);

@@ -23,11 +23,9 @@ impl ShardState {
 
     pub fn decode_checkpoint(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         let version = read_version_marker(&mut bytes)?;
-        let mut state: Self = match version {
+        Ok(match version {
             FormatVersion::V1 => decode_value_in::<CheckpointV1>(version, bytes)?.into(),
             FormatVersion::V2 => decode_value_in(version, bytes)?,
-        };
-        state.index_workloads();
-        Ok(state)
+        })
     }
 }

@@ -101,7 +101,11 @@ impl From<&ShardState> for CheckpointV1 {
             sessions: sessions.collect(),
             next_producer_id: state.producers.next_id,
             next_session_expiry_at: state.producers.next_expiry_at,
-            workloads: state.workloads.iter().map(WorkloadV1::from).collect(),
+            workloads: state
+                .workloads
+                .iter_from(Default::default())
+                .map(|(_, workload)| workload.into())
+                .collect(),
         }
     }
 }

@@ -24,6 +24,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 pub mod workload;
+pub mod workload_table;
 
 use tailfold_protocol::{
     ConnectionId, LogIndex, MonotonicTime, codec::DecodeError, message::Message,

@@ -113,7 +113,7 @@ impl SpeculativeInputs {
         for record in append.records.iter() {
             let record = record.expect("the leader validated the records before proposing them");
             let Some(index) = state.find_workload(record.app, record.key) else { return false };
-            let workload = &state.workloads[index.0 as usize];
+            let workload = &state.workloads[index];
             if workload.input_deployment != state.get_latest_deployment(record.app) {
                 return false;
             }

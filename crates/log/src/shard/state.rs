@@ -1,15 +1,12 @@
 //! A shard's replicated state, apart from the records in its store.
 
-use std::hash::BuildHasher;
-
-use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex, agent::Placement,
     cluster::Retention, deployment::Deployment, version::FormatVersion,
 };
 
-use super::{producers::Producers, workload::Workload};
+use super::{producers::Producers, workload::Workload, workload_table::WorkloadTable};
 
 /// The replicated state of a shard that is not in its store. A checkpoint holds its encoding.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -29,15 +26,9 @@ pub struct ShardState {
     pub next_output_sequence: OutputSequence,
     pub counters: ShardCounters,
     pub(super) producers: Producers,
-    /// By workload index.
-    pub workloads: Vec<Workload>,
+    pub workloads: WorkloadTable,
     /// The highest version of an applied entry. It decides how entries apply.
     pub active_version: FormatVersion,
-    #[serde(skip)]
-    pub(super) index_by_key: HashTable<WorkloadIndex>,
-    /// Random for each process. The table is never iterated, so the seed has no visible effect.
-    #[serde(skip)]
-    pub(super) key_hasher: foldhash::fast::RandomState,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -52,25 +43,14 @@ pub struct ShardCounters {
 }
 
 impl ShardState {
-    /// Builds the index by key of a decoded state.
-    pub(super) fn index_workloads(&mut self) {
-        for index in 0..self.workloads.len() {
-            self.index_workload(WorkloadIndex(index as u32));
-        }
-    }
-
     #[inline]
     pub fn get_workload(&self, index: WorkloadIndex) -> Option<&Workload> {
-        self.workloads.get(index.0 as usize)
+        self.workloads.get(index)
     }
 
     #[inline]
     pub fn find_workload(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
-        let has_key = |index: &WorkloadIndex| {
-            let workload = &self.workloads[index.0 as usize];
-            workload.app == app && workload.key == key
-        };
-        self.index_by_key.find(self.key_hasher.hash_one((app, key)), has_key).copied()
+        self.workloads.find_index(app, key)
     }
 
     /// Returns the deployments of `app`, oldest first.
@@ -110,17 +90,6 @@ impl ShardState {
         }
         let deployment = self.list_deployments(app).last();
         let deployment = deployment.expect("the leader proposes inputs of installed applications");
-        let index = WorkloadIndex(self.workloads.len() as u32);
-        self.workloads.push(Workload::new(app, key, deployment, self.time));
-        self.index_workload(index);
-        index
-    }
-
-    fn index_workload(&mut self, index: WorkloadIndex) {
-        let hash_key = |index: &WorkloadIndex| {
-            let workload = &self.workloads[index.0 as usize];
-            self.key_hasher.hash_one((workload.app, workload.key.as_str()))
-        };
-        self.index_by_key.insert_unique(hash_key(&index), index, hash_key);
+        self.workloads.push(Workload::new(app, key, deployment, self.time))
     }
 }

@@ -51,7 +51,7 @@ impl Describer<'_, '_> {
         start: WorkloadIndex,
         limit: u32,
     ) -> Vec<WorkloadInfo> {
-        (self.enumerate_workloads().skip(start.0 as usize))
+        (self.state.workloads.iter_from(start))
             .filter(|(_, workload)| workload.app == app && workload.key.starts_with(key_prefix))
             .take(limit.min(MAX_LISTED_WORKLOADS) as usize)
             .filter_map(|(index, _)| self.describe_workload(index))
@@ -63,7 +63,7 @@ impl Describer<'_, '_> {
         let apps = (0..state.deployments.len() as u32).map(AppId);
         let get_snapshot_lag =
             |w: &Workload| w.position.next_input_offset.0 - w.snapshots.latest_offset.0;
-        let oldest_snapshot_at = (state.workloads.iter())
+        let oldest_snapshot_at = (self.enumerate_workloads().map(|(_, workload)| workload))
             .filter(|workload| get_snapshot_lag(workload) > 0)
             .map(|workload| workload.snapshots.latest_at)
             .min();
@@ -82,13 +82,22 @@ impl Describer<'_, '_> {
             last_divergence_at: counters.last_divergence_at,
             failed_migration_count: counters.failed_migration_count,
             latency_counts: self.latency.bucket_counts.clone(),
-            max_snapshot_lag: state.workloads.iter().map(get_snapshot_lag).max().unwrap_or(0),
+            max_snapshot_lag: self
+                .enumerate_workloads()
+                .map(|(_, w)| get_snapshot_lag(w))
+                .max()
+                .unwrap_or(0),
             oldest_snapshot_age: state
                 .time
                 .duration_since(oldest_snapshot_at.unwrap_or(state.time)),
             agents: self.dispatcher.list_agents(),
             hedge_count: self.dispatcher.get_counters().hedge_count,
             move_count: self.dispatcher.get_counters().move_count,
+            throttles: self
+                .dispatcher
+                .throttles
+                .list_throttles(self.context.now.monotonic)
+                .collect(),
             lagging_workloads: if include_workloads { self.list_lagging() } else { Vec::new() },
         }
     }
@@ -104,6 +113,6 @@ impl Describer<'_, '_> {
     }
 
     fn enumerate_workloads(&self) -> impl Iterator<Item = (WorkloadIndex, &Workload)> {
-        (0..).map(WorkloadIndex).zip(&self.state.workloads)
+        self.state.workloads.iter_from(WorkloadIndex(0))
     }
 }

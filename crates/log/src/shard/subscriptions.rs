@@ -223,7 +223,7 @@ impl Subscriptions {
             };
             outputs.iter().try_for_each(|output| {
                 let output = output?;
-                let workload = &state.workloads[output.workload.0 as usize];
+                let workload = &state.workloads[output.workload];
                 subscription.offer_output(workload, output.sequence, &output.record);
                 Ok(())
             })

@@ -1,6 +1,10 @@
 //! Tests of the replicated state machine, without consensus.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tailfold_protocol::{
@@ -132,7 +136,7 @@ impl TestShard {
     }
 
     fn get_position(&self) -> Position {
-        self.state.workloads[0].position
+        self.state.workloads[WORKLOAD].position
     }
 
     fn build_step(&self, input_count: u32) -> Step<'static> {
@@ -186,6 +190,12 @@ impl TestShard {
         self.apply_command(Command::SetRetention { map_version, retention });
         self.apply_command(Command::AdvanceTime);
     }
+}
+
+pub(super) fn create_workload(app: AppId, key: &str) -> Workload {
+    static DEPLOYMENT: LazyLock<Deployment> =
+        LazyLock::new(|| TestShard::new().state.deployments[0][0].clone());
+    Workload::new(app, key, &DEPLOYMENT, Timestamp(0))
 }
 
 fn encode_outputs(input_indexes: &[u32]) -> Vec<u8> {

@@ -33,7 +33,7 @@ impl DormancyScanner {
         }
         let cutoff = state.time.saturating_sub(max_age);
         let mut request_count = 0;
-        while let Some(workload) = state.workloads.get(self.next_index) {
+        while let Some(workload) = state.workloads.get(WorkloadIndex(self.next_index as u32)) {
             if request_count == MAX_REQUESTS_PER_TICK {
                 return;
             }

@@ -26,6 +26,7 @@ use tailfold_protocol::{
     limits::MAX_CHUNK_BYTES,
     records::InputRecord,
     step::{SnapshotPart, Step, StepVerdict},
+    throttle::ThrottleLog,
     time::select_earliest,
 };
 use tailfold_storage::GroupStore;
@@ -88,6 +89,8 @@ impl DispatchCounters {
 
 /// Assigns one shard's workloads to agents and feeds them, for one term.
 pub struct Dispatcher {
+    /// What the agents delay or refuse, for the shard's status.
+    pub throttles: ThrottleLog,
     router: Router,
     connector: AgentConnector,
     detector: FailureDetector,
@@ -120,6 +123,7 @@ impl Dispatcher {
             AgentConnector::new(context, &mut agent_table, &state.placement, term, seed);
         agent_table.update_statuses(now);
         Self {
+            throttles: ThrottleLog::default(),
             router: Router::new(agent_table, state, now),
             connector,
             detector: FailureDetector::default(),

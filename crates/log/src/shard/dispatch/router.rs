@@ -40,7 +40,7 @@ impl Router {
     pub fn new(agent_table: AgentTable, state: &ShardState, now: MonotonicTime) -> Self {
         let mut router = Self { agent_table, routes: Vec::new(), backlog_count: 0, tick: 0 };
         router.set_time(now);
-        for (index, workload) in (0..).map(WorkloadIndex).zip(&state.workloads) {
+        for (index, workload) in state.workloads.iter_from(WorkloadIndex(0)) {
             router.routes.push(Route::default());
             router.record_backlog(index, workload, true);
         }
@@ -190,7 +190,7 @@ impl Router {
             && !route.feeds.is_empty()
         {
             update(route);
-            route.reconcile(&mut self.agent_table, index, &state.workloads[index.0 as usize]);
+            route.reconcile(&mut self.agent_table, index, &state.workloads[index]);
         }
     }
 
@@ -205,7 +205,7 @@ impl Router {
             let routed_tail = route.routed_tail;
             if let Some(feed) = route.find_feed(link) {
                 feed.is_stale = false;
-                let workload = &state.workloads[index.0 as usize];
+                let workload = &state.workloads[index];
                 feed.push_assignment(&mut self.agent_table, index, workload, routed_tail);
             }
         }
@@ -219,8 +219,8 @@ impl Router {
         let has_substitute = agent_table.has_responsive_agent();
         let can_hedge = agent_table.config.takeover_policy.is_hedging();
         let mut hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_SWEEP } else { 0 };
-        for ((index, route), workload) in
-            (0..).map(WorkloadIndex).zip(&mut self.routes).zip(&state.workloads)
+        for ((index, workload), route) in
+            state.workloads.iter_from(WorkloadIndex(0)).zip(&mut self.routes)
         {
             let idle_tick_count = self.tick.wrapping_sub(route.progress_tick);
             let is_needed = route.backlog_count > 0 || route.is_slow_to_restore;

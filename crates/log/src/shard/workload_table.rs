@@ -1,0 +1,222 @@
+//! A shard's workloads by index and by key, and the set of those that changed since a checkpoint.
+//!
+//! No operation takes time in proportion to the table: workloads are in pages that never move, and
+//! the index by key is divided into parts that grow separately.
+
+use std::{hash::BuildHasher, ops::Index};
+
+use hashbrown::HashTable;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tailfold_protocol::{AppId, WorkloadIndex};
+
+use super::workload::Workload;
+
+const WORKLOADS_PER_PAGE: usize = 512;
+const KEY_INDEX_PART_COUNT: usize = 256;
+
+#[derive(Debug, Default)]
+struct Page {
+    workloads: Vec<Workload>,
+    changed_bits: [u64; WORKLOADS_PER_PAGE / 64],
+}
+
+/// Holds its hash, so that a part of the index grows without reading its workloads.
+#[derive(Clone, Copy, Debug)]
+struct KeyEntry {
+    hash: u32,
+    index: WorkloadIndex,
+}
+
+/// Indexes are dense from 0, and no workload is ever removed.
+#[derive(Debug)]
+pub struct WorkloadTable {
+    pages: Vec<Page>,
+    len: usize,
+    key_index: Vec<HashTable<KeyEntry>>,
+    /// Random for each process. The index is never iterated, so the seed has no visible effect.
+    key_hasher: foldhash::quality::RandomState,
+    /// By application id.
+    application_counts: Vec<u64>,
+    changed: Vec<WorkloadIndex>,
+}
+
+impl Default for WorkloadTable {
+    fn default() -> Self {
+        let (pages, len, key_hasher, application_counts, changed) = Default::default();
+        let key_index = vec![HashTable::new(); KEY_INDEX_PART_COUNT];
+        Self { pages, len, key_index, key_hasher, application_counts, changed }
+    }
+}
+
+/// `HashTable` uses the lowest and the highest bits of a hash.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+/// Returns the index of the page and the index within it.
+fn split_index(index: WorkloadIndex) -> (usize, usize) {
+    (index.0 as usize / WORKLOADS_PER_PAGE, index.0 as usize % WORKLOADS_PER_PAGE)
+}
+
+impl WorkloadTable {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn count_workloads(&self, app: AppId) -> u64 {
+        self.application_counts.get(app.0 as usize).copied().unwrap_or(0)
+    }
+
+    #[inline]
+    pub fn get(&self, index: WorkloadIndex) -> Option<&Workload> {
+        let (page_index, slot) = split_index(index);
+        self.pages.get(page_index)?.workloads.get(slot)
+    }
+
+    /// Marks the workload as changed, so that the next checkpoint stores it. The caller must not
+    /// change `app` or `key`.
+    #[inline]
+    pub fn get_mut(&mut self, index: WorkloadIndex) -> Option<&mut Workload> {
+        let (page_index, slot) = split_index(index);
+        let page = self.pages.get_mut(page_index)?;
+        let workload = page.workloads.get_mut(slot)?;
+        let (bits, mask) = (&mut page.changed_bits[slot / 64], 1 << (slot % 64));
+        if *bits & mask == 0 {
+            *bits |= mask;
+            self.changed.push(index);
+        }
+        Some(workload)
+    }
+
+    #[inline]
+    pub fn find_index(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
+        let (part_index, hash) = self.hash_key(app, key);
+        let has_key = |entry: &KeyEntry| {
+            entry.hash == hash && {
+                let workload = &self[entry.index];
+                workload.app == app && workload.key == key
+            }
+        };
+        self.key_index[part_index].find(widen_hash(hash), has_key).map(|entry| entry.index)
+    }
+
+    /// Adds a workload whose key is not in the table, and marks it as changed.
+    pub fn push(&mut self, workload: Workload) -> WorkloadIndex {
+        let index = self.push_stored(workload);
+        self.get_mut(index);
+        index
+    }
+
+    /// Adds a workload that the latest checkpoint holds.
+    pub(super) fn push_stored(&mut self, workload: Workload) -> WorkloadIndex {
+        let index = WorkloadIndex(self.len.try_into().expect("the quota bounds the table"));
+        let (part_index, hash) = self.hash_key(workload.app, &workload.key);
+        let get_hash = |entry: &KeyEntry| widen_hash(entry.hash);
+        let entry = KeyEntry { hash, index };
+        self.key_index[part_index].insert_unique(get_hash(&entry), entry, get_hash);
+        let (app, counts) = (workload.app.0 as usize, &mut self.application_counts);
+        counts.resize(counts.len().max(app + 1), 0);
+        counts[app] += 1;
+        let (page_index, _) = split_index(index);
+        if page_index == self.pages.len() {
+            let capacity = if page_index == 0 { 0 } else { WORKLOADS_PER_PAGE };
+            self.pages.push(Page { workloads: Vec::with_capacity(capacity), ..Page::default() });
+        }
+        self.pages[page_index].workloads.push(workload);
+        self.len += 1;
+        index
+    }
+
+    /// Returns the workloads from `start` in index order. On a lane, take a bounded number.
+    pub fn iter_from(
+        &self,
+        start: WorkloadIndex,
+    ) -> impl ExactSizeIterator<Item = (WorkloadIndex, &Workload)> {
+        (start.0..self.len as u32).map(WorkloadIndex).map(|index| (index, &self[index]))
+    }
+
+    /// Visits each workload that has changed since the last call.
+    pub fn drain_changes(&mut self, mut visit: impl FnMut(WorkloadIndex, &Workload)) {
+        for index in std::mem::take(&mut self.changed) {
+            let (page_index, slot) = split_index(index);
+            let page = &mut self.pages[page_index];
+            page.changed_bits[slot / 64] = 0;
+            visit(index, &page.workloads[slot]);
+        }
+    }
+
+    /// Returns the part of the index that holds the key, and the key's hash within that part.
+    #[inline]
+    fn hash_key(&self, app: AppId, key: &str) -> (usize, u32) {
+        let hash = self.key_hasher.hash_one((app, key));
+        ((hash >> 32) as usize % KEY_INDEX_PART_COUNT, hash as u32)
+    }
+}
+
+impl Index<WorkloadIndex> for WorkloadTable {
+    type Output = Workload;
+
+    #[inline]
+    fn index(&self, index: WorkloadIndex) -> &Workload {
+        self.get(index).expect("the workload index is below the table's length")
+    }
+}
+
+impl FromIterator<Workload> for WorkloadTable {
+    fn from_iter<T: IntoIterator<Item = Workload>>(workloads: T) -> Self {
+        let mut table = Self::default();
+        for workload in workloads {
+            table.push(workload);
+        }
+        table
+    }
+}
+
+impl Serialize for WorkloadTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter_from(WorkloadIndex(0)).map(|(_, workload)| workload))
+    }
+}
+
+impl<'a> Deserialize<'a> for WorkloadTable {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        Vec::deserialize(deserializer).map(Self::from_iter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::InputOffset;
+
+    use super::*;
+    use crate::shard::tests::create_workload;
+
+    fn drain_indexes(table: &mut WorkloadTable) -> Vec<u32> {
+        let mut indexes = Vec::new();
+        table.drain_changes(|index, _| indexes.push(index.0));
+        indexes
+    }
+
+    #[test]
+    fn finds_each_key_and_reports_each_change_once() {
+        let create = |number: u32| create_workload(AppId(number % 2), &(number / 2).to_string());
+        let mut table: WorkloadTable = (0..5000).map(create).collect();
+        for number in 0..5002 {
+            let found = table.find_index(AppId(number % 2), &(number / 2).to_string());
+            assert_eq!(found, (number < 5000).then_some(WorkloadIndex(number)));
+        }
+        assert_eq!([0, 1, 2].map(|app| table.count_workloads(AppId(app))), [2500, 2500, 0]);
+        assert!(drain_indexes(&mut table).into_iter().eq(0..5000));
+        for _ in 0..2 {
+            for index in [4999, 7, 8, 7] {
+                table.get_mut(WorkloadIndex(index)).unwrap().input_tail = InputOffset(1);
+            }
+            assert!(table.get_mut(WorkloadIndex(5000)).is_none());
+            assert_eq!(drain_indexes(&mut table), [4999, 7, 8]);
+        }
+    }
+}
