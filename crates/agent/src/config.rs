@@ -20,6 +20,17 @@ pub struct AgentConfig {
     pub max_snapshot_interval_inputs: u64,
     /// An input that is estimated to take longer moves its workload to a background thread.
     pub heavy_input_us: u64,
+    #[serde(skip)]
+    pub defect_for_tests: Option<SpeculationDefect>,
+}
+
+/// Speculative state that the agent wrongly keeps when a leader's connection ends. Tests set one to
+/// show that the shard alone keeps the outputs right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpeculationDefect {
+    KeepsInstance,
+    KeepsInstanceInJob,
+    KeepsQueuedInputs,
 }
 
 impl Default for AgentConfig {
@@ -32,6 +43,7 @@ impl Default for AgentConfig {
             min_snapshot_interval_inputs: 1,
             max_snapshot_interval_inputs: u32::MAX.into(),
             heavy_input_us: 200,
+            defect_for_tests: None,
         }
     }
 }

@@ -12,6 +12,7 @@ use tailfold_protocol::{
     InputOffset, WorkloadIndex,
     codec::{decode_sequence, encode_into},
     deployment::MigrationVerdict,
+    input_digest::InputDigest,
     step::{Position, Step, StepBatch, StepOutput},
 };
 use tailfold_runtime::prefetch_range;
@@ -21,6 +22,7 @@ const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;
 
 struct Entry {
     position: Position,
+    input_digest: InputDigest,
     /// The size of all outputs that the journal has held, up to and including this input's.
     outputs_end: u64,
     is_snapshot_point: bool,
@@ -79,9 +81,9 @@ impl Journal {
     }
 
     #[inline]
-    pub fn record_input(&mut self, position: Position) {
+    pub fn record_input(&mut self, position: Position, input_digest: InputDigest) {
         let outputs_end = self.outputs_start + self.outputs.len() as u64;
-        self.entries.push(Entry { position, outputs_end, is_snapshot_point: false });
+        self.entries.push(Entry { position, input_digest, outputs_end, is_snapshot_point: false });
     }
 
     /// Makes a step end at the current end and declare a snapshot point.
@@ -163,6 +165,10 @@ impl Journal {
             chain_hash: last.position.chain_hash,
             is_snapshot_point: last.is_snapshot_point,
             outputs: scratch,
+            input_digest: entries[..input_count as usize]
+                .iter()
+                .map(|entry| entry.input_digest)
+                .sum(),
         });
         last.position.next_input_offset
     }
@@ -194,8 +200,8 @@ mod tests {
             }
             let output = StepOutput { input_index: 0, body: OutputBody::Data(&[offset]) };
             encode_into(&output, journal.get_output_buffer());
-            journal
-                .record_input(create_position(u64::from(offset) + 1, 1 + u32::from(offset >= 4)));
+            let position = create_position(u64::from(offset) + 1, 1 + u32::from(offset >= 4));
+            journal.record_input(position, InputDigest::default());
         }
         journal
     }

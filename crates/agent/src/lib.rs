@@ -18,6 +18,6 @@ mod shard;
 mod slot;
 mod uploader;
 
-pub use config::AgentConfig;
+pub use config::{AgentConfig, SpeculationDefect};
 pub use machine::Agent;
 pub use node::{NodeError, run_node};

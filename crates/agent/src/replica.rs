@@ -1,6 +1,6 @@
 //! A workload's instance with its uncommitted results. It can move to another thread.
 
-use tailfold_protocol::{InputOffset, records::InputRecord};
+use tailfold_protocol::{InputOffset, input_digest::InputDigest, records::InputRecord};
 use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
 
 use crate::{inputs::InputRun, journal::Journal, schedule::SnapshotSchedule};
@@ -54,7 +54,7 @@ impl Replica {
     #[inline]
     pub fn apply_input(&mut self, input: &InputRecord<'_>) -> Result<FoldCost, RuntimeError> {
         let outcome = self.instance.apply_input(input, 0, self.journal.get_output_buffer())?;
-        self.journal.record_input(self.instance.get_position());
+        self.journal.record_input(self.instance.get_position(), InputDigest::from_input(input));
         let cost = ReplayCost {
             input_count: 1,
             input_bytes: input.data.len() as u64,

@@ -8,6 +8,7 @@ pub mod codec;
 pub mod deployment;
 pub mod error;
 pub mod ids;
+pub mod input_digest;
 pub mod limits;
 pub mod machine;
 pub mod message;

@@ -2,7 +2,8 @@
 //!
 //! # Invariants
 //!
-//! - A step commits only if `expected` equals the workload's committed [`Position`].
+//! - A step commits only if `expected` equals the workload's committed [`Position`], and
+//!   `input_digest` equals the digest of the saved inputs that it consumes.
 //! - A step commits whole or not at all, and consumes at least one input.
 //! - No lease, epoch or clock is part of the condition.
 
@@ -13,7 +14,9 @@ use crate::{
     codec::{DecodeError, decode_sequence},
     define_batch,
     deployment::{Deployment, MigrationVerdict},
+    input_digest::InputDigest,
     records::OutputBody,
+    version::since_v2,
 };
 
 /// How far a workload has been folded.
@@ -56,9 +59,19 @@ pub struct Step<'a> {
     /// Concatenated [`StepOutput`] encodings in order.
     #[serde(with = "serde_bytes")]
     pub outputs: &'a [u8],
+    /// The digest of the consumed inputs, as the agent folded them.
+    #[serde(default, with = "since_v2")]
+    pub input_digest: InputDigest,
 }
 
 impl<'a> Step<'a> {
+    /// Returns the offsets of the consumed inputs.
+    #[inline]
+    pub fn get_input_range(&self) -> std::ops::Range<InputOffset> {
+        let start = self.expected.next_input_offset;
+        start..InputOffset(start.0.saturating_add(self.input_count.into()))
+    }
+
     #[inline]
     pub fn decode_outputs(&self) -> impl Iterator<Item = Result<StepOutput<'a>, DecodeError>> {
         decode_sequence(self.outputs)
@@ -84,6 +97,10 @@ pub enum StepVerdict {
     PositionMismatch,
     /// The step consumes inputs that do not exist, crosses a boundary or has malformed outputs.
     Invalid,
+    /// `input_digest` differs from the digest of the saved inputs.
+    InputMismatch,
+    /// The shard holds no digest of a consumed input. The leader supplies it if the step is resent.
+    DigestUnavailable,
 }
 
 /// Describes a snapshot. The concatenation of its chunks is the runtime's snapshot encoding.

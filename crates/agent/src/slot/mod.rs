@@ -26,7 +26,7 @@ use tailfold_protocol::{
 };
 
 use self::{restore::Restore, snapshot::SnapshotState};
-use crate::{inputs::InputQueue, replica::Replica, shard::Scope};
+use crate::{SpeculationDefect, inputs::InputQueue, replica::Replica, shard::Scope};
 
 /// A report is sent early when its steps reach this size.
 const MAX_REPORT_BYTES: usize = 512 << 10;
@@ -164,14 +164,24 @@ impl Slot {
     }
 
     /// Ends the assignment. The next leader can save other inputs at the offsets of uncommitted
-    /// ones, so an instance that may have folded one is discarded.
+    /// ones, so an instance that may have folded one is discarded. The shard would refuse its steps.
     pub fn detach_leader(&mut self, scope: &mut Scope<'_>) {
         if std::mem::take(&mut self.last_input_time) > scope.port.committed_time {
-            if self.get_needed_offset().is_some_and(|offset| offset > self.committed_offset) {
+            let defect = scope.host.config.defect_for_tests;
+            let is_kept = match self.instance {
+                Instance::InJob { .. } => defect == Some(SpeculationDefect::KeepsInstanceInJob),
+                _ => defect == Some(SpeculationDefect::KeepsInstance),
+            };
+            if !is_kept
+                && self.get_needed_offset().is_some_and(|offset| offset > self.committed_offset)
+            {
                 self.discard_instance(scope);
             }
             self.input_tail = self.committed_offset;
-            self.release(scope);
+            match defect {
+                Some(SpeculationDefect::KeepsQueuedInputs) => self.role = None,
+                _ => self.release(scope),
+            }
         } else if self.role.is_some() {
             self.release(scope);
         }
@@ -207,6 +217,14 @@ impl Slot {
                 scope,
                 format_args!("the shard refused the step that ends at {end} as invalid"),
             );
+        } else if verdict == StepVerdict::InputMismatch {
+            scope.host.metrics.divergences.increment(1);
+            self.handle_failure(
+                scope,
+                format_args!("the step that ends at {end} consumed an input that was not saved"),
+            );
+            // The buffered inputs can have the same origin.
+            self.evict(scope);
         }
         self.is_awaiting_verdicts = end < self.sent_offset;
         if !self.is_awaiting_verdicts {

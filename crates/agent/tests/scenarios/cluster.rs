@@ -204,6 +204,24 @@ impl Cluster {
         (0..self.unacknowledged.len()).for_each(|index| self.send_batch(index));
     }
 
+    /// Lets the owner receive a proposed input, and changes the leader before the input commits.
+    pub fn lose_input(&mut self, key: &str, kind: InputKind) {
+        let (key, mut records) = (self.complete_key(key), AppendBatch::default());
+        records.push(&AppendRecord {
+            app: APP,
+            key: &key,
+            idempotency_key: &[],
+            data: &[kind as u8],
+        });
+        self.unacknowledged.push(records);
+        self.send_batch(self.unacknowledged.len() - 1);
+        self.unacknowledged.pop();
+        self.log.are_commits_paused = true;
+        self.run_idle(5);
+        self.log.are_commits_paused = false;
+        self.change_leader();
+    }
+
     fn subscribe(&mut self) {
         let start = SubscriptionStart::At(self.next_output);
         self.send_request(ShardRequest::Subscribe {

@@ -74,6 +74,7 @@ impl Consensus for SingleReplica {
 
 pub struct LogNode {
     pub map: Arc<ClusterMap>,
+    pub are_commits_paused: bool,
     shard: Shard,
     consensus: SingleReplica,
     leading_term: Term,
@@ -89,6 +90,7 @@ impl LogNode {
             GroupStore::open(&storage, Path::new("/shard"), SHARD, executor.clone(), 0).unwrap();
         Self {
             map: Arc::new(map),
+            are_commits_paused: false,
             shard: Shard::restore(store, None, config, 0).unwrap(),
             consensus: SingleReplica { term: Term(1), ..SingleReplica::default() },
             leading_term: Term(0),
@@ -110,7 +112,10 @@ impl LogNode {
 
     pub fn run_round(&mut self, now: Now, wires: &mut Wires) {
         let events = std::mem::take(wires.inboxes.get_mut(&LOG).unwrap());
-        let entries = std::mem::take(&mut self.consensus.uncommitted);
+        let entries = match self.are_commits_paused {
+            true => Vec::new(),
+            false => std::mem::take(&mut self.consensus.uncommitted),
+        };
         let barrier_id = self.consensus.barrier_id.take();
         let is_new_term =
             std::mem::replace(&mut self.leading_term, self.consensus.term) != self.consensus.term;

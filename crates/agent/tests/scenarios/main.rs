@@ -1,6 +1,7 @@
 //! Scenarios that run agents against the production shard service in virtual time.
 
 mod cluster;
+mod input_digests;
 mod log_node;
 mod model;
 mod network;

@@ -8,12 +8,14 @@ use tailfold_protocol::{
     Error, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
+    input_digest::InputDigest,
     records::{
         AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
         hash_payload,
     },
     shard::{Append, AppendResult},
     step::{SnapshotPart, Step, StepBatch, StepVerdict},
+    version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, KeyRecord, StorageError};
 
@@ -96,6 +98,11 @@ impl ShardState {
                 Command::Append(append) => self.apply_append(&append, store, observer)?,
                 Command::Steps { agent, steps } => {
                     self.apply_steps(agent, &steps, store, observer);
+                }
+                Command::BacklogStep { agent, step, stored_digest } => {
+                    for step in step.iter().map_while(Result::ok) {
+                        self.apply_step(agent, &step, Some(stored_digest), store, observer);
+                    }
                 }
                 Command::Snapshot { agent, workload, part } => {
                     self.apply_snapshot_part(agent, workload, part, store, observer);
@@ -203,6 +210,10 @@ impl ShardState {
         let offset = workload.add_input(deployment, self.time);
         let input = InputRecord { offset, timestamp: self.time, data: record.data };
         store.append_input(index, &input);
+        if self.active_version >= FormatVersion::V2 {
+            let stall = self.time.duration_since(workload.last_progress_at);
+            workload.input_digests.push_digest(InputDigest::from_input(&input), stall);
+        }
         self.counters.input_count += 1;
         observer.handle_input(index, workload, &input);
         Ok(AppendOutcome::Saved { offset })
@@ -222,7 +233,7 @@ impl ShardState {
                 steps.by_ref().take(LOOKUP_GROUP_SIZE).collect();
             self.preload_workloads(group.iter().map(|step| step.workload));
             for step in &group {
-                self.apply_step(agent, step, store, observer);
+                self.apply_step(agent, step, None, store, observer);
             }
         }
     }
@@ -232,6 +243,7 @@ impl ShardState {
         &mut self,
         agent: NodeId,
         step: &Step<'_>,
+        stored_digest: Option<InputDigest>,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
@@ -239,11 +251,18 @@ impl ShardState {
             self.counters.refused_step_count += 1;
             return;
         };
-        let output_count = match workload.check_step(step) {
+        let condition = workload.check_step(step).and_then(|output_count| {
+            if self.active_version >= FormatVersion::V2 {
+                workload.check_input_digest(step, stored_digest)?;
+            }
+            Ok(output_count)
+        });
+        let output_count = match condition {
             Ok(output_count) => output_count,
             Err(verdict) => {
-                let is_divergent = verdict == StepVerdict::PositionMismatch
-                    && step.expected.next_input_offset == workload.position.next_input_offset;
+                let is_divergent =
+                    matches!(verdict, StepVerdict::PositionMismatch | StepVerdict::InputMismatch)
+                        && step.expected.next_input_offset == workload.position.next_input_offset;
                 self.counters.refused_step_count += 1;
                 if is_divergent {
                     self.counters.divergence_count += 1;

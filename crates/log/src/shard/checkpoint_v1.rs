@@ -189,6 +189,7 @@ impl From<WorkloadV1> for Workload {
             initial_deployment: stored.initial_deployment,
             input_deployment: stored.input_deployment,
             boundaries: stored.boundaries,
+            input_digests: Default::default(),
             snapshots: Box::new(SnapshotState {
                 latest_offset: stored.snapshot_offset,
                 latest_size_bytes: stored.snapshot_size_bytes,

@@ -10,6 +10,7 @@ use tailfold_protocol::{
     agent::Placement,
     cluster::Retention,
     deployment::Deployment,
+    input_digest::InputDigest,
     shard::Append,
     step::{SnapshotPart, StepBatch},
 };
@@ -44,4 +45,10 @@ pub enum Command {
         retention: Retention,
     },
     SetPlacement(Placement),
+    /// One step, with the digest of its inputs as the leader read them from its store.
+    BacklogStep {
+        agent: NodeId,
+        step: StepBatch,
+        stored_digest: InputDigest,
+    },
 }

@@ -11,6 +11,7 @@ mod checkpoint_v1;
 pub mod command;
 mod configuration;
 pub mod dispatch;
+pub mod input_digests;
 mod latency;
 mod leader;
 mod producers;

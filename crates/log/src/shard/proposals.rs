@@ -272,7 +272,9 @@ fn estimate_size_bytes(command: &Command) -> usize {
     COMMAND_OVERHEAD_BYTES
         + match command {
             Command::Append(append) => append.records.get_size_bytes(),
-            Command::Steps { steps, .. } => steps.get_size_bytes(),
+            Command::Steps { steps, .. } | Command::BacklogStep { step: steps, .. } => {
+                steps.get_size_bytes()
+            }
             Command::Snapshot { part: SnapshotPart::Chunk(bytes), .. }
             | Command::Deploy { module: bytes, .. } => bytes.len(),
             _ => 0,

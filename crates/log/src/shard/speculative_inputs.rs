@@ -71,6 +71,7 @@ impl SpeculativeInputs {
             Command::Append(_)
             | Command::AdvanceTime
             | Command::Steps { .. }
+            | Command::BacklogStep { .. }
             | Command::Snapshot { .. }
             | Command::SetRetention { .. }
             | Command::SetPlacement(_) => {}

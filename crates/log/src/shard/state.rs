@@ -6,7 +6,10 @@ use tailfold_protocol::{
     cluster::Retention, deployment::Deployment, version::FormatVersion,
 };
 
-use super::{producers::Producers, workload::Workload, workload_table::WorkloadTable};
+use super::{
+    input_digests::InputDigests, producers::Producers, workload::Workload,
+    workload_table::WorkloadTable,
+};
 
 /// The replicated state of a shard that is not in its store. A checkpoint holds its encoding.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -76,6 +79,7 @@ impl ShardState {
         let combine_fields = |workload: &Workload| {
             workload.input_tail.0
                 ^ workload.position.output_tail.0
+                ^ u64::from(matches!(workload.input_digests, InputDigests::Empty))
                 ^ workload.boundaries.len() as u64
                 ^ u64::from(workload.position.chain_hash.0[0])
                 ^ u64::from(workload.input_deployment.0)

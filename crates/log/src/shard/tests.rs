@@ -11,6 +11,7 @@ use tailfold_protocol::{
     cluster::Retention,
     codec::{encode_into, encode_stored_in, encode_value},
     deployment::{Deployment, GuestLimits, MigrationVerdict},
+    input_digest::InputDigest,
     records::{AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord},
     shard::{Append, AppendResult},
     step::*,
@@ -39,9 +40,15 @@ struct Effects {
     snapshot_verdict: Option<Result<(), SnapshotRefusal>>,
     /// The offset and the input offset of each output.
     outputs: Vec<(u64, u64)>,
+    /// The digest of each new input of `WORKLOAD`.
+    input_digests: Vec<InputDigest>,
 }
 
 impl ApplyObserver for Effects {
+    fn handle_input(&mut self, index: WorkloadIndex, _: &Workload, input: &InputRecord<'_>) {
+        self.input_digests.extend((index == WORKLOAD).then(|| InputDigest::from_input(input)));
+    }
+
     fn handle_output(&mut self, _: &Workload, _: OutputSequence, output: &OutputRecord<'_>) {
         self.outputs.push((output.offset.0, output.input_offset.0));
     }
@@ -77,6 +84,7 @@ struct TestShard {
     store: GroupStore,
     clock: Timestamp,
     next_sequence: u64,
+    input_digests: Vec<InputDigest>,
 }
 
 impl TestShard {
@@ -85,7 +93,13 @@ impl TestShard {
         let opened =
             GroupStore::open(&storage, Path::new("/shard"), GroupId(0), ManualExecutor::new(), 0);
         let (state, clock) = (ShardState::default(), Timestamp(1_800_000_000_000_000));
-        let mut shard = Self { state, store: opened.unwrap().0, clock, next_sequence: 0 };
+        let mut shard = Self {
+            state,
+            store: opened.unwrap().0,
+            clock,
+            next_sequence: 0,
+            input_digests: Vec::new(),
+        };
         shard.deploy_module();
         shard.apply_command(Command::OpenProducer);
         shard
@@ -95,6 +109,7 @@ impl TestShard {
         let mut effects = Effects::default();
         let entry = encode_entry(self.clock, &command);
         self.state.apply_entry(&entry, &mut self.store, &mut effects).unwrap();
+        self.input_digests.append(&mut effects.input_digests);
         effects
     }
 
@@ -143,6 +158,7 @@ impl TestShard {
         let expected = self.get_position();
         let chain_hash = Digest::from_content(&encode_value(&(expected, input_count)));
         let migrations = Vec::new();
+        let digests = self.input_digests.iter().skip(expected.next_input_offset.0 as usize);
         Step {
             workload: WORKLOAD,
             expected,
@@ -151,6 +167,7 @@ impl TestShard {
             chain_hash,
             is_snapshot_point: false,
             outputs: &[],
+            input_digest: digests.take(input_count as usize).copied().sum(),
         }
     }
 
@@ -204,6 +221,40 @@ fn encode_outputs(input_indexes: &[u32]) -> Vec<u8> {
         encode_into(&StepOutput { input_index, body: OutputBody::Data(b"output") }, &mut outputs);
     }
     outputs
+}
+
+#[test]
+fn refuses_a_step_that_consumed_other_inputs() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(6);
+    for input_count in [2, 3, 1] {
+        let step = shard.build_step(input_count);
+        let other =
+            Step { input_digest: step.input_digest + shard.input_digests[0], ..step.clone() };
+        assert_eq!(shard.get_verdict(&other), StepVerdict::InputMismatch);
+        assert_eq!(shard.get_verdict(&step), StepVerdict::Committed);
+    }
+    assert_eq!(shard.state.counters.divergence_count, 3);
+}
+
+#[test]
+fn a_stalled_workload_keeps_few_digests_and_needs_the_stored_one() {
+    let mut shard = TestShard::new();
+    shard.append_inputs(100);
+    shard.clock = shard.clock.saturating_add(HOUR / 60);
+    shard.append_inputs(150);
+    assert!(shard.state.get_workload(WORKLOAD).unwrap().input_digests.get_count() <= 32);
+    let step = shard.build_step(120);
+    assert_eq!(shard.get_verdict(&step), StepVerdict::DigestUnavailable);
+    let mut batch = StepBatch::default();
+    batch.push(&step);
+    for (stored_digest, expected) in [
+        (InputDigest::default(), StepVerdict::InputMismatch),
+        (step.input_digest, StepVerdict::Committed),
+    ] {
+        let command = Command::BacklogStep { agent: AGENT, step: batch.clone(), stored_digest };
+        assert_eq!(shard.apply_command(command).step_verdict, Some(expected));
+    }
 }
 
 #[test]

@@ -13,11 +13,14 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, ChunkOffset, DeploymentId, Digest, InputOffset, Timestamp,
     deployment::{Boundary, Deployment, MigrationVerdict},
+    input_digest::InputDigest,
     limits::MAX_RECORD_BYTES,
     records::OutputBody,
     snapshot_points,
     step::{Position, SnapshotManifest, SnapshotRecord, Step, StepVerdict},
 };
+
+use super::input_digests::InputDigests;
 
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
 const MAX_PENDING_CHUNKS: usize = 16_384;
@@ -28,6 +31,7 @@ pub struct Workload {
     pub app: AppId,
     pub key: CompactString,
     pub input_tail: InputOffset,
+    pub input_digests: InputDigests,
     pub position: Position,
     /// The last commit of a step, or the input that ended the last idle period if that is later.
     pub last_progress_at: Timestamp,
@@ -79,6 +83,7 @@ impl Workload {
             app,
             key: key.into(),
             input_tail: InputOffset(0),
+            input_digests: InputDigests::Empty,
             position: Position::new_initial(deployment),
             last_progress_at: time,
             initial_deployment: deployment.id,
@@ -160,6 +165,27 @@ impl Workload {
         Ok(output_count)
     }
 
+    /// Returns whether `input_digests` covers every input from `offset` on.
+    pub(super) fn has_digests_from(&self, offset: InputOffset) -> bool {
+        self.input_tail.0 - self.input_digests.get_count() as u64 <= offset.0
+    }
+
+    /// Checks that a step which passed [`Self::check_step`] consumed the saved inputs.
+    /// `stored_digest` is their digest if the leader read them from its store.
+    #[inline]
+    pub(super) fn check_input_digest(
+        &self,
+        step: &Step<'_>,
+        stored_digest: Option<InputDigest>,
+    ) -> Result<(), StepVerdict> {
+        let sum_digests = || self.input_digests.sum_range(step.get_input_range(), self.input_tail);
+        match stored_digest.or_else(sum_digests) {
+            Some(digest) if digest == step.input_digest => Ok(()),
+            Some(_) => Err(StepVerdict::InputMismatch),
+            None => Err(StepVerdict::DigestUnavailable),
+        }
+    }
+
     /// Advances the position by a step that passed [`Self::check_step`].
     #[inline]
     pub(super) fn commit_step(&mut self, step: &Step<'_>, output_count: u64, time: Timestamp) {
@@ -175,6 +201,7 @@ impl Workload {
             deployment: self.position.deployment + step.migrations.len() as u32,
         };
         self.last_progress_at = time;
+        self.input_digests.retain_last(self.input_tail.0 - self.position.next_input_offset.0);
         if step.is_snapshot_point {
             let points = &mut self.snapshots.points;
             snapshot_points::push_point(points, self.position, snapshot_points::SHARD_CAPACITY);

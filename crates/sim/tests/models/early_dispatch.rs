@@ -4,10 +4,13 @@
 //! entries, and the new leader saves other inputs at the lost offsets. An agent can stay connected
 //! to a deposed leader, read what that leader sent and report steps, for any time.
 //!
+//! With the input digest in the condition, no defect of the agent's rules commits a wrong step.
+//!
 //! # Simplifications
 //!
 //! - Raft is one log whose entries commit in order; the restart model covers its replication.
 //! - An input is the term that proposed it, and a position is the sequence of folded inputs.
+//! - A digest has no collisions, and the shard has one for every saved input.
 //! - Each entry has one command, so a count of inputs stands for a timestamp.
 //! - The leader's speculative inputs are exact. The log asserts that, and the simulation exercises it.
 
@@ -35,6 +38,8 @@ pub struct EarlyDispatchModel {
     input_count: usize,
     last_term: Term,
     defect: Option<Defect>,
+    /// False in format version 1.
+    checks_input_digest: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +60,8 @@ enum FeedItem {
         input_count: usize,
         offset: usize,
     },
+    /// Makes the agent discard its instance and fold these saved inputs.
+    InputMismatch(Inputs),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -103,12 +110,16 @@ impl State {
         agents.for_each(|agent| agent.feed.push_back(item.clone()));
     }
 
-    fn commit_entry(&mut self) -> Option<()> {
+    fn commit_entry(&mut self, checks_input_digest: bool) -> Option<()> {
         match self.uncommitted.pop_front()? {
             Entry::Input => self.inputs.push(self.term),
             Entry::Step { start, folded }
                 if folded[..start] == self.position && folded.len() <= self.inputs.len() =>
             {
+                if checks_input_digest && folded[start..] != self.inputs[start..folded.len()] {
+                    self.push_item(FeedItem::InputMismatch(self.inputs.clone()));
+                    return Some(());
+                }
                 self.position = folded;
             }
             Entry::Step { .. } => return Some(()),
@@ -159,6 +170,9 @@ impl Agent {
             FeedItem::Committed { input_count, offset } => {
                 (self.confirmed_count, self.committed_offset) = (input_count, offset);
             }
+            FeedItem::InputMismatch(inputs) => {
+                (self.folded, self.sent_offset) = (inputs, self.committed_offset);
+            }
         }
         Some(())
     }
@@ -191,7 +205,7 @@ impl Model for EarlyDispatchModel {
         let mut state = state.clone();
         match action {
             Action::ProposeInput => self.propose_input(&mut state)?,
-            Action::CommitEntry => state.commit_entry()?,
+            Action::CommitEntry => state.commit_entry(self.checks_input_digest)?,
             Action::ElectLeader => {
                 state.term += 1;
                 state.uncommitted.clear();
@@ -239,30 +253,37 @@ impl Model for EarlyDispatchModel {
     }
 }
 
+const DEFECTS: [Defect; 3] =
+    [Defect::KeepsInstance, Defect::AcceptsEarlierConnection, Defect::ConfirmsAtProposal];
+const WITHOUT_DIGEST: EarlyDispatchModel = EarlyDispatchModel {
+    agent_count: 1,
+    input_count: 2,
+    last_term: 1,
+    defect: None,
+    checks_input_digest: false,
+};
+
 #[test]
 fn holds_for_one_owner_and_three_leaders() {
-    assert_correct(EarlyDispatchModel {
-        agent_count: 1,
-        input_count: 4,
-        last_term: 2,
-        defect: None,
-    });
+    assert_correct(EarlyDispatchModel { input_count: 4, last_term: 2, ..WITHOUT_DIGEST });
 }
 
 #[test]
 fn holds_for_two_owners_and_two_leaders() {
-    assert_correct(EarlyDispatchModel {
-        agent_count: 2,
-        input_count: 2,
-        last_term: 1,
-        defect: None,
-    });
+    assert_correct(EarlyDispatchModel { agent_count: 2, ..WITHOUT_DIGEST });
 }
 
 #[test]
-fn fails_without_any_one_rule() {
-    use Defect::*;
-    for defect in [KeepsInstance, AcceptsEarlierConnection, ConfirmsAtProposal].map(Some) {
-        assert_refuted(EarlyDispatchModel { agent_count: 1, input_count: 2, last_term: 1, defect });
+fn fails_without_the_digest_and_any_one_rule() {
+    for defect in DEFECTS.map(Some) {
+        assert_refuted(EarlyDispatchModel { defect, ..WITHOUT_DIGEST });
+    }
+}
+
+#[test]
+fn holds_with_the_digest_despite_any_defect() {
+    for defect in DEFECTS.map(Some) {
+        let model = EarlyDispatchModel { defect, checks_input_digest: true, ..WITHOUT_DIGEST };
+        assert_correct(EarlyDispatchModel { input_count: 3, last_term: 2, ..model });
     }
 }

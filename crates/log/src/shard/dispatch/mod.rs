@@ -5,6 +5,7 @@
 
 mod affinity;
 mod agent_table;
+mod backlog_digests;
 mod balancer;
 mod config;
 mod connector;
@@ -33,6 +34,7 @@ use tailfold_storage::GroupStore;
 
 use self::{
     agent_table::{AgentTable, LinkIndex},
+    backlog_digests::BacklogDigests,
     balancer::Balancer,
     connector::AgentConnector,
     detector::{FailureDetector, get_confirmation_delay},
@@ -97,6 +99,7 @@ pub struct Dispatcher {
     balancer: Balancer,
     dormancy_scanner: DormancyScanner,
     history_reader: HistoryReader,
+    backlog_digests: BacklogDigests,
     proposed_placement: Placement,
     next_tick_at: MonotonicTime,
     /// No agent can need attention before this time, unless a message resets it.
@@ -130,6 +133,7 @@ impl Dispatcher {
             balancer: Balancer::new(now, seed),
             dormancy_scanner: DormancyScanner::default(),
             history_reader: HistoryReader::default(),
+            backlog_digests: BacklogDigests::default(),
             proposed_placement: state.placement.clone(),
             next_tick_at: now,
             next_check_at: now,
@@ -149,7 +153,9 @@ impl Dispatcher {
         message: AgentMessage,
     ) {
         let Session { connection, peer: agent, .. } = session;
-        if shard.proposals.get_queued_agent_bytes() > MAX_QUEUED_AGENT_BYTES {
+        if shard.proposals.get_queued_agent_bytes() + self.backlog_digests.get_waiting_bytes()
+            > MAX_QUEUED_AGENT_BYTES
+        {
             context.network.close(connection);
             return self.handle_disconnection(context, connection);
         }
@@ -194,8 +200,11 @@ impl Dispatcher {
         if !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }
-        if !report.steps.is_empty() {
-            shard.proposals.push_command(Command::Steps { agent: link.node, steps: report.steps });
+        let agent = link.node;
+        let get_input_tail = |workload| self.router.get_input_tail(shard.state, workload);
+        let steps = self.backlog_digests.hold_steps(agent, report.steps, get_input_tail);
+        if !steps.is_empty() {
+            shard.proposals.push_command(Command::Steps { agent, steps });
         }
         for notice in report.notices {
             let channel = &mut self.router.agent_table.get_link_mut(index).channel;
@@ -242,8 +251,9 @@ impl Dispatcher {
     pub fn poll(
         &mut self,
         context: &mut Context<'_>,
-        shard: ShardAccess<'_>,
+        mut shard: ShardAccess<'_>,
     ) -> Option<MonotonicTime> {
+        let digest_deadline = self.backlog_digests.poll(context, &mut shard);
         let state = shard.state;
         self.committed_time = state.time;
         self.history_reader.collect_reads(context, state, shard.store);
@@ -255,7 +265,7 @@ impl Dispatcher {
             self.check_agents(context, shard);
         }
         let flush_deadline = self.flush_links(context, state);
-        select_earliest(flush_deadline, Some(self.next_check_at))
+        select_earliest(select_earliest(digest_deadline, flush_deadline), Some(self.next_check_at))
     }
 
     /// Sends the outboxes that are due, and returns the time of the next one.
@@ -381,6 +391,7 @@ impl ApplyObserver for Dispatcher {
         verdict: StepVerdict,
         workload: &Workload,
     ) {
+        self.backlog_digests.record_verdict(step.workload, verdict, workload);
         self.router.route_verdict(agent, step, verdict, workload);
     }
 

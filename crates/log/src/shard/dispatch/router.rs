@@ -131,9 +131,7 @@ impl Router {
                     (item, Urgency::Piggyback)
                 }
                 (false, true) => {
-                    let end = InputOffset(
-                        step.expected.next_input_offset.0.saturating_add(step.input_count.into()),
-                    );
+                    let end = step.get_input_range().end;
                     (
                         FeedItem::StepRefused { workload: index, verdict, end, position },
                         Urgency::NextFlush,
