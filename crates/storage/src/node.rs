@@ -1,12 +1,12 @@
 //! The resources that the group stores of one node share.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use tailfold_protocol::archive::ArchiveConfig;
 
 use crate::{
     StorageError, StoreConfig,
-    archive::{Archive, ObjectStoreArchive},
+    archive::{Archive, ArchiveIdentity, ObjectStoreArchive},
     cache::Cache,
     fs::FileSystem,
     memtable::MemtablePools,
@@ -22,6 +22,8 @@ pub struct Storage {
     pub(crate) config: Arc<StoreConfig>,
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) archive: Option<Arc<dyn Archive>>,
+    /// `None` for an archive that was passed in, which no URL can misdirect.
+    pub(crate) archive_identity: Option<Arc<ArchiveIdentity>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) memtable_pools: Arc<MemtablePools>,
     pub(crate) key_filter_quota: Arc<Quota>,
@@ -34,6 +36,7 @@ impl Storage {
         Self {
             file_system,
             archive: None,
+            archive_identity: None,
             cache: Arc::new(Cache::new(config.cache_size_bytes)),
             memtable_pools: Arc::new(MemtablePools::new(config.seal_size_bytes)),
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
@@ -47,17 +50,21 @@ impl Storage {
     }
 
     /// Like [`Self::new`], with an object store as the archive. Sends no request. `cluster_id`
-    /// becomes part of the object names, so that clusters can share a bucket.
+    /// becomes part of the object names, so that clusters can share a bucket. `data_directory`
+    /// records that the node has seen the archive.
     pub fn with_archive_config(
         mut config: StoreConfig,
         file_system: Arc<dyn FileSystem>,
         archive: &ArchiveConfig,
         cluster_id: &str,
+        data_directory: &Path,
     ) -> Result<Self, StorageError> {
         if let Some(seconds) = archive.after_seconds {
             config.archive_after = std::time::Duration::from_secs(seconds);
         }
+        let identity = ArchiveIdentity::new(&archive.url, cluster_id, data_directory.into());
         let archive = ObjectStoreArchive::new(archive, cluster_id)?;
-        Ok(Self::new(config, file_system).with_archive(Arc::new(archive)))
+        let storage = Self::new(config, file_system).with_archive(Arc::new(archive));
+        Ok(Self { archive_identity: Some(Arc::new(identity)), ..storage })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tailfold_protocol::Role;
+use tailfold_protocol::{Role, machine::JobClass};
 use tailfold_storage::{
     Storage,
     fs::{OsFileSystem, open_data_file_system},
@@ -31,9 +31,13 @@ fn create_storage(config: &NodeConfig) -> Result<Storage, NodeError> {
     let store_config = config.get_tuning("store")?;
     let file_system = open_data_file_system();
     Ok(match &config.archive {
-        Some(archive) => {
-            Storage::with_archive_config(store_config, file_system, archive, &config.cluster_id)?
-        }
+        Some(archive) => Storage::with_archive_config(
+            store_config,
+            file_system,
+            archive,
+            &config.cluster_id,
+            &config.data_dir,
+        )?,
         None => Storage::new(store_config, file_system),
     })
 }
@@ -69,7 +73,14 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
             .collect(),
         seed: rand::random(),
     };
+    let (storage, executor) = (resources.storage.clone(), resources.executors[0].clone());
     let lanes = open_lanes(log_config, resources)?;
+    let verify_archive = move || {
+        if let Err(error) = storage.verify_archive() {
+            tracing::warn!(%error, "segments stay on this node until the archive is available");
+        }
+    };
+    executor.spawn(JobClass::Archive, Box::new(verify_archive));
     tracing::info!(node = %config.id, address = config.listen_address, "log node started");
     std::thread::scope(|scope| {
         let spawn_lane = |(index, (event_loop, lane))| {

@@ -85,7 +85,13 @@ impl Arguments {
             region: None,
             after_seconds: Some(120),
         };
-        Ok(Storage::with_archive_config(config, file_system, &archive, "measurement")?)
+        Ok(Storage::with_archive_config(
+            config,
+            file_system,
+            &archive,
+            "measurement",
+            &self.directory,
+        )?)
     }
 }
 

@@ -4,16 +4,20 @@
 //!
 //! - An object's name contains its content hash, so the replicas of a shard share one copy.
 //! - A replica deletes its local copy only after it has read the object back and compared its hash.
+//! - The archive's identity is verified before and after an upload, before a deletion, and before a
+//!   missing object counts as damage. A block that is read has its own checksum.
 //! - A stub keeps the segment's indexes, and every block of a workload's latest snapshot or of a
 //!   later input. So a takeover and the search for an offset never need the archive.
 
 mod client;
+mod identity;
 mod memory;
 
 use std::io;
 
 use bytes::Bytes;
 pub(crate) use client::ObjectStoreArchive;
+pub(crate) use identity::ArchiveIdentity;
 use xxhash_rust::xxh3::Xxh3;
 
 pub use self::memory::MemoryArchive;
@@ -82,6 +86,7 @@ pub(crate) fn read_archived_block<'a>(
             Ok(_) => return Err(create_archive_error(&object, "the object is truncated")),
             // A peer trimmed the segment long ago, and its base segment replaces this trim.
             Err(error) if error.kind() == io::ErrorKind::NotFound && access == Access::Bulk => {
+                segment.file.get_directory().storage.verify_archive()?;
                 return Err(segment.file.report_damage(format!("the object {object} is missing")));
             }
             Err(error) => return Err(create_archive_error(&object, error)),
@@ -123,7 +128,10 @@ pub(crate) fn archive_segment(
             .then_some(())
             .ok_or_else(|| io::Error::other("the uploaded object differs from the file"))
     };
+    let storage = &file.get_directory().storage;
+    storage.verify_archive_of(manifest)?;
     store_object().map_err(|error| create_archive_error(&name, error))?;
+    storage.verify_archive_of(manifest)?;
 
     let mut reader = SegmentReader::new(segment, Access::Bulk);
     let handles = list_local_blocks(&mut reader, manifest, index)?;

@@ -134,7 +134,9 @@ impl GroupStore {
         let names: Vec<_> =
             objects.take(MAX_DELETED_OBJECT_COUNT).map(|object| object.name.clone()).collect();
         names.first()?;
+        let storage = self.directory.storage.clone();
         self.spawn_archive_job(Task::DeleteObjects, move || {
+            storage.verify_archive()?;
             delete_objects(&*archive, &names)?;
             Ok(Box::new(move |store| {
                 store.edit_manifest(|manifest| {

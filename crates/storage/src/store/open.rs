@@ -43,6 +43,9 @@ impl GroupStore {
             }
         }
         file_names.iter().for_each(|name| directory.add_unreferenced_path(path.join(name)));
+        if let Some(identity) = &storage.archive_identity {
+            identity.record_opened_store(&manifest);
+        }
         let checkpoint = manifest.checkpoint.clone();
         Ok((Self::new(directory, manifest, executor, seed), checkpoint))
     }

@@ -1,6 +1,9 @@
 //! The archive, in memory, in a directory and on S3.
 
 use std::{
+    cell::Cell,
+    fs,
+    rc::Rc,
     sync::{Arc, atomic::Ordering, mpsc},
     time::Duration,
 };
@@ -13,7 +16,8 @@ use tailfold_protocol::{
     records::InputRecord,
 };
 use tailfold_storage::{
-    Query, ReadResult, Storage, StorageError, StoreConfig, fs::MemoryFileSystem,
+    Query, ReadResult, Storage, StorageError, StoreConfig,
+    fs::{FileSystem, MemoryFileSystem},
 };
 
 use crate::{
@@ -210,7 +214,8 @@ fn exercise_object_store(config: ArchiveConfig) {
         Replica::with_storage(move |disk| {
             let StoreConfig { removal_step_bytes, .. } = StoreConfig::default();
             let store_config = StoreConfig { removal_step_bytes, ..create_config() };
-            Storage::with_archive_config(store_config, disk, &config, &cluster_id).unwrap()
+            Storage::with_archive_config(store_config, disk, &config, &cluster_id, "/".as_ref())
+                .unwrap()
         })
     };
     let (mut model, mut replica) = create_history(SHORT_HORIZON, 1000, create_replica("small"));
@@ -251,13 +256,75 @@ fn exercise_object_store(config: ArchiveConfig) {
     );
 }
 
+/// Extends the log and returns the number of segments that `replica` has archived.
+fn extend_history(model: &mut Model, replica: &mut Replica) -> usize {
+    model.append_random_entries(400);
+    model.append_seal(Duration::ZERO);
+    replica.follow_log(model);
+    replica.list_files("stub").len()
+}
+
+/// Restarts a replica with a store that has none of its objects, like a recreated bucket.
+fn exercise_emptied_store(config: ArchiveConfig) {
+    let is_emptied = Rc::new(Cell::new(false));
+    let selects_empty_prefix = is_emptied.clone();
+    let replica = Replica::with_storage(move |disk| {
+        let prefix = format!("emptied-{}-{}", selects_empty_prefix.get(), std::process::id());
+        Storage::with_archive_config(create_config(), disk, &config, &prefix, "/".as_ref()).unwrap()
+    });
+    let (mut model, mut replica) = create_history(LONG_HORIZON, 500, replica);
+    let stub_count = replica.list_files("stub").len();
+    is_emptied.set(true);
+    replica.reopen().unwrap();
+    assert_eq!(extend_history(&mut model, &mut replica), stub_count);
+    is_emptied.set(false);
+    replica.reopen().unwrap();
+    assert!(extend_history(&mut model, &mut replica) > stub_count);
+    check_replica(&replica, &model).unwrap();
+}
+
 #[test]
 fn archives_to_a_directory() {
     let directory = tempfile::tempdir().unwrap();
-    exercise_object_store(create_archive_config(
-        format!("file://{}", directory.path().display()),
-        None,
-    ));
+    let config = create_archive_config(format!("file://{}", directory.path().display()), None);
+    exercise_emptied_store(config.clone());
+    exercise_object_store(config);
+}
+
+#[test]
+fn writes_nothing_to_an_empty_mount_point_and_adopts_an_archive_without_a_marker() {
+    let directory = tempfile::tempdir().unwrap();
+    let [mount_point, volume] = ["mount", "volume"].map(|name| directory.path().join(name));
+    let unmount = || fs::rename(&mount_point, &volume).and_then(|()| fs::create_dir(&mount_point));
+    // Fails unless the mount point is empty.
+    let mount = || fs::rename(&volume, &mount_point);
+    let config = create_archive_config(format!("file://{}", mount_point.display()), None);
+    let create_storage = move |disk: Arc<MemoryFileSystem>| {
+        Storage::with_archive_config(create_config(), disk, &config, "id", "/".as_ref()).unwrap()
+    };
+    let mut replica = Replica::with_storage(create_storage.clone());
+    let mut model = Model::new(1, 8, LONG_HORIZON);
+    fs::create_dir(&mount_point).unwrap();
+    create_storage(replica.disk.clone()).verify_archive().unwrap();
+
+    // The first round precedes the first object. The last one starts from the files of 0.1.0.
+    let mut stub_count = 0;
+    for is_upgrade in [false, false, true] {
+        unmount().unwrap();
+        if is_upgrade {
+            fs::remove_file(volume.join("id/identity")).unwrap();
+            let names = replica.disk.list_directory("/".as_ref()).unwrap();
+            let record = names.iter().find(|name| name.starts_with("archive-")).unwrap();
+            replica.disk.remove_file(format!("/{record}").as_ref()).unwrap();
+            replica.reopen().unwrap();
+        }
+        assert_eq!(extend_history(&mut model, &mut replica), stub_count);
+        mount().unwrap();
+        let previous_count =
+            std::mem::replace(&mut stub_count, extend_history(&mut model, &mut replica));
+        assert!(stub_count > previous_count);
+        check_replica(&replica, &model).unwrap();
+    }
 }
 
 #[test]
@@ -265,10 +332,9 @@ fn archives_to_a_directory() {
 fn archives_to_s3() {
     let get_variable = |name| std::env::var(name).expect(name);
     let endpoint = get_variable("TAILFOLD_TEST_S3_ENDPOINT");
-    exercise_object_store(create_archive_config(
-        get_variable("TAILFOLD_TEST_S3_URL"),
-        Some(endpoint),
-    ));
+    let config = create_archive_config(get_variable("TAILFOLD_TEST_S3_URL"), Some(endpoint));
+    exercise_emptied_store(config.clone());
+    exercise_object_store(config);
 }
 
 #[test]
@@ -277,7 +343,9 @@ fn refuses_an_invalid_url() {
         let config = create_archive_config(url.to_owned(), None);
         let disk = Arc::new(MemoryFileSystem::new());
         let error =
-            Storage::with_archive_config(create_config(), disk, &config, "cluster").err().unwrap();
+            Storage::with_archive_config(create_config(), disk, &config, "cluster", "/".as_ref())
+                .err()
+                .unwrap();
         assert!(error.to_string().contains("url must be") && !error.to_string().contains("secret"));
     }
 }

@@ -1,0 +1,124 @@
+//! Checks that the store at the archive's URL is this cluster's archive.
+//!
+//! An unmounted directory and a recreated bucket are empty and accept objects. Two facts tell them
+//! from the archive: it holds a marker object, and it holds the segments that were archived before.
+//! The marker is written only into a store that holds those segments, or if the node knows of no
+//! archived segment and has never seen the marker at this URL.
+
+use std::{io, path::PathBuf};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Archive, create_archive_error};
+use crate::{
+    Storage, StorageError,
+    fs::{FileSystem, WriteMode},
+    manifest::Manifest,
+};
+
+const MARKER_NAME: &str = "identity";
+const MAX_MARKER_BYTES: u64 = 4096;
+/// Several objects are probed, so that the loss of one does not stop a shard's archival.
+const PROBED_OBJECT_COUNT: usize = 3;
+
+pub(crate) struct ArchiveIdentity {
+    url: String,
+    marker: Bytes,
+    /// Holds an empty file for each URL at which this node has seen the marker.
+    data_directory: PathBuf,
+    /// Objects that this node's stores referenced when they were opened.
+    recovered_objects: Mutex<Vec<String>>,
+}
+
+impl ArchiveIdentity {
+    pub fn new(url: &str, cluster_id: &str, data_directory: PathBuf) -> Self {
+        let marker = format!("Tailfold archive of cluster {cluster_id}\n").into();
+        Self { url: url.to_owned(), marker, data_directory, recovered_objects: Mutex::default() }
+    }
+
+    pub fn record_opened_store(&self, manifest: &Manifest) {
+        self.recovered_objects.lock().extend(list_latest_objects(manifest));
+    }
+
+    fn verify_archive(
+        &self,
+        archive: &dyn Archive,
+        file_system: &dyn FileSystem,
+        expected_objects: &[String],
+    ) -> io::Result<()> {
+        self.require_any_object(archive, expected_objects)?;
+        let record_name = format!("archive-{:016x}", xxh3_64(self.url.as_bytes()));
+        let has_seen_marker =
+            file_system.list_directory(&self.data_directory)?.contains(&record_name);
+        match archive.read_range(MARKER_NAME, 0..MAX_MARKER_BYTES) {
+            Ok(marker) if marker == self.marker => {}
+            Ok(_) => {
+                return Err(self.describe_mismatch("its identity object names another cluster"));
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if expected_objects.is_empty() {
+                    if has_seen_marker {
+                        return Err(self.describe_mismatch("its identity object is missing"));
+                    }
+                    let recovered_objects = self.recovered_objects.lock().clone();
+                    self.require_any_object(archive, &recovered_objects)?;
+                }
+                archive.put_object(MARKER_NAME, &mut [Ok(self.marker.clone())].into_iter())?;
+            }
+            Err(error) => return Err(error),
+        }
+        if !has_seen_marker {
+            let path = self.data_directory.join(record_name);
+            file_system.create_file(&path, WriteMode::Buffered)?.sync()?;
+            file_system.sync_directory(&self.data_directory)?;
+        }
+        Ok(())
+    }
+
+    /// Succeeds if `names` is empty or one of the objects exists.
+    fn require_any_object(&self, archive: &dyn Archive, names: &[String]) -> io::Result<()> {
+        let Some(first_name) = names.first() else { return Ok(()) };
+        for name in names {
+            match archive.read_range(name, 0..1) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => return result.map(drop),
+            }
+        }
+        Err(self.describe_mismatch(&format!("it lacks the archived segment {first_name}")))
+    }
+
+    fn describe_mismatch(&self, cause: &str) -> io::Error {
+        io::Error::other(format!(
+            "{} is not this cluster's archive: {cause}; mount the archive, or copy its objects there",
+            self.url
+        ))
+    }
+}
+
+impl Storage {
+    /// Fails unless the archive, if there is one, is this cluster's. Marks a new one as such. Call
+    /// it after the stores are opened. Blocks.
+    pub fn verify_archive(&self) -> Result<(), StorageError> {
+        self.verify_archive_of(&Manifest::default())
+    }
+
+    /// Like [`Self::verify_archive`], and also requires the segments that `manifest` has archived.
+    pub(crate) fn verify_archive_of(&self, manifest: &Manifest) -> Result<(), StorageError> {
+        let (Some(archive), Some(identity)) = (&self.archive, &self.archive_identity) else {
+            return Ok(());
+        };
+        identity
+            .verify_archive(&**archive, &*self.file_system, &list_latest_objects(manifest))
+            .map_err(|error| create_archive_error(MARKER_NAME, error))
+    }
+}
+
+/// Omits objects from before the horizon, which a peer can have deleted.
+fn list_latest_objects(manifest: &Manifest) -> Vec<String> {
+    let archived = manifest.segments.iter().rev().filter(|segment| {
+        segment.is_archived() && segment.extent.sealed_at >= manifest.times.horizon_start
+    });
+    archived.take(PROBED_OBJECT_COUNT).map(|segment| segment.get_object_name()).collect()
+}
