@@ -7,6 +7,7 @@ import socket
 import subprocess
 from collections.abc import Callable
 from datetime import datetime
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -35,6 +36,24 @@ def test_appends_reads_and_queries(client: Client, app: str, key: str) -> None:
     assert client.get_state(app, key, time=receipts[0].timestamp) == client.get_state(
         app, key, offset=1
     )
+
+
+def test_a_state_keeps_every_digit(client: Client, app: str) -> None:
+    state = "[0.1, 12345678901234567.89, 0.100000000000000000001, 1e400, 18446744073709551617]"
+    module = f"""(module
+        (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (memory (export "memory") 1)
+        (data (i32.const 0) "{state}")
+        (func (export "apply") (param i32 i64 i64))
+        (func (export "query") (param i32) (call $emit (i32.const 0) (i32.const {len(state)}))))"""
+    client.deploy(f"{app}-digits", module.encode())
+    assert client.get_state(f"{app}-digits", "m").state == [
+        0.1,
+        Decimal("12345678901234567.89"),
+        Decimal("0.100000000000000000001"),
+        Decimal("1e400"),
+        2**64 + 1,
+    ]
 
 
 def test_an_idempotency_key_saves_one_payload(client: Client, app: str) -> None:

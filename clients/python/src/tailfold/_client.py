@@ -21,6 +21,7 @@ from ._types import (
     Record,
     State,
     WorkloadInfo,
+    parse_exact_json,
     parse_input,
     parse_output,
 )
@@ -166,7 +167,7 @@ class Client:
             raise ValueError(f"time={time} has no time zone")
         time_text = time and time.astimezone(UTC).isoformat()
         path = _build_path(app, key, "/state", offset=offset, time=time_text)
-        body = json.loads(self._send_request("GET", path))
+        body = parse_exact_json(self._send_request("GET", path))
         return State(body["offset"], body["digest"], body.get("state"))
 
     def describe_workload(self, app: str, key: str) -> WorkloadInfo:

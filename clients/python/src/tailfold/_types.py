@@ -1,7 +1,9 @@
 """The values that the client sends and returns."""
 
+import json
 from binascii import a2b_base64
 from datetime import datetime
+from decimal import Decimal
 from typing import Any, NamedTuple
 
 
@@ -48,7 +50,10 @@ class OutputBatch(NamedTuple):
 
 
 class State(NamedTuple):
-    """The JSON that the guest's `query` emits after `offset` inputs."""
+    """The JSON that the guest's `query` emits after `offset` inputs.
+
+    A number that a `float` would round is a `Decimal`.
+    """
 
     offset: int
     digest: str
@@ -62,6 +67,16 @@ class WorkloadInfo(NamedTuple):
     input_tail: int
     next_input_offset: int
     output_tail: int
+
+
+def _parse_fraction(text: str) -> float | Decimal:
+    exact, rounded = Decimal(text), float(text)
+    return rounded if Decimal(repr(rounded)) == exact else exact
+
+
+def parse_exact_json(body: bytes) -> Any:
+    """Parses JSON that contains a guest's numbers, and keeps every digit."""
+    return json.loads(body, parse_float=_parse_fraction)
 
 
 def parse_input(line: dict[str, Any]) -> Input:
