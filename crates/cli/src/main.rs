@@ -13,6 +13,7 @@ mod period;
 mod progress;
 mod record_printer;
 mod record_reader;
+mod registration;
 mod time;
 
 use std::process::ExitCode;

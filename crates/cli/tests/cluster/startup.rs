@@ -215,3 +215,42 @@ async fn nodes_from_init_run_from_moved_directories_and_register_a_new_address()
     ensure!(process_input(&cluster).await? == 0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_node_takes_its_address_back_from_a_copy_of_its_directory() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("cluster");
+    let mut options = LocalOptions { agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (2, 1);
+    let mut cluster = tokio::task::block_in_place(|| LocalCluster::start(&path, options))?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let mut ports = PortAllocator::new(None);
+    for node in [Role::Agent, Role::Gateway].map(|role| NodeId::new(role, 0)) {
+        let original = cluster.get_config(node)?.clone();
+        let copy_path = directory.path().join(node.to_string());
+        ensure!(
+            Command::new("cp")
+                .arg("-aL")
+                .args([&original.directory, &copy_path])
+                .status()
+                .await?
+                .success()
+        );
+        let mut copy = NodeConfig::load(&copy_path)?;
+        copy.listen_address = ports.allocate_address()?.to_string();
+        (copy.advertised_address, copy.metrics_address) = (copy.listen_address.clone(), None);
+        copy.save()?;
+        let arguments = [node.role.as_str(), "--config", copy_path.to_str().context("not UTF-8")?];
+        let mut process = spawn_process(BINARY, arguments)?;
+        let is_registered = |config: &NodeConfig| {
+            client.get_cluster_map().nodes[&node].address == config.advertised_address
+        };
+        wait_until("the copy is registered", async || is_registered(&copy)).await?;
+        process.kill().await?;
+        cluster.start_node(node, &[])?;
+        wait_until("the original is registered", async || is_registered(&original)).await?;
+    }
+    ensure!(process_input(&path).await? == 0);
+    Ok(())
+}
