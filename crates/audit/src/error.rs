@@ -19,10 +19,11 @@ pub enum AuditError {
         "input {requested} has not been processed; the valid range is {first} to {end}, exclusive"
     )]
     InputNotProcessed { requested: InputOffset, first: InputOffset, end: InputOffset },
-    /// Inputs stamped at or before the requested time still wait for an agent.
+    /// Inputs that precede the requested state still wait for an agent.
     #[error(
-        "the requested time needs {required} processed inputs, and only {processed} are \
-         processed; retry, or run `tailfold status` to see why the workload is stalled"
+        "the workload is behind: the requested state needs {required} processed inputs, and only \
+         {processed} are processed; retry, request offset {processed}, or run `tailfold status` to \
+         see why the workload is stalled"
     )]
     ProcessingTimeout { required: InputOffset, processed: InputOffset },
     #[error("the module's query failed: {reason}")]

@@ -4,8 +4,9 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tailfold_client::Client;
 use tailfold_protocol::{
-    DeploymentId, Error, InputOffset, Timestamp,
+    AppId, DeploymentId, Error, InputOffset, Timestamp,
     deployment::{Boundary, Deployment},
     shard::{WorkloadInfo, WorkloadQuery},
     step::{Position, SnapshotRecord},
@@ -74,7 +75,14 @@ impl History {
         let to_count = if period.to == period.from { from_count } else { to_count };
 
         let required = from_count.max(to_count).unwrap_or_default();
-        let info = wait_until_processed(source, required).await?;
+        let info = wait_until_processed(
+            &source.client,
+            source.app,
+            &source.key,
+            Some(required),
+            PROCESSING_TIMEOUT,
+        )
+        .await?;
         // Read after `info`, so that it has every deployment that `info` names.
         let deployments = source.list_deployments().await?;
         let (committed, initial_deployment, boundaries) = match (info, deployments.last()) {
@@ -284,16 +292,22 @@ async fn find_offset_inside_horizon(
 }
 
 /// Returns the workload's description once at least `required` of its inputs are processed.
-async fn wait_until_processed(
-    source: &WorkloadSource,
-    required: InputOffset,
+/// `None` requires every input that was acknowledged before the call.
+pub async fn wait_until_processed(
+    client: &Client,
+    app: AppId,
+    key: &str,
+    mut required: Option<InputOffset>,
+    timeout: Duration,
 ) -> Result<Option<WorkloadInfo>, AuditError> {
-    let deadline = Instant::now() + PROCESSING_TIMEOUT;
+    let deadline = Instant::now() + timeout;
     let mut poll_interval = Duration::from_millis(1);
     loop {
-        let info = source.client.describe_workload(source.app, &source.key).await?;
+        let info = client.describe_workload(app, key).await?;
         let processed =
             info.as_ref().map(|info| info.position.next_input_offset).unwrap_or_default();
+        let input_tail = info.as_ref().map(|info| info.input_tail).unwrap_or_default();
+        let required = *required.get_or_insert(input_tail);
         if processed >= required {
             return Ok(info);
         }

@@ -1,13 +1,21 @@
 //! Past states and the deployment history.
 
+use std::time::Duration;
+
 use serde_json::value::RawValue;
 use tailfold_client::Client;
 use tailfold_runtime::{QueryError, Workload};
 
 use crate::{
-    AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport, history::History,
-    replay::get_failure, source::WorkloadSource,
+    AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport,
+    history::{History, wait_until_processed},
+    replay::get_failure,
+    source::WorkloadSource,
 };
+
+/// How long a query of the latest state waits for acknowledged inputs. Below the attempt timeouts
+/// of the clients, so that the caller receives the reason.
+const LATEST_STATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl StateReport {
     /// Runs the guest's `query` on the current state of `workload`. Blocks.
@@ -38,7 +46,8 @@ impl StateReport {
 
 impl Auditor {
     /// Replays the state at `point`. Before its first input, a workload has the initial state of the
-    /// deployment that was the latest at that time.
+    /// deployment that was the latest at that time. The latest state follows every input that was
+    /// acknowledged before the call.
     pub async fn fetch_state(
         &self,
         client: &Client,
@@ -47,6 +56,11 @@ impl Auditor {
         point: StatePoint,
         query_argument: &[u8],
     ) -> Result<StateReport, AuditError> {
+        // Before the admission, so that a stalled workload holds no permit.
+        if point == StatePoint::Latest {
+            let app = client.find_application(app).await?;
+            wait_until_processed(client, app, key, None, LATEST_STATE_TIMEOUT).await?;
+        }
         let admission = self.admit_query().await?;
         let source = WorkloadSource::open(client, app, key, &admission).await?;
         let period = Period { from: point, to: point };

@@ -207,3 +207,22 @@ async fn explains_changes_of_numbers_that_a_double_cannot_hold() {
     let expected_line = "/balance: 20000000000000000000 -> 20000000000000000500";
     assert!(reply.get_text().contains(expected_line), "{reply:?}");
 }
+
+#[tokio::test]
+async fn latest_state_reflects_each_acknowledged_append_or_reports_the_lag() {
+    let mut fixture = Fixture::start().await;
+    let path = format!("{WORKLOAD}/state");
+    for input_count in 1..=100 {
+        fixture.append("a").await;
+        assert_eq!(fixture.get(&path).await.parse_json()["state"]["count"], input_count);
+    }
+    for agent in fixture.cluster.list_nodes(tailfold_protocol::Role::Agent) {
+        fixture.cluster.kill_node(agent).unwrap();
+    }
+    fixture.append("a").await;
+    let (response, command) =
+        tokio::join!(fixture.get(&path), fixture.run_command("state echo m1", ""));
+    response.assert_error(503, "unavailable", "the workload is behind");
+    command.assert_command_failure("needs 101 processed inputs, and only 100");
+    assert_eq!(fixture.get(&format!("{path}?offset=100")).await.parse_json()["offset"], 100);
+}
