@@ -2,7 +2,7 @@
 //!
 //! In line formats, LF and CRLF end a line, blank lines are skipped, and a byte order mark is not
 //! part of the first record. No other byte changes. Input that would be split at the wrong points
-//! (CR line endings, UTF-16 or indented JSON) is refused.
+//! (CR line endings, UTF-16, compressed data or indented JSON) is refused.
 
 use std::{
     fs::File,
@@ -178,6 +178,9 @@ impl RecordReader {
                     [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
                         bail!("the input is UTF-16; save it as UTF-8")
                     }
+                    [0x1f, 0x8b, 8, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [b'P', b'K', 3, 4, ..] => {
+                        bail!("the input is compressed; decompress it first")
+                    }
                     _ => {}
                 }
             }
@@ -229,6 +232,7 @@ mod tests {
             (&b"a\rb\r"[..], "carriage return"),
             (b"{\n  \"a\": 1\n}\n", "several lines"),
             (b"\xff\xfea\0\n\0", "UTF-16"),
+            (b"\x1f\x8b\x08\0\na", "compressed"),
         ] {
             let message = format!("{:#}", read_all(content, RecordFormat::Lines).unwrap_err());
             assert!(message.contains(expected_cause), "{message}");

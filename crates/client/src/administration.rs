@@ -35,6 +35,15 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Fails if a node refused the token. Such a node must not be reported as unreachable.
+    pub fn check_authorization(&self) -> Result<(), Error> {
+        let node_errors = self.log_nodes.values().filter_map(|answer| answer.as_ref().err());
+        let shard_errors = self.shards.iter().filter_map(|answer| answer.as_ref().err());
+        let is_refusal =
+            |error: &&Error| matches!(error, Error::Unauthenticated | Error::PermissionDenied(_));
+        shard_errors.chain(node_errors).find(is_refusal).cloned().map_or(Ok(()), Err)
+    }
+
     /// Returns each replica that reports itself as its group's leader, with its node.
     pub fn list_leaders(&self) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
         self.list_replicas().filter(|(node, replica)| replica.leader == Some(*node))

@@ -14,7 +14,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::error::ApiError;
+use crate::{content_coding::ContentCoding, error::ApiError};
 
 /// The total size of the request bodies that a gateway holds.
 static BODY_MEMORY_BYTES: Semaphore = Semaphore::const_new(256 << 20);
@@ -74,7 +74,8 @@ pub(crate) struct BufferedBody {
     _permit: SemaphorePermit<'static>,
 }
 
-/// Reads the body of `request`. A declared size above `limit_bytes` is refused before any read.
+/// Reads and decompresses the body of `request`. A declared size above `limit_bytes` is refused
+/// before any read.
 pub(crate) async fn read_body(
     request: Request,
     name: &str,
@@ -82,11 +83,12 @@ pub(crate) async fn read_body(
 ) -> Result<BufferedBody, ApiError> {
     let header = request.headers().get(CONTENT_LENGTH);
     let declared_bytes = header.and_then(|value| value.to_str().ok()?.parse::<usize>().ok());
-    let reserved_bytes = declared_bytes.unwrap_or(limit_bytes);
-    Error::check_size(name, reserved_bytes, limit_bytes)?;
+    Error::check_size(name, declared_bytes.unwrap_or(0), limit_bytes)?;
+    let coding = ContentCoding::from_headers(request.headers())?;
+    let reserved_bytes = declared_bytes.filter(|_| coding.is_none()).unwrap_or(limit_bytes);
     let admission =
         timeout(ADMISSION_TIMEOUT, BODY_MEMORY_BYTES.acquire_many(reserved_bytes as u32));
-    let Ok(Ok(permit)) = admission.await else {
+    let Ok(Ok(mut permit)) = admission.await else {
         return Err(Error::Overloaded(
             "the gateway's request buffers are full; retry later".into(),
         )
@@ -107,6 +109,10 @@ pub(crate) async fn read_body(
         let message = format!("{name} did not arrive within {BODY_TIMEOUT:?}");
         ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
     })??;
+    if let Some(coding) = coding {
+        bytes = tokio::task::block_in_place(|| coding.decode_body(name, &bytes, limit_bytes))?;
+        drop(permit.split(limit_bytes - bytes.len()));
+    }
     Ok(BufferedBody { bytes, _permit: permit })
 }
 

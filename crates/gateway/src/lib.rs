@@ -7,6 +7,7 @@
 mod access;
 pub mod administration;
 mod coalescer;
+mod content_coding;
 pub mod deploy;
 mod error;
 mod exporter;

@@ -65,13 +65,18 @@ impl Session {
         map.find_grant(&self.token_hash.ok_or(Error::Unauthenticated)?).map(Some)
     }
 
-    /// Returns `map` without its tokens unless the peer checks or administers them.
+    /// Returns `map` without its tokens unless the peer checks or administers them, and without
+    /// what is outside the scope of the peer's token.
     pub fn filter_map(&self, map: &Arc<ClusterMap>) -> Arc<ClusterMap> {
         let administers = self.authorize_action(map, Action::Administer, Scope::Cluster).is_ok();
         if administers || self.peer.role == Role::Log {
             return map.clone();
         }
-        Arc::new(map.clone_without_tokens())
+        let mut filtered = map.clone_without_tokens();
+        if let Ok(Some(grant)) = self.find_grant(map) {
+            filtered.restrict_to_scope(grant);
+        }
+        Arc::new(filtered)
     }
 
     /// A gateway checks its callers' tokens itself. Agents and log nodes may only read.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role,
-    access::Grant,
+    access::{Action, Grant, Scope},
     machine::Target,
     version::{FormatVersion, since_v2},
 };
@@ -73,8 +73,9 @@ pub struct GroupPlacement {
 }
 
 /// A named sequence of deployments.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
+    /// Empty in the map of a client whose token does not cover the application.
     pub name: String,
     pub latest_deployment: DeploymentId,
 }
@@ -138,13 +139,34 @@ impl ClusterMap {
     }
 
     pub fn find_application(&self, name: &str) -> Result<AppId, Error> {
-        let index = self.applications.iter().position(|application| application.name == name);
-        index.map(|index| AppId(index as u32)).ok_or_else(|| Error::UnknownApplication(name.into()))
+        let find_index = |name| self.applications.iter().position(|other| other.name == name);
+        match find_index(name).filter(|_| !name.is_empty()) {
+            Some(index) => Ok(AppId(index as u32)),
+            None if find_index("").is_some() => Err(Error::PermissionDenied(format!(
+                "the token covers no application named {name:?}"
+            ))),
+            None => Err(Error::UnknownApplication(name.into())),
+        }
     }
 
     /// Returns the map for a node or client that must not see the token hashes.
     pub fn clone_without_tokens(&self) -> Self {
         Self { tokens: BTreeMap::new(), ..self.clone() }
+    }
+
+    /// Removes what `grant` may not describe. The log nodes remain, because clients connect to them.
+    pub fn restrict_to_scope(&mut self, grant: &Grant) {
+        if grant.is_unscoped() {
+            return;
+        }
+        self.nodes.retain(|node, _| node.role == Role::Log);
+        self.removed_nodes.clear();
+        for application in &mut self.applications {
+            let scope = Scope::Application(&application.name);
+            if grant.authorize_action(Action::Describe, scope).is_err() {
+                *application = Application::default();
+            }
+        }
     }
 
     /// Fails with [`Error::Unauthenticated`] if the token is unknown or revoked.

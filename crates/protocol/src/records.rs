@@ -19,9 +19,22 @@ pub struct AppendRecord<'a> {
 }
 
 impl AppendRecord<'_> {
-    /// Refuses an empty workload key and any field above its size limit.
+    /// Refuses what [`Self::check_sizes`] refuses, and a workload key that is a URL dot segment.
     #[inline]
     pub fn check_limits(&self) -> Result<(), Error> {
+        if matches!(self.key, "." | "..") {
+            return Err(Error::InvalidRequest(format!(
+                "the workload key {:?} is reserved, because HTTP clients remove it from a URL's path",
+                self.key
+            )));
+        }
+        self.check_sizes()
+    }
+
+    /// Refuses an empty workload key and any field above its size limit. A shard checks only this:
+    /// its refusal fails a whole batch, in which a 0.1.0 gateway combines unrelated requests.
+    #[inline]
+    pub fn check_sizes(&self) -> Result<(), Error> {
         if self.key.is_empty() {
             return Err(Error::InvalidRequest("the workload key is empty".into()));
         }

@@ -183,8 +183,7 @@ pub struct ShardStatus {
     pub hedge_count: u64,
     /// Ended leases and moves because of load since this leader was elected.
     pub move_count: u64,
-    /// Up to ten workloads with waiting inputs, longest without progress first. Empty for a
-    /// scoped token.
+    /// Up to ten workloads with waiting inputs, longest without progress first.
     pub lagging_workloads: Vec<WorkloadInfo>,
     /// What the leader's node and the shard's agents delay or refuse. A scoped token sees only the
     /// throttles that apply to it.

@@ -215,6 +215,7 @@ struct NodeRow {
 
 async fn list_nodes(client: &Client, output: OutputArguments) -> anyhow::Result<()> {
     let status = client.fetch_cluster_status().await;
+    status.check_authorization()?;
     let rows = status.cluster_map.nodes.iter().map(|(&id, info)| NodeRow {
         id,
         address: info.address.clone(),

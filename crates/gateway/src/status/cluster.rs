@@ -139,14 +139,7 @@ pub struct ShardReport {
 pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Error> {
     let time = tailfold_transport::Clock::from_environment().read_time().wall;
     let (status, gateways) = tokio::join!(client.fetch_cluster_status(), probe_gateways(client));
-    let node_errors = status.log_nodes.values().filter_map(|answer| answer.as_ref().err());
-    let mut errors =
-        status.shards.iter().filter_map(|answer| answer.as_ref().err()).chain(node_errors);
-    if let Some(refusal) =
-        errors.find(|error| matches!(error, Error::Unauthenticated | Error::PermissionDenied(_)))
-    {
-        return Err(refusal.clone());
-    }
+    status.check_authorization()?;
     let map = &status.cluster_map;
     let answered_shards = || status.shards.iter().flatten();
     let shards: Vec<_> = map.list_shards().map(|shard| describe_shard(&status, shard)).collect();

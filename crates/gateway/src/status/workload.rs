@@ -112,9 +112,12 @@ pub async fn fetch_workload_report(
                 ..Default::default()
             })
         }
-        Err(Error::Unavailable(_) | Error::NotLeader { .. } | Error::OutcomeUnknown(_)) => {
-            let Problem { cause, action } =
-                diagnose_shard(&client.fetch_cluster_status().await, shard);
+        Err(
+            error @ (Error::Unavailable(_) | Error::NotLeader { .. } | Error::OutcomeUnknown(_)),
+        ) => {
+            let status = client.fetch_cluster_status().await;
+            status.check_authorization().map_err(|_| error)?;
+            let Problem { cause, action } = diagnose_shard(&status, shard);
             Err(Error::Unavailable(format!(
                 "the workload is in shard {shard}, which does not answer. {cause} {action}"
             )))

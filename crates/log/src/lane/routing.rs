@@ -179,7 +179,8 @@ impl Lane {
         }
         let result = match request {
             Request::GetLaneStatus => {
-                let authorization = session.find_grant(&self.state.map).map(drop);
+                let authorization =
+                    session.authorize_action(&self.state.map, Action::Describe, Scope::Cluster);
                 authorization.map(|()| Response::LaneStatus(self.build_lane_status()))
             }
             Request::ForceConfirm => self.find_replica_to_override(session, group).map(|replica| {

@@ -61,9 +61,8 @@ pub fn check_request(
         ShardRequest::Subscribe { app, key_prefix, .. } => {
             session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix)
         }
-        ShardRequest::GetStatus
-        | ShardRequest::AddCredit { .. }
-        | ShardRequest::Unsubscribe { .. } => Ok(()),
+        ShardRequest::GetStatus => session.authorize_action(map, Action::Describe, Scope::Cluster),
+        ShardRequest::AddCredit { .. } | ShardRequest::Unsubscribe { .. } => Ok(()),
     }
 }
 
@@ -113,7 +112,7 @@ fn check_append(
     let mut checked_app = None;
     for record in append.records.iter() {
         let record = record?;
-        record.check_limits()?;
+        record.check_sizes()?;
         check_shard(context, record.app, record.key)?;
         if has_key_prefix || checked_app != Some(record.app) {
             session.authorize_workloads(map, Action::Append, record.app, record.key)?;

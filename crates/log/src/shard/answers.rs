@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
-    access::Grant,
     records::{InputBatch, KeyQuery, KeyStatus, OutputBatch},
     shard::{ShardRequest, ShardResponse, SubscriptionStart, WorkloadQuery, WorkloadRef},
 };
@@ -54,11 +53,7 @@ pub fn select_answer(
         ShardRequest::ListWorkloads { app, key_prefix, start, limit } => {
             ShardResponse::Workloads(describer.list_workloads(*app, key_prefix, *start, *limit))
         }
-        ShardRequest::GetStatus => {
-            let grant = read.session.find_grant(describer.context.cluster_map)?;
-            let status = describer.describe_shard(grant.is_none_or(Grant::is_unscoped));
-            ShardResponse::Status(Box::new(status))
-        }
+        ShardRequest::GetStatus => ShardResponse::Status(Box::new(describer.describe_shard())),
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
             let from = resolve_start(*start, store, state)?;
             let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);

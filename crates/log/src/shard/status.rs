@@ -58,7 +58,7 @@ impl Describer<'_, '_> {
             .collect()
     }
 
-    pub fn describe_shard(&self, include_workloads: bool) -> ShardStatus {
+    pub fn describe_shard(&self) -> ShardStatus {
         let (state, counters) = (self.state, self.state.counters);
         let apps = (0..state.deployments.len() as u32).map(AppId);
         let get_snapshot_lag =
@@ -98,7 +98,7 @@ impl Describer<'_, '_> {
                 .throttles
                 .list_throttles(self.context.now.monotonic)
                 .collect(),
-            lagging_workloads: if include_workloads { self.list_lagging() } else { Vec::new() },
+            lagging_workloads: self.list_lagging(),
         }
     }
 

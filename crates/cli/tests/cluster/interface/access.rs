@@ -1,6 +1,8 @@
 //! Tokens and their refusals.
 
 use serde_json::{Value, json};
+use tailfold_client::{Client, ClientConfig};
+use tailfold_protocol::{Role, access::Token};
 
 use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
 
@@ -151,4 +153,32 @@ async fn revocation_ends_streams_and_is_logged_without_the_secret() {
         let text = std::fs::read_to_string(node.log_file).unwrap() + &node.argv.concat();
         assert!(!text.contains(&token) && !text.contains(&admin_token), "{}", node.id);
     }
+}
+
+#[tokio::test]
+async fn commands_show_a_scoped_token_no_more_than_the_gateway_does() {
+    let mut fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/other", ECHO_MODULE).await.parse_json();
+    fixture.append("a").await;
+    let unscoped = create_token(&fixture, json!({"name": "all", "role": "producer"})).await;
+    let grant = json!({"name": "echo", "role": "admin", "app": "echo"});
+    fixture.token = create_token(&fixture, grant).await;
+    for command in ["status", "node list", "status other", "status other m1", "status missing"] {
+        let reply = fixture.run_command(command, "").await;
+        reply.assert_command_failure("permission denied");
+        assert_eq!(reply.text, "");
+    }
+    assert_eq!(
+        fixture.run_command("status echo m1 --json", "").await.parse_json()["input_tail"],
+        1
+    );
+
+    let token = Some(Token(fixture.token.clone()));
+    let config = ClientConfig { token, ..fixture.cluster.get_client_config() };
+    let map = Client::connect(config).await.unwrap().get_cluster_map();
+    assert!(map.nodes.keys().all(|node| node.role == Role::Log), "{map:?}");
+    assert!(map.applications.iter().map(|app| &app.name).eq(["echo", ""]), "{map:?}");
+
+    fixture.token = unscoped;
+    assert!(fixture.run_command("node list", "").await.get_text().contains("agent-0"));
 }

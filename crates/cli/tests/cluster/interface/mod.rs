@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod capacity;
 mod commands;
+mod encodings;
 mod fixture;
 mod https;
 mod operations;

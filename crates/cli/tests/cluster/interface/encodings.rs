@@ -1,0 +1,67 @@
+//! Requests whose keys and bodies HTTP can spell in several ways.
+
+use std::io::Read;
+
+use flate2::{Compression, read::GzEncoder};
+use tailfold_client::Client;
+use tailfold_protocol::records::{AppendBatch, AppendRecord};
+
+use super::fixture::{ECHO_MODULE, Fixture, Reply, WORKLOAD};
+
+fn compress_body(body: &[u8]) -> Vec<u8> {
+    let mut compressed = Vec::new();
+    GzEncoder::new(body, Compression::fast()).read_to_end(&mut compressed).unwrap();
+    compressed
+}
+
+#[tokio::test]
+async fn saves_a_compressed_body_decompressed_or_not_at_all() {
+    let fixture = Fixture::start().await;
+    let send = |target: &str, encoding: &str, body: Vec<u8>| {
+        Reply::fetch(fixture.build_request(target).header("Content-Encoding", encoding).body(body))
+    };
+    let single = format!("POST {WORKLOAD}/inputs");
+    send(&single, "GZIP", compress_body(b"a")).await.parse_json();
+    send(&single, "identity", b"b".into()).await.parse_json();
+    let lines = compress_body(br#"{"key":"m1","text":"c"}"#);
+    send("POST /v1/apps/echo/inputs", "gzip", lines).await.parse_json();
+    send("PUT /v1/apps/other", "gzip", compress_body(ECHO_MODULE.as_bytes())).await.parse_json();
+    for (encoding, body, status, code) in [
+        ("gzip", b"plain text".into(), 400, "invalid_request"),
+        ("gzip", compress_body(&vec![0; 32 << 20]), 413, "too_large"),
+        ("br", b"d".into(), 415, "unsupported_encoding"),
+        ("gzip, gzip", compress_body(&compress_body(b"d")), 415, "unsupported_encoding"),
+    ] {
+        send(&single, encoding, body).await.assert_error(status, code, "not saved");
+    }
+    assert_eq!(fixture.run_command("read echo m1 --inputs", "").await.get_text(), "a\nb\nc\n");
+}
+
+#[tokio::test]
+async fn refuses_dot_segments_as_names_and_reads_a_stored_one() {
+    let fixture = Fixture::start().await;
+    for name in [".", ".."] {
+        let line = format!(r#"{{"key":"{name}","text":"a"}}"#);
+        let reply = fixture.send("POST /v1/apps/echo/inputs", line).await;
+        reply.assert_error(400, "invalid_request", "reserved");
+        let reply = fixture.run_command(&format!("append echo {name} --data a"), "").await;
+        reply.assert_command_failure("reserved");
+        let reply = fixture.run_command(&format!("token create {name} --role admin"), "").await;
+        reply.assert_command_failure("invalid token name");
+        fixture.write_file("echo.wat", ECHO_MODULE);
+        let reply = fixture.run_command(&format!("deploy {name} echo.wat"), "").await;
+        reply.assert_command_failure("invalid application name");
+    }
+    let receipt = fixture.send("POST /v1/apps/echo/workloads/.../inputs", "a").await.parse_json();
+    assert_eq!(receipt["offset"], 0);
+
+    // A 0.1.0 client sends the key unchecked.
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let (app, mut records) =
+        (client.find_application("echo").await.unwrap(), AppendBatch::default());
+    records.push(&AppendRecord { app, key: "..", idempotency_key: b"", data: b"stored" });
+    let shard = client.locate_shard(app, "..");
+    client.create_producer().try_submit_to_shard(shard, records, 1).unwrap().await.unwrap();
+    assert_eq!(fixture.run_command("state echo .. --json", "").await.parse_json()["offset"], 1);
+    assert_eq!(fixture.run_command("read echo ..", "").await.get_text(), "stored\n");
+}
