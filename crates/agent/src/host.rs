@@ -17,7 +17,7 @@ use tailfold_runtime::{EncodedSnapshot, Program, Runtime, RuntimeError};
 use crate::{
     AgentConfig,
     inputs::InputRun,
-    replica::{FoldCost, Replica},
+    instance::{FoldCost, WorkloadInstance},
 };
 
 /// The result of a job.
@@ -30,7 +30,7 @@ pub enum JobResult {
     /// A restore or a fold has ended. A fold returns its remaining inputs.
     Returned {
         job_id: u64,
-        result: Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError>,
+        result: Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>,
     },
     Encoded(EncodedSnapshot),
 }
@@ -121,9 +121,9 @@ impl Host {
     }
 
     /// Frees a large memory on another thread, because unmapping it takes milliseconds.
-    pub fn drop_replica(&self, replica: Box<Replica>) {
-        if replica.instance.get_memory_bytes() > 4 << 20 {
-            self.executor.spawn(JobClass::Background, Box::new(move || drop(replica)));
+    pub fn drop_instance(&self, instance: Box<WorkloadInstance>) {
+        if instance.workload.get_memory_bytes() > 4 << 20 {
+            self.executor.spawn(JobClass::Background, Box::new(move || drop(instance)));
         }
     }
 

@@ -56,14 +56,14 @@ fn prefetch_group(slots: &mut Slots, group: &[FeedItem<'_>]) {
         }
     }
     for (workload, _) in &workloads {
-        if let Some(replica) = slots.find_slot(*workload).and_then(|slot| slot.get_replica()) {
-            prefetch_value(replica);
+        if let Some(instance) = slots.find_slot(*workload).and_then(|slot| slot.get_instance()) {
+            prefetch_value(instance);
         }
     }
     for (workload, _) in workloads.iter().filter(|(_, is_input)| *is_input) {
-        if let Some(replica) = slots.find_slot(*workload).and_then(|slot| slot.get_replica()) {
-            replica.instance.prefetch_instance();
-            replica.journal.prefetch_tails();
+        if let Some(instance) = slots.find_slot(*workload).and_then(|slot| slot.get_instance()) {
+            instance.workload.prefetch_instance();
+            instance.journal.prefetch_tails();
         }
     }
 }

@@ -30,9 +30,9 @@ impl Slots {
                 *entry = None;
             } else if slot.is_idle() && (used_at < cutoff || idle_duration >= idle_timeout) {
                 slot.evict(scope);
-            } else if let Some(replica) = slot.get_replica() {
-                replica.journal.shrink_buffers();
-                instances.push((used_at, replica.instance.get_memory_bytes() as u64));
+            } else if let Some(instance) = slot.get_instance() {
+                instance.journal.shrink_buffers();
+                instances.push((used_at, instance.workload.get_memory_bytes() as u64));
             }
         }
     }

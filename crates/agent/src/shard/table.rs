@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use tailfold_protocol::{MonotonicTime, WorkloadIndex, agent::Assignment};
 
 use super::Scope;
-use crate::slot::{Need, Slot};
+use crate::slot::{Slot, WakeCondition};
 
 /// A workload lags if it has more unfolded inputs, or if the run queue is longer.
 const LAGGING_INPUT_COUNT: u64 = 256;
@@ -41,18 +41,18 @@ impl Queues {
 
     fn run_slot(&mut self, scope: &mut Scope<'_>, slot: &mut Slot) {
         match slot.run(scope) {
-            Need::Event => {}
-            Need::Run => self.mark_runnable(slot),
-            Need::Fetch if !std::mem::replace(&mut slot.flags.is_fetch_queued, true) => {
+            WakeCondition::Event => {}
+            WakeCondition::Run => self.mark_runnable(slot),
+            WakeCondition::Fetch if !std::mem::replace(&mut slot.flags.is_fetch_queued, true) => {
                 self.fetch[usize::from(slot.is_owner())].push_back(slot.index);
             }
-            Need::Retry if !std::mem::replace(&mut slot.flags.is_retry_queued, true) => {
+            WakeCondition::Retry if !std::mem::replace(&mut slot.flags.is_retry_queued, true) => {
                 if self.retry.is_empty() {
                     self.retry_at = scope.now + RETRY_INTERVAL;
                 }
                 self.retry.push(slot.index);
             }
-            Need::Fetch | Need::Retry => {}
+            WakeCondition::Fetch | WakeCondition::Retry => {}
         }
     }
 

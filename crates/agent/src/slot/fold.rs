@@ -9,11 +9,11 @@ use std::time::Duration;
 use tailfold_protocol::{InputOffset, machine::JobClass, records::InputRecord};
 use tailfold_runtime::RuntimeError;
 
-use super::{Instance, Need, Slot};
+use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     host::{Completion, JobResult},
     inputs::InputRun,
-    replica::{FoldCost, FoldTask, MAX_JOURNAL_BYTES, Replica},
+    instance::{FoldCost, FoldTask, MAX_JOURNAL_BYTES, WorkloadInstance},
     shard::Scope,
 };
 
@@ -35,9 +35,9 @@ impl Slot {
         (self.input_tail, self.used_at) = (self.input_tail.max(input.offset + 1), scope.now);
         self.last_input_time = input.timestamp;
         let is_owner = self.is_owner();
-        if let Instance::Present(replica) = &mut self.instance
+        if let InstanceState::Present(instance) = &mut self.instance
             && is_owner
-            && input.offset == replica.get_offset()
+            && input.offset == instance.get_offset()
             && input.offset < self.next_boundary_offset
             && self.inline_ns < INLINE_QUANTUM_NS
             && scope.host.fold_ns < scope.host.inline_limit_ns
@@ -45,7 +45,7 @@ impl Slot {
             && self.accounted_journal_bytes < MAX_JOURNAL_BYTES
             && scope.usage.journal_bytes < MAX_SHARD_JOURNAL_BYTES
         {
-            let result = replica.apply_input(input);
+            let result = instance.apply_input(input);
             let is_folded = result.is_ok();
             self.record_fold(scope, result);
             return is_folded;
@@ -61,22 +61,23 @@ impl Slot {
     }
 
     /// Does one quantum of the work that is not done when an input arrives.
-    pub fn run(&mut self, scope: &mut Scope<'_>) -> Need {
+    pub fn run(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         if self.role.is_none() {
-            return Need::Event;
+            return WakeCondition::Event;
         }
         if scope.now < self.retry_at {
-            return Need::Retry;
+            return WakeCondition::Retry;
         }
-        let needs = [self.restore_instance(scope), self.fold_inputs(scope)];
-        let had_instance = !matches!(self.instance, Instance::Absent);
+        let conditions = [self.restore_instance(scope), self.fold_inputs(scope)];
+        let had_instance = !matches!(self.instance, InstanceState::Absent);
         self.flush_results(scope);
-        let is_discarded = had_instance && matches!(self.instance, Instance::Absent);
-        let needs = [needs[0], needs[1], self.advance_snapshot(scope), self.fetch_history(scope)];
-        let fallback = if is_discarded { Need::Retry } else { Need::Event };
-        [Need::Run, Need::Fetch, Need::Retry]
+        let is_discarded = had_instance && matches!(self.instance, InstanceState::Absent);
+        let conditions =
+            [conditions[0], conditions[1], self.advance_snapshot(scope), self.fetch_history(scope)];
+        let fallback = if is_discarded { WakeCondition::Retry } else { WakeCondition::Event };
+        [WakeCondition::Run, WakeCondition::Fetch, WakeCondition::Retry]
             .into_iter()
-            .find(|need| needs.contains(need))
+            .find(|condition| conditions.contains(condition))
             .unwrap_or(fallback)
     }
 
@@ -84,8 +85,8 @@ impl Slot {
     #[inline]
     pub fn has_work(&self) -> bool {
         match &self.instance {
-            Instance::Present(replica) => {
-                replica.is_capturing || replica.get_offset() < self.input_tail
+            InstanceState::Present(instance) => {
+                instance.is_capturing || instance.get_offset() < self.input_tail
             }
             _ => true,
         }
@@ -100,32 +101,34 @@ impl Slot {
         }
     }
 
-    fn fold_inputs(&mut self, scope: &mut Scope<'_>) -> Need {
+    fn fold_inputs(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let limit = self.get_fold_limit();
-        let Instance::Present(replica) = &mut self.instance else { return Need::Event };
-        let offset = replica.get_offset();
+        let InstanceState::Present(instance) = &mut self.instance else {
+            return WakeCondition::Event;
+        };
+        let offset = instance.get_offset();
         let upcoming = &self.boundaries
             [self.boundaries.partition_point(|boundary| boundary.input_offset < offset)..];
         self.next_boundary_offset =
             upcoming.first().map_or(InputOffset(u64::MAX), |next| next.input_offset);
-        let Some(run) = self.inputs.take_run(offset) else { return Need::Event };
+        let Some(run) = self.inputs.take_run(offset) else { return WakeCondition::Event };
         let (due, later) =
             upcoming.split_at(upcoming.partition_point(|boundary| boundary.input_offset == offset));
-        if offset >= limit || replica.journal.get_size_bytes() >= MAX_JOURNAL_BYTES {
+        if offset >= limit || instance.journal.get_size_bytes() >= MAX_JOURNAL_BYTES {
             self.inputs.insert_run(run);
             // The journal may be full only of results that `flush_results` is about to trim.
-            let can_trim = offset < limit && replica.journal.get_start() < self.committed_offset;
-            return if can_trim { Need::Run } else { Need::Event };
+            let can_trim = offset < limit && instance.journal.get_start() < self.committed_offset;
+            return if can_trim { WakeCondition::Run } else { WakeCondition::Event };
         }
         let migrations: Vec<_> =
             due.iter().filter_map(|next| scope.load_program(self.app, next.deployment)).collect();
         if migrations.len() < due.len() || scope.usage.journal_bytes >= MAX_SHARD_JOURNAL_BYTES {
             self.inputs.insert_run(run);
-            return Need::Retry;
+            return WakeCondition::Retry;
         }
         let is_heavy = scope.now < self.heavy_until
             || (!due.is_empty()
-                && replica.instance.get_memory_bytes() > MAX_INLINE_MIGRATION_BYTES);
+                && instance.workload.get_memory_bytes() > MAX_INLINE_MIGRATION_BYTES);
         let mut task = FoldTask {
             run,
             migrations,
@@ -137,20 +140,20 @@ impl Slot {
             // The results so far must not wait for the job.
             self.flush_results(scope);
             let end = task.run.get_end();
-            if let Instance::Present(mut replica) =
-                std::mem::replace(&mut self.instance, Instance::Absent)
+            if let InstanceState::Present(mut instance) =
+                std::mem::replace(&mut self.instance, InstanceState::Absent)
             {
                 self.spawn_job(scope, JobClass::Background, end, move || {
-                    let cost = replica.run_task(&mut task)?;
-                    Ok((replica, cost, Some(task.run)))
+                    let cost = instance.run_task(&mut task)?;
+                    Ok((instance, cost, Some(task.run)))
                 });
             }
-            return Need::Event;
+            return WakeCondition::Event;
         }
-        let result = replica.run_task(&mut task);
+        let result = instance.run_task(&mut task);
         self.inputs.insert_run(task.run);
         self.record_fold(scope, result);
-        Need::Run
+        WakeCondition::Run
     }
 
     /// Takes the buffered inputs from `offset` for a replay that ends before the next boundary.
@@ -175,13 +178,14 @@ impl Slot {
         scope: &mut Scope<'_>,
         class: JobClass,
         end: InputOffset,
-        job: impl FnOnce() -> Result<(Box<Replica>, FoldCost, Option<InputRun>), RuntimeError>
+        job: impl FnOnce() -> Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>
         + Send
         + 'static,
     ) {
         let (shard, workload, job_id) =
             (scope.port.shard, self.index, scope.host.allocate_job_id());
-        self.instance = Instance::InJob { job_id, end, committed_at_start: self.committed_offset };
+        self.instance =
+            InstanceState::InJob { job_id, end, committed_at_start: self.committed_offset };
         scope.host.spawn_job(class, move || {
             let result = JobResult::Returned { job_id, result: job() };
             Completion::Workload { shard, workload, result }
@@ -193,15 +197,15 @@ impl Slot {
             (JobResult::Encoded(snapshot), _) => self.upload_snapshot(scope, snapshot),
             (
                 JobResult::Returned { job_id, result },
-                Instance::InJob { job_id: expected_id, committed_at_start, .. },
+                InstanceState::InJob { job_id: expected_id, committed_at_start, .. },
             ) if job_id == *expected_id => {
                 let committed_at_start = *committed_at_start;
-                let result = result.map(|(replica, cost, run)| {
+                let result = result.map(|(instance, cost, run)| {
                     // A busy standby is always one job behind the committed position.
-                    if run.is_some() && replica.get_offset() >= committed_at_start {
+                    if run.is_some() && instance.get_offset() >= committed_at_start {
                         self.send_ready_notice(scope);
                     }
-                    self.instance = Instance::Present(replica);
+                    self.instance = InstanceState::Present(instance);
                     run.into_iter().for_each(|run| self.inputs.insert_run(run));
                     cost
                 });

@@ -26,14 +26,14 @@ use tailfold_protocol::{
 };
 
 use self::{restore::Restore, snapshot::SnapshotState};
-use crate::{SpeculationDefect, inputs::InputQueue, replica::Replica, shard::Scope};
+use crate::{SpeculationDefect, inputs::InputQueue, instance::WorkloadInstance, shard::Scope};
 
 /// A report is sent early when its steps reach this size.
 const MAX_REPORT_BYTES: usize = 512 << 10;
 /// The delay before a restore that follows a failure.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-enum Instance {
+enum InstanceState {
     Absent,
     Restoring(Box<Restore>),
     /// A job has the instance and the inputs below `end`.
@@ -42,12 +42,12 @@ enum Instance {
         end: InputOffset,
         committed_at_start: InputOffset,
     },
-    Present(Box<Replica>),
+    Present(Box<WorkloadInstance>),
 }
 
-/// What a slot needs after a call of [`Slot::run`].
+/// What a slot waits for after a call of [`Slot::run`].
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Need {
+pub enum WakeCondition {
     /// A message or a job's result.
     Event,
     Run,
@@ -74,7 +74,7 @@ pub struct Slot {
     pub used_at: MonotonicTime,
     /// The estimated fold time since the shard last reset it.
     pub load_ns: u64,
-    instance: Instance,
+    instance: InstanceState,
     inputs: InputQueue,
     input_tail: InputOffset,
     /// The timestamp of the last input from the current leader.
@@ -112,7 +112,7 @@ impl Slot {
             flags: QueueFlags::default(),
             used_at: MonotonicTime(0),
             load_ns: 0,
-            instance: Instance::Absent,
+            instance: InstanceState::Absent,
             inputs: InputQueue::default(),
             input_tail: InputOffset(0),
             last_input_time: Timestamp::default(),
@@ -169,7 +169,9 @@ impl Slot {
         if std::mem::take(&mut self.last_input_time) > scope.port.committed_time {
             let defect = scope.host.config.defect_for_tests;
             let is_kept = match self.instance {
-                Instance::InJob { .. } => defect == Some(SpeculationDefect::KeepsInstanceInJob),
+                InstanceState::InJob { .. } => {
+                    defect == Some(SpeculationDefect::KeepsInstanceInJob)
+                }
                 _ => defect == Some(SpeculationDefect::KeepsInstance),
             };
             if !is_kept
@@ -191,13 +193,13 @@ impl Slot {
     #[inline]
     pub fn handle_commit(&mut self, scope: &mut Scope<'_>, next_input_offset: InputOffset) -> bool {
         self.committed_offset = self.committed_offset.max(next_input_offset);
-        if let Instance::Present(replica) = &mut self.instance
+        if let InstanceState::Present(instance) = &mut self.instance
             && self.unverified.is_none()
             && !self.is_awaiting_verdicts
             && self.snapshot.captured.is_none()
-            && replica.get_offset() >= self.input_tail
+            && instance.get_offset() >= self.input_tail
         {
-            replica.journal.trim(self.committed_offset);
+            instance.journal.trim(self.committed_offset);
             self.account_bytes(scope);
             return false;
         }
@@ -268,9 +270,9 @@ impl Slot {
             self.plan_snapshot(scope);
         }
         let is_owner = self.is_owner();
-        if let Instance::Present(replica) = &mut self.instance {
-            replica.journal.trim(self.committed_offset);
-            let (journal, port) = (&replica.journal, &mut *scope.port);
+        if let InstanceState::Present(instance) = &mut self.instance {
+            instance.journal.trim(self.committed_offset);
+            let (journal, port) = (&instance.journal, &mut *scope.port);
             let start = self.committed_offset.max(journal.get_start());
             if self.sent_offset <= start {
                 (self.sent_offset, self.is_awaiting_verdicts) = (start, false);
@@ -283,7 +285,7 @@ impl Slot {
                     port.send_report(scope.network);
                 }
             }
-            if replica.get_offset() >= self.committed_offset {
+            if instance.get_offset() >= self.committed_offset {
                 self.send_ready_notice(scope);
             }
         }
@@ -291,13 +293,13 @@ impl Slot {
     }
 
     fn verify_position(&mut self, scope: &mut Scope<'_>) {
-        let Instance::Present(replica) = &self.instance else { return };
+        let InstanceState::Present(instance) = &self.instance else { return };
         let Some(committed) =
-            self.unverified.take_if(|position| position.next_input_offset <= replica.get_offset())
+            self.unverified.take_if(|position| position.next_input_offset <= instance.get_offset())
         else {
             return;
         };
-        if let Some(own) = replica.journal.find_position(committed.next_input_offset)
+        if let Some(own) = instance.journal.find_position(committed.next_input_offset)
             && own != *committed
         {
             scope.host.metrics.divergences.increment(1);
@@ -325,10 +327,10 @@ impl Slot {
     }
 
     fn discard_instance(&mut self, scope: &mut Scope<'_>) {
-        match std::mem::replace(&mut self.instance, Instance::Absent) {
-            Instance::Present(replica) => scope.host.drop_replica(replica),
-            Instance::Restoring(_) => scope.fetcher.cancel_chunks(self.index),
-            Instance::Absent | Instance::InJob { .. } => {}
+        match std::mem::replace(&mut self.instance, InstanceState::Absent) {
+            InstanceState::Present(instance) => scope.host.drop_instance(instance),
+            InstanceState::Restoring(_) => scope.fetcher.cancel_chunks(self.index),
+            InstanceState::Absent | InstanceState::InJob { .. } => {}
         }
         self.next_boundary_offset = InputOffset(0);
         self.snapshot.captured = None;
@@ -345,7 +347,9 @@ impl Slot {
     #[inline]
     fn account_bytes(&mut self, scope: &mut Scope<'_>) {
         let journal_bytes = match &self.instance {
-            Instance::Present(replica) if self.is_owner() => replica.journal.get_size_bytes(),
+            InstanceState::Present(instance) if self.is_owner() => {
+                instance.journal.get_size_bytes()
+            }
             _ => 0,
         };
         let (usage, input_bytes) = (&mut *scope.usage, self.inputs.get_size_bytes());
@@ -365,16 +369,16 @@ impl Slot {
     }
 
     #[inline]
-    pub fn get_replica(&mut self) -> Option<&mut Replica> {
+    pub fn get_instance(&mut self) -> Option<&mut WorkloadInstance> {
         match &mut self.instance {
-            Instance::Present(replica) => Some(replica),
+            InstanceState::Present(instance) => Some(instance),
             _ => None,
         }
     }
 
     /// Returns the position and the state digest of the instance, if it is on the event loop.
     pub fn inspect_instance(&mut self) -> Option<(Position, Digest)> {
-        let Instance::Present(replica) = &mut self.instance else { return None };
-        Some((replica.instance.get_position(), replica.instance.compute_state_digest()))
+        let InstanceState::Present(instance) = &mut self.instance else { return None };
+        Some((instance.workload.get_position(), instance.workload.compute_state_digest()))
     }
 }

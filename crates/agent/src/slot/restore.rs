@@ -7,11 +7,11 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::Workload;
 
-use super::{Instance, Need, RETRY_DELAY, Slot};
+use super::{InstanceState, RETRY_DELAY, Slot, WakeCondition};
 use crate::{
     fetcher::Resource,
     inputs::InputRun,
-    replica::{FoldCost, Replica},
+    instance::{FoldCost, WorkloadInstance},
     shard::Scope,
 };
 
@@ -45,18 +45,22 @@ impl Slot {
     }
 
     /// Creates the instance if everything that it needs has arrived.
-    pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> Need {
+    pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let is_new = self.committed_offset == InputOffset(0);
-        if matches!(self.instance, Instance::Absent) && is_new && self.needs_instance() {
+        if matches!(self.instance, InstanceState::Absent) && is_new && self.needs_instance() {
             self.begin_restore(scope, None, Vec::new());
         }
-        let Instance::Restoring(restore) = &mut self.instance else { return Need::Event };
+        let InstanceState::Restoring(restore) = &mut self.instance else {
+            return WakeCondition::Event;
+        };
         let snapshot = restore.snapshot.as_ref();
         let deployment = snapshot
             .map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
-        let Some(program) = scope.load_program(self.app, deployment) else { return Need::Retry };
+        let Some(program) = scope.load_program(self.app, deployment) else {
+            return WakeCondition::Retry;
+        };
         if restore.chunks.iter().any(Option::is_none) {
-            return Need::Event;
+            return WakeCondition::Event;
         }
         if !is_new {
             scope.host.metrics.restores.increment(1);
@@ -65,34 +69,34 @@ impl Slot {
         }
         let (offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
         let chunks: Vec<_> = restore.chunks.drain(..).flatten().collect();
-        let create_replica = move || {
-            let instance = match snapshot {
+        let create_instance = move || {
+            let workload = match snapshot {
                 Some(snapshot) => Workload::restore(&program, &snapshot.manifest, &chunks)?,
                 None => Workload::new(&program)?,
             };
-            Ok::<_, tailfold_runtime::RuntimeError>(Box::new(Replica::new(instance)))
+            Ok::<_, tailfold_runtime::RuntimeError>(Box::new(WorkloadInstance::new(workload)))
         };
         // A takeover uses all cores, and leaves the event loop to the workloads that are running.
         if !is_new {
             let task = self.plan_replay(offset);
             let end = task.as_ref().map_or(offset, |task| task.run.get_end());
             self.spawn_job(scope, JobClass::Foreground, end, move || {
-                let mut replica = create_replica()?;
-                let Some(mut task) = task else { return Ok((replica, FoldCost::default(), None)) };
-                let cost = replica.run_task(&mut task)?;
-                Ok((replica, cost, Some(task.run)))
+                let mut instance = create_instance()?;
+                let Some(mut task) = task else { return Ok((instance, FoldCost::default(), None)) };
+                let cost = instance.run_task(&mut task)?;
+                Ok((instance, cost, Some(task.run)))
             });
-            return Need::Event;
+            return WakeCondition::Event;
         }
         scope.host.fold_ns += INSTANTIATION_NS;
-        match create_replica() {
-            Ok(replica) => self.instance = Instance::Present(replica),
+        match create_instance() {
+            Ok(instance) => self.instance = InstanceState::Present(instance),
             Err(error) => {
                 self.handle_failure(scope, error);
-                return Need::Retry;
+                return WakeCondition::Retry;
             }
         }
-        Need::Event
+        WakeCondition::Event
     }
 
     fn begin_restore(
@@ -111,48 +115,48 @@ impl Slot {
                 .request_resource(Resource::Chunk { workload: self.index, offset: *offset });
         }
         self.instance =
-            Instance::Restoring(Box::new(Restore { snapshot, chunks, started_at: scope.now }));
+            InstanceState::Restoring(Box::new(Restore { snapshot, chunks, started_at: scope.now }));
     }
 
     /// Returns the offset of the first input that the instance will need from the queue.
     pub(super) fn get_needed_offset(&self) -> Option<InputOffset> {
         match &self.instance {
-            Instance::Absent => None,
-            Instance::Restoring(restore) => Some(restore.get_offset()),
-            Instance::InJob { end, .. } => Some(*end),
-            Instance::Present(replica) => Some(replica.get_offset()),
+            InstanceState::Absent => None,
+            InstanceState::Restoring(restore) => Some(restore.get_offset()),
+            InstanceState::InJob { end, .. } => Some(*end),
+            InstanceState::Present(instance) => Some(instance.get_offset()),
         }
     }
 
     /// Requests the snapshot or the next missing inputs.
-    pub(super) fn fetch_history(&mut self, scope: &mut Scope<'_>) -> Need {
+    pub(super) fn fetch_history(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let (range, is_blocked) = match self.get_needed_offset() {
-            None if scope.now < self.retry_at => return Need::Retry,
+            None if scope.now < self.retry_at => return WakeCondition::Retry,
             None if self.needs_instance() => {
                 ((None, self.inputs.get_start().unwrap_or(self.input_tail)), true)
             }
-            None => return Need::Event,
+            None => return WakeCondition::Event,
             Some(offset) => match self.inputs.find_gap(offset, self.input_tail) {
                 Some((gap, preceding_bytes)) if preceding_bytes < READ_AHEAD_BYTES => {
                     ((Some(gap.start), gap.end), gap.start == offset)
                 }
-                _ => return Need::Event,
+                _ => return WakeCondition::Event,
             },
         };
         // A workload that has no next input may use the reserve, because a full buffer can
         // consist entirely of inputs that follow gaps.
         let is_buffer_full = scope.usage.input_bytes >= scope.host.config.max_buffered_input_bytes;
         if scope.fetcher.is_reading_history(self.index) || (is_buffer_full && !is_blocked) {
-            return Need::Event;
+            return WakeCondition::Event;
         }
         if scope.usage.input_bytes >= scope.host.config.max_buffered_input_bytes + RESERVE_BYTES {
-            return Need::Retry;
+            return WakeCondition::Retry;
         }
         if !scope.fetcher.has_capacity(self.is_owner()) {
-            return Need::Fetch;
+            return WakeCondition::Fetch;
         }
         scope.fetcher.request_history(scope.now, (scope.port, scope.network), self.index, range);
-        Need::Event
+        WakeCondition::Event
     }
 
     /// Handles the answer to a request that started at `from`.
@@ -172,7 +176,9 @@ impl Slot {
         let is_restore = match self.get_needed_offset() {
             None => snapshot.is_some() || from.is_none(),
             // A newer snapshot does not interrupt a restore, which might then never end.
-            Some(_) if matches!(self.instance, Instance::Restoring(_)) && from.is_none() => false,
+            Some(_) if matches!(self.instance, InstanceState::Restoring(_)) && from.is_none() => {
+                false
+            }
             Some(offset) => snapshot_offset.is_some_and(|snapshot_offset| snapshot_offset > offset),
         };
         if is_restore {
@@ -189,7 +195,7 @@ impl Slot {
         offset: ChunkOffset,
         result: Result<Bytes, Error>,
     ) -> bool {
-        let Instance::Restoring(restore) = &mut self.instance else { return false };
+        let InstanceState::Restoring(restore) = &mut self.instance else { return false };
         match result {
             Ok(chunk) => {
                 let offsets = restore.snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);

@@ -6,10 +6,10 @@
 use tailfold_protocol::{agent::Notice, machine::JobClass, step::Position};
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
-use super::{Instance, Need, Slot};
+use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     host::{Completion, JobResult},
-    replica::Replica,
+    instance::WorkloadInstance,
     schedule::SnapshotSchedule,
     shard::Scope,
 };
@@ -31,8 +31,8 @@ pub(super) struct SnapshotState {
     is_encoding: bool,
 }
 
-fn is_small(replica: &Replica) -> bool {
-    replica.instance.get_memory_bytes() <= MAX_INLINE_ENCODE_BYTES
+fn is_small(instance: &WorkloadInstance) -> bool {
+    instance.workload.get_memory_bytes() <= MAX_INLINE_ENCODE_BYTES
 }
 
 impl Slot {
@@ -43,21 +43,21 @@ impl Slot {
     /// Declares a snapshot point or begins a capture if one is due at the instance's position.
     #[inline]
     pub(super) fn plan_snapshot(&mut self, scope: &mut Scope<'_>) {
-        let (Instance::Present(replica), Some(role)) = (&mut self.instance, self.role) else {
+        let (InstanceState::Present(instance), Some(role)) = (&mut self.instance, self.role) else {
             return;
         };
         let (offset, state, config) =
-            (replica.get_offset(), &mut self.snapshot, &scope.host.config);
+            (instance.get_offset(), &mut self.snapshot, &scope.host.config);
         let seed = scope.host.seed ^ u64::from(self.index.0);
-        replica.schedule.update_threshold(seed, || replica.instance.estimate_snapshot_duration());
+        instance.schedule.update_threshold(seed, || instance.workload.estimate_snapshot_duration());
         let is_due = if role.is_owner {
-            if !self.has_requested_standby && replica.schedule.is_slow_to_restore(config) {
+            if !self.has_requested_standby && instance.schedule.is_slow_to_restore(config) {
                 self.has_requested_standby = true;
                 scope.port.push_notice(Notice::StandbyNeeded(self.index));
             }
             let is_unsent = offset > self.sent_offset.max(self.committed_offset);
             let is_current = offset == self.committed_offset && offset == self.input_tail;
-            (is_unsent && replica.schedule.is_due(config, offset))
+            (is_unsent && instance.schedule.is_due(config, offset))
                 || (state.is_requested && (is_unsent || is_current))
         } else {
             state.is_requested = false;
@@ -70,34 +70,36 @@ impl Slot {
         }
         // A standby cannot capture a position that no step declares.
         if role.takes_snapshots || (state.is_requested && offset == self.committed_offset) {
-            let is_busy = replica.is_capturing || state.captured.is_some() || state.is_encoding;
-            if is_busy || !scope.uploader.has_capacity(is_small(replica)) {
+            let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
+            if is_busy || !scope.uploader.has_capacity(is_small(instance)) {
                 return;
             }
-            replica.instance.begin_snapshot();
-            replica.is_capturing = true;
+            instance.workload.begin_snapshot();
+            instance.is_capturing = true;
         }
-        replica.journal.mark_snapshot_point();
-        (replica.schedule, state.is_requested) = (SnapshotSchedule::new(offset), false);
+        instance.journal.mark_snapshot_point();
+        (instance.schedule, state.is_requested) = (SnapshotSchedule::new(offset), false);
     }
 
     /// Continues a capture, and encodes it once its position is committed and verified.
-    pub(super) fn advance_snapshot(&mut self, scope: &mut Scope<'_>) -> Need {
-        let Instance::Present(replica) = &mut self.instance else { return Need::Event };
-        if replica.is_capturing {
-            let Some(captured) = replica.instance.continue_snapshot(CAPTURE_QUANTUM_BYTES) else {
+    pub(super) fn advance_snapshot(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
+        let InstanceState::Present(instance) = &mut self.instance else {
+            return WakeCondition::Event;
+        };
+        if instance.is_capturing {
+            let Some(captured) = instance.workload.continue_snapshot(CAPTURE_QUANTUM_BYTES) else {
                 scope.host.fold_ns += CAPTURE_QUANTUM_NS;
-                return Need::Run;
+                return WakeCondition::Run;
             };
-            (self.snapshot.captured, replica.is_capturing) = (Some(Box::new(captured)), false);
+            (self.snapshot.captured, instance.is_capturing) = (Some(Box::new(captured)), false);
         }
         let is_committed = |captured: &mut Box<CapturedSnapshot>| {
             captured.get_position().next_input_offset <= self.committed_offset
         };
         let Some(captured) = self.snapshot.captured.take_if(is_committed) else {
-            return Need::Event;
+            return WakeCondition::Event;
         };
-        if is_small(replica) {
+        if is_small(instance) {
             self.upload_snapshot(scope, captured.encode());
         } else {
             self.snapshot.is_encoding = true;
@@ -108,7 +110,7 @@ impl Slot {
                 result: JobResult::Encoded(captured.encode()),
             });
         }
-        Need::Event
+        WakeCondition::Event
     }
 
     pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {

@@ -10,8 +10,8 @@ pub const MAX_JOURNAL_BYTES: usize = 4 << 20;
 /// The cost of a trap and its rollback, which gas does not include.
 const REJECTION_NS: u64 = 20_000;
 
-pub struct Replica {
-    pub instance: Workload,
+pub struct WorkloadInstance {
+    pub workload: Workload,
     pub journal: Journal,
     pub schedule: SnapshotSchedule,
     pub is_capturing: bool,
@@ -37,11 +37,11 @@ pub struct FoldCost {
     pub max_input_ns: u64,
 }
 
-impl Replica {
-    pub fn new(instance: Workload) -> Self {
-        let position = instance.get_position();
+impl WorkloadInstance {
+    pub fn new(workload: Workload) -> Self {
+        let position = workload.get_position();
         let schedule = SnapshotSchedule::new(position.next_input_offset);
-        Self { instance, journal: Journal::new(position), schedule, is_capturing: false }
+        Self { workload, journal: Journal::new(position), schedule, is_capturing: false }
     }
 
     /// Returns the offset of the next input.
@@ -50,11 +50,11 @@ impl Replica {
         self.journal.get_end()
     }
 
-    /// Folds the next input. After an error the replica must be discarded.
+    /// Folds the next input. After an error the instance must be discarded.
     #[inline]
     pub fn apply_input(&mut self, input: &InputRecord<'_>) -> Result<FoldCost, RuntimeError> {
-        let outcome = self.instance.apply_input(input, 0, self.journal.get_output_buffer())?;
-        self.journal.record_input(self.instance.get_position(), InputDigest::from_input(input));
+        let outcome = self.workload.apply_input(input, 0, self.journal.get_output_buffer())?;
+        self.journal.record_input(self.workload.get_position(), InputDigest::from_input(input));
         let cost = ReplayCost {
             input_count: 1,
             input_bytes: input.data.len() as u64,
@@ -71,8 +71,8 @@ impl Replica {
     pub fn run_task(&mut self, task: &mut FoldTask) -> Result<FoldCost, RuntimeError> {
         let mut cost = FoldCost::default();
         for program in &task.migrations {
-            cost.total_ns += self.instance.estimate_snapshot_duration().as_nanos() as u64;
-            self.journal.record_migration(self.instance.migrate_to(program)?);
+            cost.total_ns += self.workload.estimate_snapshot_duration().as_nanos() as u64;
+            self.journal.record_migration(self.workload.migrate_to(program)?);
         }
         while let Some(input) = task.run.take_input(self.get_offset()) {
             let input_ns = self.apply_input(&input)?.total_ns;
