@@ -31,6 +31,7 @@ macro_rules! expect_variant {
 
 mod administration;
 mod batch;
+mod call;
 mod client;
 mod config;
 pub mod core;
@@ -45,6 +46,7 @@ mod subscription;
 
 pub use administration::{ClusterStatus, LogNodeStatus, generate_token};
 pub use batch::{PendingBatch, Receipt, RecordBatch};
+pub use call::CallResult;
 pub use client::Client;
 pub use config::{ADMIN_CLIENT_DIRECTORY, ClientConfig};
 pub use cursor::Cursor;

@@ -9,7 +9,7 @@ use axum::{
 };
 use serde::Serialize;
 use tailfold_audit::AuditError;
-use tailfold_client::AppendError;
+use tailfold_client::{AppendError, Receipt};
 use tailfold_protocol::{Error, codec::DecodeError};
 use tailfold_runtime::{ModuleError, RuntimeError};
 use tailfold_transport::TransportError;
@@ -38,6 +38,8 @@ pub(crate) enum Outcome {
     NotSaved,
     /// A retry is safe only with an idempotency key.
     Unknown,
+    /// The record is saved, and its outputs cannot be read.
+    Saved,
 }
 
 #[derive(Clone, Debug, Serialize, utoipa::ToSchema)]
@@ -73,6 +75,14 @@ impl ApiError {
     pub(crate) fn mark_not_saved(mut self) -> Self {
         self.error.outcome = Some(Outcome::NotSaved);
         self.error.message.insert_str(0, "not saved: ");
+        self
+    }
+
+    /// Marks a call whose record was saved.
+    pub(crate) fn mark_saved(mut self, receipt: &Receipt) -> Self {
+        self.error.outcome = Some(Outcome::Saved);
+        let prefix = format!("saved at offset {}, but its outputs are unreadable: ", receipt.offset);
+        self.error.message.insert_str(0, &prefix);
         self
     }
 

@@ -20,3 +20,5 @@ pub const MAX_UNACKNOWLEDGED_BATCHES: usize = 256;
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// The largest frame on the wire.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// The longest time for which a call waits for its input's outputs.
+pub const MAX_CALL_WAIT: std::time::Duration = std::time::Duration::from_secs(300);

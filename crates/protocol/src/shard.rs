@@ -96,6 +96,9 @@ pub enum WorkloadQuery {
     SnapshotAtOrAfter { offset: InputOffset },
     /// Returns `Bytes`.
     Chunk { offset: ChunkOffset },
+    /// Returns `Outputs`: all those of the input that was saved at `offset` and `timestamp`. Returns
+    /// `NotProcessed` if that input is still waiting after `wait`.
+    OutputsOfInput { offset: InputOffset, timestamp: Timestamp, wait: Duration },
 }
 
 /// The first output of a subscription to one shard.
@@ -128,6 +131,7 @@ pub enum ShardResponse {
         next_sequence: OutputSequence,
     },
     Keys(Vec<KeyStatus>),
+    NotProcessed,
 }
 
 /// A workload's committed position and the nodes that serve it.

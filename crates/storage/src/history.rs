@@ -50,6 +50,19 @@ impl History<'_> {
             Query::OutputsOfInputs { workload, from, limit } => {
                 self.read_outputs(workload, Bound::Order(from.0), limit)
             }
+            Query::OutputsOfInput { workload, offset } => {
+                let (mut batch, bound) = (OutputBatch::default(), Bound::Order(offset.0));
+                let mut result = Ok(());
+                self.scan_workload(workload.0, Stream::Outputs, bound, 1, &mut |record| {
+                    if record.id.order != offset.0 {
+                        return false;
+                    }
+                    result = decode_output(record).map(|output| batch.push(&output));
+                    result.is_ok()
+                })?;
+                result.map_err(StorageError::Malformed)?;
+                Ok(ReadResult::Outputs(batch))
+            }
             Query::OffsetAtTime { workload, time } => {
                 let bound = Bound::Order(compute_order_after(time));
                 let offset =

@@ -22,6 +22,8 @@ pub enum Query {
     Outputs { workload: WorkloadIndex, from: OutputOffset, limit: u32 },
     /// Returns `Outputs`, from the first retained one whose input offset is at least `from`.
     OutputsOfInputs { workload: WorkloadIndex, from: InputOffset, limit: u32 },
+    /// Returns `Outputs`: every retained one of the input at `offset`, whatever their size.
+    OutputsOfInput { workload: WorkloadIndex, offset: InputOffset },
     /// Returns `Offset`: the first input stamped after `time`, or the input tail. `time` must not
     /// precede the horizon.
     OffsetAtTime { workload: WorkloadIndex, time: Timestamp },

@@ -125,7 +125,7 @@ impl Requests {
         }
         let wait = match &request {
             Request::Shard(ShardRequest::Read {
-                query: WorkloadQuery::Outputs { wait, .. },
+                query: WorkloadQuery::Outputs { wait, .. } | WorkloadQuery::OutputsOfInput { wait, .. },
                 ..
             }) => *wait,
             _ => Duration::ZERO,

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tailfold_client::{Cursor, Receipt};
 use tailfold_protocol::{
     InputOffset, OutputOffset, Timestamp,
-    records::{InputRecord, KeyedOutput, OutputBody, OutputRecord},
+    codec::DecodeError,
+    records::{InputRecord, KeyedOutput, OutputBatch, OutputBody, OutputRecord},
 };
 
 /// How a line represents its payload.
@@ -64,6 +65,25 @@ impl LineEncoder {
         self.write_integer(r#"{"offset":"#, receipt.offset.0);
         self.write_timestamp(receipt.timestamp);
         self.write_raw(if receipt.is_duplicate { ",\"duplicate\":true}\n" } else { "}\n" });
+    }
+
+    /// Writes a saved input's position with its outputs.
+    pub fn write_call_result(
+        &mut self,
+        receipt: &Receipt,
+        outputs: &OutputBatch,
+    ) -> Result<(), DecodeError> {
+        self.buffer.reserve(128 + 2 * outputs.get_size_bytes());
+        self.write_integer(r#"{"offset":"#, receipt.offset.0);
+        self.write_timestamp(receipt.timestamp);
+        self.write_raw(r#","outputs":["#);
+        for (index, output) in outputs.iter().enumerate() {
+            self.write_raw(if index == 0 { "" } else { "," });
+            self.write_output(&output?);
+            self.buffer.pop();
+        }
+        self.write_raw("]}\n");
+        Ok(())
     }
 
     pub fn write_cursor(&mut self, cursor: &Cursor) {

@@ -1,14 +1,14 @@
 //! Appends. Every failure states whether the record is not saved or its outcome is unknown.
 
-use axum::{Json, extract::Request, response::Response};
-use serde::Serialize;
+use axum::{Json, extract::Request, http::{HeaderValue, StatusCode, header::CONTENT_TYPE}, response::{IntoResponse, Response}};
+use serde::{Deserialize, Serialize};
 use tailfold_client::RecordBatch;
 use tailfold_protocol::{
     AppId,
     access::{Action, Scope},
     limits::MAX_RECORD_BYTES,
     records::AppendRecord,
-    text::strip_byte_order_mark,
+    text::{parse_duration, strip_byte_order_mark},
 };
 
 use super::{openapi::Binary, streams::create_lines_response};
@@ -16,7 +16,7 @@ use crate::{
     access::Caller,
     error::ApiError,
     extract::{AppPath, NoParameters, Path, Query, WorkloadPath, read_body},
-    lines::{AppendLine, LineDecoder, LineEncoder},
+    lines::{AppendLine, Encoding, LineDecoder, LineEncoder},
 };
 
 const MAX_LINES_BYTES: usize = 16 << 20;
@@ -30,16 +30,32 @@ pub(super) struct AppendReceipt {
     timestamp: String,
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AppendParameters {
+    /// Waits up to this long after the record is saved for its outputs, such as `10s`.
+    wait: Option<String>,
+    /// The encoding of the outputs.
+    #[serde(default)]
+    encoding: Encoding,
+}
+
 /// Append one record
+///
+/// With `wait`, the response also has `outputs`: that input's lines of `GET …/outputs`, which can be
+/// none. That needs the permission to read outputs too.
 #[utoipa::path(
     post, path = "/v1/apps/{app}/workloads/{key}/inputs", tag = "records",
     params(
         WorkloadPath,
+        AppendParameters,
         ("Idempotency-Key" = Option<String>, Header, description = "A retry with the same key is saved once."),
     ),
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses(
         (status = 200, body = AppendReceipt, description = "Saved on a majority of replicas"),
+        (status = 202, body = AppendReceipt, description = "Saved, and not processed within `wait`"),
         (status = 409, body = ApiError, description = "The idempotency key was used for another payload"),
         (status = 413, body = ApiError, description = "The record exceeds 1 MiB"),
     )
@@ -47,11 +63,21 @@ pub(super) struct AppendReceipt {
 pub(super) async fn append_input(
     caller: Result<Caller, ApiError>,
     path: Result<Path<WorkloadPath>, ApiError>,
-    query: Result<Query<NoParameters>, ApiError>,
+    query: Result<Query<AppendParameters>, ApiError>,
     request: Request,
-) -> Result<Json<AppendReceipt>, ApiError> {
+) -> Result<Response, ApiError> {
+    let check_parameters = || {
+        let (caller, Path(path), Query(AppendParameters { wait, encoding })) = (caller?, path?, query?);
+        let wait = wait.as_deref().map(parse_duration).transpose()?;
+        if let Some(wait) = wait {
+            let scope = Scope::Workloads { app: &path.app, key_prefix: &path.key };
+            caller.grant.authorize_action(Action::ReadOutputs, scope)?;
+            caller.gateway.client.check_wait(wait)?;
+        }
+        Ok((caller, path, wait, encoding))
+    };
+    let (caller, path, wait, encoding) = check_parameters().map_err(ApiError::mark_not_saved)?;
     let parse_request = async {
-        let (caller, Path(path), _) = (caller?, path?, query?);
         let app = caller.authorize_workload(Action::Append, &path).await?;
         let idempotency_key = parse_idempotency_key(&request)?;
         let body = read_body(request, "the record", MAX_RECORD_BYTES).await?;
@@ -62,7 +88,19 @@ pub(super) async fn append_input(
     let record =
         AppendRecord { app, key: &key, idempotency_key: &idempotency_key, data: &body.bytes };
     let receipt = caller.gateway.client.append(&record).await?;
-    Ok(Json(AppendReceipt { offset: receipt.offset.0, timestamp: receipt.timestamp.to_string() }))
+    drop(body);
+    let respond_with_receipt = |status| {
+        let timestamp = receipt.timestamp.to_string();
+        Ok((status, Json(AppendReceipt { offset: receipt.offset.0, timestamp })).into_response())
+    };
+    let Some(wait) = wait else { return respond_with_receipt(StatusCode::OK) };
+    let outputs = caller.gateway.client.wait_for_outputs(app, &key, receipt, wait).await;
+    let Some(outputs) = outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))? else {
+        return respond_with_receipt(StatusCode::ACCEPTED);
+    };
+    let mut encoder = LineEncoder::new(encoding);
+    encoder.write_call_result(&receipt, &outputs)?;
+    Ok(([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], encoder.take_lines()).into_response())
 }
 
 /// Returns an empty key if the header is absent.

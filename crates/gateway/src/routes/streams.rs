@@ -3,22 +3,29 @@
 //! A stream reads its source only when the socket accepts more data, so a slow reader holds one
 //! batch in the gateway and slows no writer.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use axum::{
     body::Body,
-    http::header::CONTENT_TYPE,
+    http::header::{CONTENT_TYPE, HeaderName},
     response::{IntoResponse, Response},
 };
 use futures_util::{Stream, StreamExt, stream};
 
 use crate::{access::Caller, error::ApiError, lines::LineEncoder};
 
+const X_ACCEL_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
+/// Proxies close a response that is silent for 60 s.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25);
+
 pub(super) fn create_lines_response(lines: impl Into<Body>) -> Response {
-    ([(CONTENT_TYPE, "application/x-ndjson")], lines.into()).into_response()
+    // Without the second header, nginx holds a stream's lines until its buffer is full.
+    let headers = [(CONTENT_TYPE, "application/x-ndjson"), (X_ACCEL_BUFFERING, "no")];
+    (headers, lines.into()).into_response()
 }
 
-/// Streams `chunks` of whole lines. An error or an interruption becomes the last line.
+/// Streams `chunks` of whole lines. An error or an interruption becomes the last line. An idle
+/// stream sends a space, which JSON permits before the next line's value.
 pub(super) fn stream_lines(
     caller: Caller,
     chunks: impl Stream<Item = Result<Vec<u8>, ApiError>> + Send + 'static,
@@ -29,6 +36,10 @@ pub(super) fn stream_lines(
             encoder.write_object(&error);
             encoder.take_lines()
         }))
+    });
+    let lines = stream::unfold(Box::pin(lines), |mut lines| async {
+        let chunk = tokio::time::timeout(KEEPALIVE_INTERVAL, lines.next()).await;
+        Some((chunk.unwrap_or_else(|_| Some(Ok(b" ".to_vec())))?, lines))
     });
     create_lines_response(Body::from_stream(lines))
 }

@@ -89,7 +89,7 @@ fn authorize_application(
 fn select_action(query: &WorkloadQuery) -> Action {
     match query {
         WorkloadQuery::Describe => Action::Describe,
-        WorkloadQuery::Outputs { .. } | WorkloadQuery::OutputsOfInputs { .. } => {
+        WorkloadQuery::Outputs { .. } | WorkloadQuery::OutputsOfInputs { .. } | WorkloadQuery::OutputsOfInput { .. } => {
             Action::ReadOutputs
         }
         WorkloadQuery::Inputs { .. }

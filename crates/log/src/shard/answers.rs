@@ -114,6 +114,16 @@ fn select_workload_answer(
             index.map(|workload| Query::OutputsOfInputs { workload, from, limit }),
             Ok(ShardResponse::Outputs(OutputBatch::default())),
         ),
+        WorkloadQuery::OutputsOfInput { offset, timestamp, .. } => {
+            // Trimmed outputs would look like an input that has none.
+            check_time(state, timestamp.min(state.time))?;
+            let is_processed = (index.and_then(|index| state.get_workload(index)))
+                .is_some_and(|workload| offset < workload.position.next_input_offset);
+            (
+                index.filter(|_| is_processed).map(|workload| Query::OutputsOfInput { workload, offset }),
+                Ok(ShardResponse::NotProcessed),
+            )
+        }
         WorkloadQuery::OffsetAtTime { time } => {
             let time = time.map_or(Ok(state.horizon_start), |time| check_time(state, time))?;
             (

@@ -6,7 +6,7 @@ use tailfold_protocol::{
     ConnectionId, Error, MonotonicTime, NodeId, OutputSequence, Term, Timestamp, WorkloadIndex,
     message::{Message, Request},
     records::{InputRecord, OutputRecord},
-    shard::{ShardRequest, ShardResponse, WorkloadQuery},
+    shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
     step::{Step, StepVerdict},
     time::select_earliest,
 };
@@ -16,6 +16,7 @@ use super::{
     admission::{build_activation_error, check_request},
     answers::{Answer, select_answer},
     apply::{ApplyObserver, CommandResult},
+    calls::Calls,
     command::Command,
     configuration::ConfigurationSync,
     dispatch::{DispatchConfig, Dispatcher, ShardAccess},
@@ -42,6 +43,7 @@ pub struct Leader {
     pub dispatcher: Dispatcher,
     proposals: Proposals,
     reads: Reads,
+    calls: Calls,
     subscriptions: Subscriptions,
     configuration: ConfigurationSync,
     latency: LatencyRecorder,
@@ -60,6 +62,7 @@ impl Leader {
             dispatcher: Dispatcher::new(context, state, config, term, seed),
             proposals: Proposals::default(),
             reads: Reads::default(),
+            calls: Calls::default(),
             subscriptions: Subscriptions::default(),
             configuration: ConfigurationSync::default(),
             latency: LatencyRecorder::default(),
@@ -132,6 +135,22 @@ impl Leader {
                 self.reads.check_capacity(&session)?;
                 self.proposals.push_time_barrier(PendingRead { requester, session, request })?;
             }
+            ShardRequest::Read {
+                workload: WorkloadRef::Key { app, ref key },
+                query: WorkloadQuery::OutputsOfInput { offset, wait, .. },
+            } => {
+                let unprocessed = state.find_workload(app, key).filter(|index| {
+                    let workload = state.get_workload(*index);
+                    workload.is_some_and(|workload| workload.position.next_input_offset <= offset)
+                });
+                let read = PendingRead { requester, session, request };
+                match unprocessed {
+                    Some(index) => {
+                        self.calls.add_call(context.now.monotonic, (app, index, offset), wait, read)?
+                    }
+                    None => self.reads.push_ready(read),
+                }
+            }
             _ => self.reads.wait_for_barrier(PendingRead { requester, session, request })?,
         }
         Ok(())
@@ -168,6 +187,7 @@ impl Leader {
         self.dispatcher.handle_disconnection(context, connection);
         self.configuration.handle_disconnection(context, connection);
         self.subscriptions.handle_disconnection(connection);
+        self.calls.handle_disconnection(connection);
         self.reads.cancel_reads(|requester| requester.connection == connection);
     }
 
@@ -183,6 +203,9 @@ impl Leader {
         let dispatch_deadline = self.dispatcher.poll(context, shard);
         self.reads.start_barrier(context, last_barrier_id);
         self.reads.expire_waiting(now);
+        while let Some(read) = self.calls.take_expired(now) {
+            self.reads.push_ready(read);
+        }
         while let Some(read) = self.reads.take_ready() {
             let requester = read.requester;
             if let Err(error) = self.answer_read(context, state, store, read) {
@@ -194,6 +217,7 @@ impl Leader {
         let deadlines = [
             self.reads.poll_queries(context, store).then_some(now),
             self.reads.get_next_deadline(),
+            self.calls.get_next_deadline(),
             self.subscriptions.poll(context, state, store),
             self.configuration.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
@@ -261,7 +285,10 @@ impl Leader {
         self.dispatcher.close(context);
         self.configuration.close_connection(context);
         self.proposals.fail_waiters(context);
-        for requester in self.reads.into_requesters().chain(self.subscriptions.into_requesters()) {
+        let requesters = (self.reads.into_requesters())
+            .chain(self.subscriptions.into_requesters())
+            .chain(self.calls.into_requesters());
+        for requester in requesters {
             let error = context.build_not_leader_error();
             requester.send_error(context, error);
         }
@@ -304,6 +331,10 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         if verdict == StepVerdict::Committed {
             self.leader.latency.record_committed_step(step, self.applied_at);
             self.leader.reads.notify_waiting(self.context.now.monotonic, Some(step.workload));
+            let next_input_offset = workload.position.next_input_offset;
+            while let Some(read) = self.leader.calls.take_processed(step.workload, next_input_offset) {
+                self.leader.reads.push_ready(read);
+            }
         }
         self.leader.dispatcher.handle_step(agent, step, verdict, workload);
     }

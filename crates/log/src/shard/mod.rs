@@ -8,6 +8,7 @@ mod answers;
 pub mod apply;
 mod checkpoint;
 mod checkpoint_v1;
+mod calls;
 pub mod command;
 mod configuration;
 pub mod dispatch;
