@@ -38,6 +38,10 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             map = refresh_map(gateway).await?;
         }
         let grant = map.find_grant(&token_hash)?.clone();
+        // The metadata group removes an expired token, but it can be unavailable.
+        if grant.has_expired(tailfold_transport::Clock::read_system_time()) {
+            return Err(Error::Unauthenticated.into());
+        }
         Ok(Self { gateway: gateway.clone(), grant, token_hash })
     }
 }

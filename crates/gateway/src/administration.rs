@@ -6,7 +6,6 @@ use serde::Serialize;
 use tailfold_client::Client;
 use tailfold_protocol::{
     Error,
-    access::Grant,
     cluster::{ClusterMap, Retention},
     metadata::{AdminLogRecord, Change},
     text::format_duration,
@@ -55,20 +54,6 @@ impl RetentionChange {
         let change = Change::SetRetention { retention, confirm_deletion: self.confirm_deletion };
         Ok(client.apply_change(change, actor).await?.retention.into())
     }
-}
-
-/// The only time that a token's secret is shown.
-#[derive(Serialize, utoipa::ToSchema)]
-pub struct CreatedToken {
-    pub name: String,
-    pub token: String,
-}
-
-/// Returns the grant of each token, by name.
-pub fn list_grants(map: &ClusterMap) -> Vec<Grant> {
-    let mut grants: Vec<_> = map.tokens.values().cloned().collect();
-    grants.sort_by(|left, right| left.name.cmp(&right.name));
-    grants
 }
 
 /// One administrative action.

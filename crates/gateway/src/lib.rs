@@ -19,6 +19,7 @@ mod recorder;
 mod routes;
 mod server;
 pub mod status;
+pub mod tokens;
 
 pub use error::GatewayError;
 pub use exporter::install_exporter;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Error};
+use crate::{Digest, Error, Timestamp};
 
 /// A bearer token. `Debug` does not print it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,12 +33,33 @@ pub enum TokenRole {
     Auditor,
 }
 
+/// A right that a token can combine with others instead of having a role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Permission {
+    Append,
+    Outputs,
+    Query,
+}
+
+impl Permission {
+    fn get_action(self) -> Action {
+        match self {
+            Self::Append => Action::Append,
+            Self::Outputs => Action::ReadOutputs,
+            Self::Query => Action::Query,
+        }
+    }
+}
+
 /// What a request does, for authorization.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Append,
     /// Read outputs and subscribe.
     ReadOutputs,
+    /// Run the guest's `query` on the current state.
+    Query,
     /// Read inputs, snapshots, modules and states.
     Audit,
     /// Read the positions of workloads and the health of the cluster.
@@ -89,11 +110,41 @@ pub struct Grant {
     pub app: Option<String>,
     /// Empty grants every key.
     pub key_prefix: String,
+    /// Unless it is empty, the token has exactly these rights, and `role` is ignored.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub permissions: Vec<Permission>,
+    #[serde(default, with = "crate::version::since_v2")]
+    pub expires_at: Option<Timestamp>,
 }
 
 impl Grant {
     pub fn new_admin(name: impl Into<String>) -> Self {
-        Self { name: name.into(), role: TokenRole::Admin, app: None, key_prefix: String::new() }
+        Self { name: name.into(), role: TokenRole::Admin, app: None, key_prefix: String::new(), permissions: Vec::new(), expires_at: None }
+    }
+
+    pub fn has_expired(&self, time: Timestamp) -> bool {
+        self.expires_at.is_some_and(|expires_at| expires_at <= time)
+    }
+
+    /// Returns the role, or the permissions separated by commas, as users write them.
+    pub fn describe_rights(&self) -> String {
+        let names: Vec<_> = self.permissions.iter().map(|name| format!("{name:?}")).collect();
+        if names.is_empty() { format!("{:?}", self.role) } else { names.join(",") }.to_lowercase()
+    }
+
+    fn permits_action(&self, action: Action) -> bool {
+        if !self.permissions.is_empty() {
+            return action == Action::Describe
+                || self.permissions.iter().any(|permission| permission.get_action() == action);
+        }
+        matches!(
+            (self.role, action),
+            (TokenRole::Admin, _)
+                | (_, Action::Describe)
+                | (TokenRole::Producer, Action::Append)
+                | (TokenRole::Consumer, Action::ReadOutputs)
+                | (TokenRole::Auditor, Action::ReadOutputs | Action::Query | Action::Audit)
+        )
     }
 
     /// Returns whether the grant covers every application and key.
@@ -103,14 +154,6 @@ impl Grant {
 
     /// Returns `PermissionDenied` unless the role permits `action` and the grant covers `scope`.
     pub fn authorize_action(&self, action: Action, scope: Scope<'_>) -> Result<(), Error> {
-        let role_permits = matches!(
-            (self.role, action),
-            (TokenRole::Admin, _)
-                | (_, Action::Describe)
-                | (TokenRole::Producer, Action::Append)
-                | (TokenRole::Consumer, Action::ReadOutputs)
-                | (TokenRole::Auditor, Action::ReadOutputs | Action::Audit)
-        );
         let covers_app = |app: &str| self.app.as_deref().is_none_or(|granted| granted == app);
         let scope_permits = match scope {
             Scope::Cluster => self.is_unscoped(),
@@ -122,13 +165,13 @@ impl Grant {
                 covers_app(app) && has_prefix(key_prefix, &self.key_prefix)
             }
         };
-        if role_permits && scope_permits {
+        if self.permits_action(action) && scope_permits {
             return Ok(());
         }
         Err(Error::PermissionDenied(format!(
-            "token {:?} (role={:?}, app={}, key_prefix={:?}) does not permit {action:?} on {scope}",
+            "token {:?} (rights={}, app={}, key_prefix={:?}) does not permit {action:?} on {scope}",
             self.name,
-            self.role,
+            self.describe_rights(),
             self.app.as_deref().unwrap_or("*"),
             self.key_prefix,
         )))

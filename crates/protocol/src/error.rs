@@ -27,7 +27,7 @@ pub enum Error {
     Overloaded(String),
     #[error("the disk of {node} is full; new inputs are refused until space is freed")]
     DiskFull { node: NodeId },
-    #[error("the token is missing, unknown or revoked")]
+    #[error("the token is missing, unknown, expired or revoked")]
     Unauthenticated,
     #[error("permission denied: {0}")]
     PermissionDenied(String),

@@ -68,6 +68,8 @@ pub enum Change {
     RevokeToken {
         name: String,
     },
+    /// Removes the tokens that have expired. The metadata leader proposes it.
+    ExpireTokens,
 }
 
 /// The result of a [`MetadataRequest`].

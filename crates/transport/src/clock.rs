@@ -28,6 +28,11 @@ impl Clock {
         Now { monotonic: Self::read_monotonic_time(), wall: Timestamp(wall_us) }
     }
 
+    /// Returns the wall clock without an offset.
+    pub fn read_system_time() -> Timestamp {
+        Timestamp(read_micros(ClockId::Realtime))
+    }
+
     pub fn read_monotonic_time() -> MonotonicTime {
         MonotonicTime(read_micros(ClockId::Monotonic) as u64)
     }

@@ -1,8 +1,8 @@
 //! `tailfold token`: creates, lists and revokes access tokens.
 
-use tailfold_gateway::administration::{CreatedToken, list_grants};
+use tailfold_gateway::tokens::{CreatedToken, TokenDefinition, list_grants};
 use tailfold_protocol::{
-    access::{Grant, TokenRole},
+    access::{Permission, TokenRole},
     metadata::Change,
 };
 
@@ -18,8 +18,17 @@ pub enum Command {
         /// Identifies the token in the administration log and for revocation
         name: String,
         /// admin (everything), producer (append), consumer (read outputs) or auditor (read everything)
-        #[arg(long, value_parser = parse_role)]
-        role: TokenRole,
+        #[arg(long, value_parser = parse_variant::<TokenRole>, required_unless_present = "permissions")]
+        role: Option<TokenRole>,
+        /// Instead of a role: any of append, outputs and query, separated by commas
+        #[arg(long, alias = "permission", value_parser = parse_variant::<Permission>, value_delimiter = ',', conflicts_with = "role")]
+        permissions: Vec<Permission>,
+        /// Make the token expire after this time, such as 12h
+        #[arg(long, value_name = "DURATION")]
+        expires_in: Option<String>,
+        /// Make the token expire at this time, such as 2027-03-01T00:00:00Z
+        #[arg(long, value_name = "TIME", conflicts_with = "expires_in")]
+        expires_at: Option<String>,
         /// Restrict the token to this application
         #[arg(long)]
         app: Option<String>,
@@ -47,8 +56,8 @@ pub struct CommonArguments {
     cluster: ClusterArguments,
 }
 
-fn parse_role(text: &str) -> serde_json::Result<TokenRole> {
-    serde_json::from_value(text.into())
+fn parse_variant<T: serde::de::DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    serde_json::from_value(text.trim().into())
 }
 
 pub async fn run_command(command: Command) -> anyhow::Result<()> {
@@ -57,9 +66,11 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
     let client = common.cluster.connect_client().await?;
     let output = common.output;
     match command {
-        Command::Create { name, role, app, key_prefix, .. } => {
-            let grant =
-                Grant { name: name.clone(), role, app, key_prefix: key_prefix.unwrap_or_default() };
+        Command::Create { name, role, permissions, expires_in, expires_at, app, key_prefix, .. } => {
+            let key_prefix = key_prefix.unwrap_or_default();
+            let definition = TokenDefinition { name, role, permissions, app, key_prefix, expires_at, expires_in };
+            let grant = definition.into_grant(tailfold_transport::Clock::read_system_time())?;
+            let name = grant.name.clone();
             let token = client.create_token(grant, None).await?.0;
             let created = CreatedToken { name: name.clone(), token };
             // This is the only copy of the token, so a closed pipe is a failure.
@@ -68,22 +79,25 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
             })
         }
         Command::List(_) => {
-            let grants = list_grants(&*client.fetch_cluster_map().await?);
+            let map = client.fetch_cluster_map().await?;
+            let grants = list_grants(&map);
             // The map always has an admin token, and the log nodes show tokens to admins only.
             anyhow::ensure!(
                 !grants.is_empty(),
                 "listing tokens needs an admin token without a scope"
             );
-            output.print_result(&grants, |grants| {
-                let rows = grants.iter().cloned().map(|Grant { name, role, app, key_prefix }| {
+            let definitions: Vec<_> = grants.iter().copied().map(TokenDefinition::from).collect();
+            output.print_result(&definitions, |_| {
+                let rows = grants.iter().map(|grant| {
                     [
-                        name,
-                        format!("{role:?}").to_lowercase(),
-                        app.unwrap_or("*".into()),
-                        key_prefix + "*",
+                        grant.name.clone(),
+                        grant.describe_rights(),
+                        grant.app.clone().unwrap_or("*".into()),
+                        format!("{}*", grant.key_prefix),
+                        grant.expires_at.map_or("never".into(), |time| time.to_string()),
                     ]
                 });
-                format_table(["NAME", "ROLE", "APP", "KEYS"], rows)
+                format_table(["NAME", "ROLE", "APP", "KEYS", "EXPIRES"], rows)
             })
         }
         Command::Revoke { name, .. } => {

@@ -217,10 +217,10 @@ async fn each_token_permits_only_its_role_and_scope() -> Result<()> {
     ] {
         let name = format!("scoped-{role:?}").to_lowercase();
         let grant = Grant {
-            name: name.clone(),
             role,
             app: Some(app_name.clone()),
             key_prefix: "eu-".into(),
+            ..Grant::new_admin(&name)
         };
         let client = start_client(Some(admin.create_token(grant, None).await?))?;
         let permits_only = async |expected: &[&str]| {

@@ -3,7 +3,7 @@
 use axum::{Json, extract::Request, http::StatusCode, response::Response};
 use serde::Deserialize;
 use tailfold_protocol::{
-    access::{Action, Grant, TokenRole},
+    access::Action,
     metadata::Change,
     text::parse_duration,
 };
@@ -11,29 +11,16 @@ use tailfold_protocol::{
 use super::streams::create_lines_response;
 use crate::{
     access::Caller,
-    administration::{AdminLogEntry, CreatedToken, RetentionChange, RetentionReport, list_grants},
+    administration::{AdminLogEntry, RetentionChange, RetentionReport},
+ tokens::{CreatedToken, TokenDefinition, list_grants},
     error::ApiError,
     extract::{NoParameters, Path, Query, read_json},
     lines::LineEncoder,
 };
 
-#[derive(Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
-struct TokenRequest {
-    name: String,
-    /// `admin`, `producer`, `consumer` or `auditor`.
-    #[schema(value_type = String)]
-    role: TokenRole,
-    /// Restricts the token to one application.
-    app: Option<String>,
-    /// Restricts the token to the workloads whose key starts with this.
-    #[serde(default)]
-    key_prefix: String,
-}
-
 /// Create a token
 #[utoipa::path(
-    post, path = "/v1/tokens", tag = "administration", request_body = TokenRequest,
+    post, path = "/v1/tokens", tag = "administration", request_body = TokenDefinition,
     responses((status = 200, body = CreatedToken, description = "The secret, which the cluster does not store"))
 )]
 pub(super) async fn create_token(
@@ -42,8 +29,9 @@ pub(super) async fn create_token(
     request: Request,
 ) -> Result<Json<CreatedToken>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
-    let TokenRequest { name, role, app, key_prefix } = read_json(request).await?;
-    let grant = Grant { name: name.clone(), role, app, key_prefix };
+    let definition: TokenDefinition = read_json(request).await?;
+    let grant = definition.into_grant(tailfold_transport::Clock::read_system_time())?;
+    let name = grant.name.clone();
     let token = caller.gateway.client.create_token(grant, caller.get_actor()).await?;
     Ok(Json(CreatedToken { name, token: token.0 }))
 }
@@ -51,14 +39,15 @@ pub(super) async fn create_token(
 /// List the tokens' names, roles and scopes
 #[utoipa::path(
     get, path = "/v1/tokens", tag = "administration",
-    responses((status = 200, body = Vec<TokenRequest>, description = "The tokens, without secrets"))
+    responses((status = 200, body = Vec<TokenDefinition>, description = "The tokens, without secrets"))
 )]
 pub(super) async fn list_tokens(
     caller: Caller,
     _: Query<NoParameters>,
-) -> Result<Json<Vec<Grant>>, ApiError> {
+) -> Result<Json<Vec<TokenDefinition>>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
-    Ok(Json(list_grants(&*caller.gateway.client.fetch_cluster_map().await?)))
+    let map = caller.gateway.client.fetch_cluster_map().await?;
+    Ok(Json(list_grants(&map).into_iter().map(TokenDefinition::from).collect()))
 }
 
 /// Revoke a token, and end its streams

@@ -4,6 +4,7 @@
 //! modules and the administration log from its store synchronously.
 
 mod state;
+mod tokens;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -34,6 +35,8 @@ const ADMIN_LOG: WorkloadIndex = WorkloadIndex(0);
 const REMEMBERED_CHANGE_COUNT: usize = 4096;
 const MAX_PENDING_REQUESTS: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds the delay of an expiry after a jump of the clocks.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "MetadataCommand")]
@@ -62,6 +65,8 @@ pub struct Metadata {
     store: GroupStore,
     initial_map: Arc<ClusterMap>,
     has_proposed_initialization: bool,
+    /// No expiry is proposed earlier, so that one proposal has time to commit.
+    next_expiry_proposal_at: MonotonicTime,
     proposed: VecDeque<(LogIndex, Session, Requester)>,
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
     last_barrier_id: u64,
@@ -78,6 +83,7 @@ impl Metadata {
             store,
             initial_map,
             has_proposed_initialization: false,
+            next_expiry_proposal_at: MonotonicTime(0),
             proposed: VecDeque::new(),
             reads: VecDeque::new(),
             last_barrier_id: 0,
@@ -98,6 +104,9 @@ impl Metadata {
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
         let actor = authorize_request(map, &session, &request)?;
         let version = map.active_version;
+        if let MetadataRequest::Change { change: Change::CreateToken { grant, .. }, .. } = &request {
+            tokens::check_grant_version(map, grant)?;
+        }
         if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
             return Err(Error::Overloaded(
                 "the metadata group has too many requests waiting".into(),
@@ -122,6 +131,23 @@ impl Metadata {
         let index = context.consensus.propose_entry(entry.into());
         self.proposed.push_back((index, session, requester));
         Ok(())
+    }
+
+    /// Proposes the removal of expired tokens, and returns the time of the next check.
+    fn expire_tokens(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        let (expiry, now) = (tokens::find_next_expiry(self.get_cluster_map()?)?, context.now.monotonic);
+        if let Some(time) = context.consensus.get_majority_time(context.now)
+            && time >= expiry
+            && now >= self.next_expiry_proposal_at
+            && context.consensus.can_propose()
+        {
+            // The ids of clients are random, so they do not collide with a time.
+            let (change_id, actor) = (time.0 as u128, context.node.to_string());
+            let command = Command::Change { change_id, actor, time, change: Change::ExpireTokens };
+            context.consensus.propose_entry(encode_value(&command).into());
+            self.next_expiry_proposal_at = now + EXPIRY_CHECK_INTERVAL;
+        }
+        Some(now + EXPIRY_CHECK_INTERVAL)
     }
 
     fn apply_change(&mut self, change_id: u128, actor: &str, change: Change) -> Result<(), Error> {
@@ -209,6 +235,9 @@ fn authorize_request(
             match change {
                 Change::RegisterNode { node, .. } if *node == peer => {}
                 Change::SetPlacements(_) | Change::SetDraining { .. } if peer.role == Role::Log => {
+                }
+                Change::ExpireTokens => {
+                    return Err(Error::InvalidRequest("tokens expire without a request".into()));
                 }
                 Change::Deploy { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;
@@ -304,7 +333,7 @@ impl Service for Metadata {
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         context.consensus.get_leading_term()?;
         if self.state.metadata.is_some() || self.has_proposed_initialization {
-            return None;
+            return self.expire_tokens(context);
         } else if !context.consensus.can_propose() {
             return Some(context.now.monotonic + RETRY_INTERVAL);
         }

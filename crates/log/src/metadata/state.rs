@@ -5,13 +5,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, DeploymentId, Digest, Error, GroupId, NodeId, Role, Timestamp,
-    access::{Grant, TokenRole},
     cluster::{Application, ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::{Deployment, GuestLimits},
-    limits::{MAX_KEY_BYTES, MAX_NAME_BYTES},
+    limits::MAX_NAME_BYTES,
     metadata::Change,
     text::format_duration,
 };
+
+use super::tokens::{create_token, expire_tokens, revoke_token};
 
 const MIN_RETENTION: Duration = Duration::from_secs(1);
 const MAX_ADDRESS_BYTES: usize = 300;
@@ -56,9 +57,10 @@ impl MetadataState {
                 set_retention(&mut map, *retention, *confirm_deletion)?
             }
             Change::CreateToken { token_hash, grant } => {
-                create_token(&mut map, *token_hash, grant)?
+                create_token(&mut map, *token_hash, grant, time)?
             }
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
+            Change::ExpireTokens => expire_tokens(&mut map, time),
         };
         if map == *self.map {
             return Ok(None);
@@ -196,34 +198,7 @@ fn set_retention(
     ))
 }
 
-fn create_token(map: &mut ClusterMap, token_hash: Digest, grant: &Grant) -> Result<String, Error> {
-    let Grant { name, role, app, key_prefix } = grant;
-    check_name("token", name)?;
-    app.as_ref().map_or(Ok(()), |app| check_name("application", app))?;
-    Error::check_size("the key prefix", key_prefix.len(), MAX_KEY_BYTES)?;
-    if map.tokens.contains_key(&token_hash) || map.tokens.values().any(|other| other.name == *name)
-    {
-        return Err(Error::InvalidRequest(format!("token {name:?} already exists")));
-    }
-    map.tokens.insert(token_hash, grant.clone());
-    let app = app.as_deref().unwrap_or("*");
-    Ok(format!("created token {name} with role={role:?}, app={app}, key_prefix={key_prefix:?}"))
-}
-
-fn revoke_token(map: &mut ClusterMap, name: &str) -> Result<String, Error> {
-    if !map.tokens.values().any(|grant| grant.name == name) {
-        return Err(Error::NotFound(format!("token {name:?}")));
-    }
-    map.tokens.retain(|_, grant| grant.name != name);
-    if !map.tokens.values().any(|grant| grant.role == TokenRole::Admin && grant.is_unscoped()) {
-        return Err(Error::InvalidRequest(format!(
-            "token {name:?} is the last unscoped admin token; create another first"
-        )));
-    }
-    Ok(format!("revoked token {name}"))
-}
-
-fn check_name(kind: &str, name: &str) -> Result<(), Error> {
+pub(super) fn check_name(kind: &str, name: &str) -> Result<(), Error> {
     Error::check_size(&format!("the {kind} name"), name.len(), MAX_NAME_BYTES)?;
     let is_permitted =
         |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);

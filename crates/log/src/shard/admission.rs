@@ -24,6 +24,9 @@ pub fn check_request(
     let grant = session.find_grant(map)?;
     if state.time == Timestamp(0) && state.active_version < map.active_version {
         return Err(build_activation_error(context));
+    // The metadata group removes an expired token, but it can be unavailable.
+    if grant.is_some_and(|grant| grant.has_expired(state.time)) {
+        return Err(Error::Unauthenticated);
     }
     match request {
         ShardRequest::OpenProducer => {
