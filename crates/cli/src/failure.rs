@@ -24,6 +24,9 @@ pub fn report_failure(error: &anyhow::Error) -> ExitCode {
 
 /// The client's errors print the cluster's error themselves, so it is not in the chain of sources.
 fn find_cluster_error<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a Error> {
+    if let Some(tailfold_client::QueryError::Cluster(error)) = cause.downcast_ref() {
+        return Some(error);
+    }
     match (cause.downcast_ref(), cause.downcast_ref()) {
         (Some(ConnectError::Cluster(error)), _)
         | (_, Some(AppendError::NotSaved(error) | AppendError::OutcomeUnknown(error))) => {

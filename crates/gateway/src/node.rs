@@ -38,6 +38,8 @@ pub(crate) struct Gateway {
     pub client: Client,
     /// Has its own connections, so that appends do not wait behind snapshots and replayed inputs.
     pub audit_client: Client,
+    /// Has its own connections, so that live queries wait for neither appends nor replays.
+    pub query_client: Client,
     pub runtime: Runtime,
     pub auditor: Auditor,
     pub shutdown: ShutdownSignal,
@@ -79,6 +81,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
     let gateway = Arc::new(Gateway {
         node: config.id,
         client: Client::start(client_config.clone())?,
+        query_client: Client::start(client_config.clone())?,
         audit_client: Client::start(client_config)?,
         auditor: Auditor::new(runtime.clone()),
         runtime,

@@ -50,6 +50,8 @@ pub enum AgentMessage {
     Report(Report),
     /// From the agent, on either connection.
     Upload { workload: WorkloadIndex, part: SnapshotPart },
+    /// From the agent, for each [`FeedItem::Query`].
+    QueryReply(crate::live_query::QueryReply),
 }
 
 /// One event that a leader pushes to an agent.
@@ -91,6 +93,8 @@ pub enum FeedItem<'a> {
     },
     /// Every input on this connection that is stamped at or before this time is committed.
     CommittedThrough(Timestamp),
+    /// Asks the owner for an [`AgentMessage::QueryReply`].
+    Query(crate::live_query::LiveQuery),
 }
 
 define_batch!(FeedBatch of FeedItem);

@@ -10,6 +10,7 @@ pub mod error;
 pub mod ids;
 pub mod input_digest;
 pub mod limits;
+pub mod live_query;
 pub mod machine;
 pub mod message;
 pub mod metadata;

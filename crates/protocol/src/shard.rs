@@ -99,6 +99,8 @@ pub enum WorkloadQuery {
     /// Returns `Outputs`: all those of the input that was saved at `offset` and `timestamp`. Returns
     /// `NotProcessed` if that input is still waiting after `wait`.
     OutputsOfInput { offset: InputOffset, timestamp: Timestamp, wait: Duration },
+    /// Returns `LiveState`, after every input that was saved before the request.
+    LiveState { argument: Bytes },
 }
 
 /// The first output of a subscription to one shard.
@@ -132,6 +134,7 @@ pub enum ShardResponse {
     },
     Keys(Vec<KeyStatus>),
     NotProcessed,
+    LiveState { offset: InputOffset, outcome: crate::live_query::QueryOutcome },
 }
 
 /// A workload's committed position and the nodes that serve it.

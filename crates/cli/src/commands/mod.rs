@@ -16,6 +16,7 @@ mod inspect;
 mod new;
 mod node;
 mod node_overrides;
+mod query;
 mod read;
 mod retention;
 mod run;
@@ -55,6 +56,8 @@ pub enum Command {
     Append(append::Arguments),
     /// Print a workload's outputs or inputs
     Read(read::Arguments),
+    /// Print a workload's current state, after every acknowledged append
+    Query(query::Arguments),
     /// Print the outputs of all workloads of an application as they commit
     Subscribe(subscribe::Arguments),
     /// Show the health of the cluster, or why a workload is stalled
@@ -119,6 +122,7 @@ impl Command {
             Self::Deployments(arguments) => block_on(deploy::list_deployments(arguments)),
             Self::Append(arguments) => block_on(append::run_command(arguments)),
             Self::Read(arguments) => block_on(read::run_command(arguments)),
+            Self::Query(arguments) => block_on(query::run_command(arguments)),
             Self::Subscribe(arguments) => block_on(subscribe::run_command(arguments)),
             Self::Status(arguments) => block_on(status::run_command(arguments)),
 

@@ -128,6 +128,9 @@ impl Requests {
                 query: WorkloadQuery::Outputs { wait, .. } | WorkloadQuery::OutputsOfInput { wait, .. },
                 ..
             }) => *wait,
+            Request::Shard(ShardRequest::Read { query: WorkloadQuery::LiveState { .. }, .. }) => {
+                tailfold_protocol::live_query::TIMEOUT
+            }
             _ => Duration::ZERO,
         };
         let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;

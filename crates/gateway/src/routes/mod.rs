@@ -7,6 +7,7 @@ mod audit;
 mod console;
 mod health;
 mod openapi;
+mod query;
 mod read;
 mod streams;
 
@@ -35,6 +36,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(append::append_input, read::read_inputs))
         .routes(routes!(read::read_outputs))
         .routes(routes!(read::subscribe_outputs))
+        .routes(routes!(query::query_state))
         .routes(routes!(health::describe_workload))
         .routes(routes!(audit::get_state))
         .routes(routes!(audit::explain_inputs))

@@ -92,6 +92,7 @@ fn authorize_application(
 fn select_action(query: &WorkloadQuery) -> Action {
     match query {
         WorkloadQuery::Describe => Action::Describe,
+        WorkloadQuery::LiveState { .. } => Action::Query,
         WorkloadQuery::Outputs { .. } | WorkloadQuery::OutputsOfInputs { .. } | WorkloadQuery::OutputsOfInput { .. } => {
             Action::ReadOutputs
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
     records::{InputBatch, KeyQuery, KeyStatus, OutputBatch},
     shard::{ShardRequest, ShardResponse, SubscriptionStart, WorkloadQuery, WorkloadRef},
 };
@@ -20,6 +21,7 @@ pub enum Answer {
     Response(ShardResponse),
     Query(Query),
     WaitForOutput(WaitCondition, Duration),
+    LiveQuery(WorkloadIndex, bytes::Bytes),
     Subscribe { app: AppId, key_prefix: String, from: OutputSequence, credit_bytes: u32 },
 }
 
@@ -97,6 +99,13 @@ fn select_workload_answer(
         }
         WorkloadQuery::Outputs { from, wait, .. } if from >= output_tail && !wait.is_zero() => {
             return Ok(Answer::WaitForOutput(index, wait));
+        }
+        WorkloadQuery::LiveState { ref argument } => {
+            Error::check_size("the argument", argument.len(), MAX_ARGUMENT_BYTES)?;
+            if let Some(index) = index {
+                return Ok(Answer::LiveQuery(index, argument.clone()));
+            }
+            (None, Ok(ShardResponse::LiveState { offset: InputOffset(0), outcome: QueryOutcome::Absent }))
         }
         WorkloadQuery::Inputs { from, limit } => (
             index.map(|workload| Query::Inputs { workload, from, limit }),

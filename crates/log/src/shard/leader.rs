@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     ConnectionId, Error, MonotonicTime, NodeId, OutputSequence, Term, Timestamp, WorkloadIndex,
+    agent::AgentMessage,
     message::{Message, Request},
     records::{InputRecord, OutputRecord},
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
@@ -21,6 +22,7 @@ use super::{
     configuration::ConfigurationSync,
     dispatch::{DispatchConfig, Dispatcher, ShardAccess},
     latency::LatencyRecorder,
+    live_queries::LiveQueries,
     proposals::{Admission, Proposals, Waiter},
     reads::{PendingRead, Reads},
     state::ShardState,
@@ -44,6 +46,7 @@ pub struct Leader {
     proposals: Proposals,
     reads: Reads,
     calls: Calls,
+    live_queries: LiveQueries,
     subscriptions: Subscriptions,
     configuration: ConfigurationSync,
     latency: LatencyRecorder,
@@ -63,6 +66,7 @@ impl Leader {
             proposals: Proposals::default(),
             reads: Reads::default(),
             calls: Calls::default(),
+            live_queries: LiveQueries::default(),
             subscriptions: Subscriptions::default(),
             configuration: ConfigurationSync::default(),
             latency: LatencyRecorder::default(),
@@ -92,6 +96,9 @@ impl Leader {
                     Err(error) => error,
                 };
                 requester.send_error(context, error);
+            }
+            Message::Agent { message: AgentMessage::QueryReply(reply), .. } => {
+                self.live_queries.handle_reply(session.connection, reply);
             }
             Message::Agent { message, .. } => {
                 let shard = ShardAccess { state, store, proposals };
@@ -218,6 +225,7 @@ impl Leader {
             self.reads.poll_queries(context, store).then_some(now),
             self.reads.get_next_deadline(),
             self.calls.get_next_deadline(),
+            self.live_queries.poll(context, state, &mut self.dispatcher),
             self.subscriptions.poll(context, state, store),
             self.configuration.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
@@ -273,6 +281,10 @@ impl Leader {
             Answer::WaitForOutput(condition, wait) => {
                 self.reads.wait_for_output(context.now.monotonic, condition, wait, read);
             }
+            Answer::LiveQuery(index, argument) => {
+                let workload = state.get_workload(index).expect("select_answer found the workload");
+                self.live_queries.add_request(context, read.requester, (index, workload), argument)?;
+            }
             Answer::Subscribe { app, key_prefix, from, credit_bytes } => {
                 self.subscriptions.add_subscription(&read, app, key_prefix, from, credit_bytes)?;
             }
@@ -287,7 +299,7 @@ impl Leader {
         self.proposals.fail_waiters(context);
         let requesters = (self.reads.into_requesters())
             .chain(self.subscriptions.into_requesters())
-            .chain(self.calls.into_requesters());
+            .chain(self.calls.into_requesters()).chain(self.live_queries.into_requesters());
         for requester in requesters {
             let error = context.build_not_leader_error();
             requester.send_error(context, error);
@@ -331,6 +343,7 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         if verdict == StepVerdict::Committed {
             self.leader.latency.record_committed_step(step, self.applied_at);
             self.leader.reads.notify_waiting(self.context.now.monotonic, Some(step.workload));
+            self.leader.live_queries.handle_commit(step.workload, &workload.position);
             let next_input_offset = workload.position.next_input_offset;
             while let Some(read) = self.leader.calls.take_processed(step.workload, next_input_offset) {
                 self.leader.reads.push_ready(read);

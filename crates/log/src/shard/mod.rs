@@ -15,6 +15,7 @@ pub mod dispatch;
 pub mod input_digests;
 mod latency;
 mod leader;
+mod live_queries;
 mod producers;
 pub mod proposals;
 mod reads;
