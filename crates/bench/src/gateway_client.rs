@@ -64,6 +64,31 @@ pub struct Acknowledgement {
     pub timestamp: Timestamp,
 }
 
+/// The response to an append of one record.
+#[derive(Debug, Deserialize)]
+pub struct AppendReply {
+    #[serde(flatten)]
+    pub saved: Acknowledgement,
+    pub outputs: Option<Vec<OutputLine>>,
+}
+
+/// An output. Only a subscription's lines have `key`, and a rejection has no `data`.
+#[derive(Debug, Deserialize)]
+pub struct OutputLine {
+    #[serde(default)]
+    pub key: String,
+    pub offset: u64,
+    pub input_offset: u64,
+    pub data: Option<Base64Data>,
+}
+
+/// The response to a live query.
+#[derive(Debug, Deserialize)]
+pub struct LiveStateBody<State> {
+    pub offset: u64,
+    pub state: State,
+}
+
 /// One record of a bulk append. `data` is base64.
 #[derive(Serialize)]
 pub struct AppendLine<'a> {
@@ -124,14 +149,17 @@ impl GatewayClient {
         Ok(Self { http, app_url: format!("{}/v1/apps/{app}", url.trim_end_matches('/')), token })
     }
 
+    /// With `wait`, the reply has the input's outputs if they commit in time.
     pub async fn append_record(
         &self,
         key: &str,
         idempotency_key: Option<&str>,
         data: Vec<u8>,
-    ) -> Result<Acknowledgement, HttpError> {
+        wait: Option<Duration>,
+    ) -> Result<AppendReply, HttpError> {
+        let query = wait.map(|wait| format!("?wait={}ms", wait.as_millis())).unwrap_or_default();
         let mut request =
-            self.create_request(Method::POST, &format!("workloads/{key}/inputs")).body(data);
+            self.create_request(Method::POST, &format!("workloads/{key}/inputs{query}")).body(data);
         if let Some(idempotency_key) = idempotency_key {
             request = request.header("Idempotency-Key", idempotency_key);
         }

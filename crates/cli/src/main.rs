@@ -34,7 +34,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    let command_line = CommandLine::parse();
+    let command_line = CommandLine::parse_from(commands::join_wait_value(std::env::args_os()));
     command_line.logging.install_subscriber(command_line.command.is_node());
     match command_line.command.run_command() {
         Ok(()) => ExitCode::SUCCESS,

@@ -2,11 +2,11 @@
 
 use std::io::IsTerminal;
 
-use tailfold_client::Cursor;
+use tailfold_client::{Cursor, Receipt};
 use tailfold_gateway::lines::{Encoding, LineEncoder};
 use tailfold_protocol::{
     InputOffset,
-    records::{InputRecord, KeyedOutput, OutputBody, OutputRecord},
+    records::{InputRecord, KeyedOutput, OutputBatch, OutputBody, OutputRecord},
 };
 
 use crate::output::{OutputArguments, escape_controls, format_payload, write_stdout};
@@ -64,6 +64,25 @@ impl RecordPrinter {
             }
             Self::Json(encoder) => encoder.write_keyed_output(record),
         }
+    }
+
+    /// `outputs` is `None` if the input is not processed. Text has a line for each output.
+    pub fn write_call_result(
+        &mut self,
+        key: Option<&str>,
+        receipt: &Receipt,
+        outputs: Option<&OutputBatch>,
+    ) -> anyhow::Result<()> {
+        match self {
+            Self::Text(text) => {
+                for output in outputs.into_iter().flat_map(OutputBatch::iter) {
+                    text.extend(key.map(|key| escape_controls(key) + "\t"));
+                    write_body(text, receipt.offset, output?.body);
+                }
+            }
+            Self::Json(encoder) => encoder.write_call_result(key, receipt, outputs)?,
+        }
+        Ok(())
     }
 
     /// Text has no cursor lines.

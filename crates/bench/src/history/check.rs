@@ -58,6 +58,8 @@ pub struct HistoryReport {
     pub read_count: u64,
     pub delivery_count: u64,
     pub state_query_count: u64,
+    pub call_count: u64,
+    pub live_query_count: u64,
     pub horizon_refusal_count: u64,
     pub trimmed_input_count: u64,
     pub migration_count: u64,
@@ -75,12 +77,13 @@ impl fmt::Display for HistoryReport {
         let Self { repeated_acknowledgement_count, read_count, state_query_count, .. } = self;
         let Self { delivery_count, max_stall_ms, violations, .. } = self;
         let Self { horizon_refusal_count, trimmed_input_count, .. } = self;
-        let Self { migration_count, failed_migration_count, .. } = self;
+        let Self { call_count, live_query_count, migration_count, failed_migration_count, .. } = self;
         write!(
             formatter,
             "appends     {saved_input_count} saved, {refused_append_count} refused, \
              {unknown_append_count} unknown, {repeated_acknowledgement_count} repeated\n\
-             reads       {read_count}, of which {state_query_count} returned states\n\
+             reads       {read_count}, of which {state_query_count} replays, {live_query_count} live \
+             queries and {call_count} calls\n\
              horizon     {horizon_refusal_count} queries refused, {trimmed_input_count} inputs trimmed\n\
              migrations  {migration_count}, of which the guest refused {failed_migration_count}\n\
              deliveries  {delivery_count}, longest stall {max_stall_ms:.0} ms\n\
@@ -254,6 +257,17 @@ impl WorkloadCheck<'_> {
                     let is_consistent =
                         next_input_offset <= input_tail && *output_tail == output_count as u64;
                     (Promise::ExactOutputs, is_consistent)
+                }
+                Observation::Call { input_offset, outputs } => {
+                    self.report.call_count += 1;
+                    let find_end = |end| self.outputs.partition_point(|output| output.input_offset < end);
+                    let expected = &self.outputs[find_end(*input_offset)..find_end(input_offset + 1)];
+                    (Promise::ExactOutputs, outputs == expected)
+                }
+                Observation::LiveState { offset, state } => {
+                    self.report.live_query_count += 1;
+                    let expected = if *offset == 0 { Some(&Value::Null) } else { self.states.get(*offset as usize) };
+                    (Promise::ExactReplay, expected == Some(state))
                 }
                 Observation::State { point, answer: Ok(answer) } => {
                     self.report.state_query_count += 1;

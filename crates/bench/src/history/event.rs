@@ -51,6 +51,9 @@ pub enum Observation {
         point: StatePoint,
         answer: Result<StateBody, StateRefusal>,
     },
+    /// All outputs of one input, as a call returned them.
+    Call { input_offset: u64, outputs: Vec<Output> },
+    LiveState { offset: u64, state: serde_json::Value },
     FinalLogs(FinalLogs),
 }
 

@@ -13,7 +13,7 @@ use super::{
     recorder::{KEY_PREFIX, Session},
 };
 use crate::gateway_client::{
-    Acknowledgement, AppendLine, Base64Data, GatewayClient, HttpError, decode_line,
+    Acknowledgement, AppendLine, Base64Data, GatewayClient, HttpError, LiveStateBody, OutputLine, decode_line,
     decode_timestamp, split_lines,
 };
 
@@ -26,15 +26,6 @@ struct InputLine {
     #[serde(deserialize_with = "decode_timestamp")]
     timestamp: Timestamp,
     data: Base64Data,
-}
-
-#[derive(Deserialize)]
-struct OutputLine {
-    #[serde(default)]
-    key: String,
-    offset: u64,
-    input_offset: u64,
-    data: Option<Base64Data>,
 }
 
 impl From<OutputLine> for Output {
@@ -72,8 +63,8 @@ fn convert_result(result: Result<&Acknowledgement, &HttpError>) -> AppendResult 
 }
 
 /// Sends most records with an idempotency key, and repeats those until they are acknowledged. Some
-/// are repeated after that too, as when an acknowledgement is lost.
-pub async fn append_records(mut session: Session, gateways: Vec<GatewayClient>) {
+/// are repeated after that too, as when an acknowledgement is lost. With `wait`, each is a call.
+pub async fn append_records(mut session: Session, gateways: Vec<GatewayClient>, wait: Option<Duration>) {
     let mut retry = None;
     while session.wait_for_turn(INTERVAL).await {
         let (key, data, has_key) = retry.take().unwrap_or_else(|| {
@@ -82,12 +73,16 @@ pub async fn append_records(mut session: Session, gateways: Vec<GatewayClient>) 
         let idempotency_key = has_key.then(|| BASE64_STANDARD.encode(&data));
         let invoked_us = session.shared.clock.read_us();
         let gateway = select_gateway(&mut session, &gateways);
-        let result = gateway.append_record(&key, idempotency_key.as_deref(), data.clone()).await;
+        let result = gateway.append_record(&key, idempotency_key.as_deref(), data.clone(), wait).await;
         let observation =
-            Observation::Append { data: data.clone(), result: convert_result(result.as_ref()) };
+            Observation::Append { data: data.clone(), result: convert_result(result.as_ref().map(|reply| &reply.saved)) };
         session.record_event(&key, invoked_us, observation);
         if has_key && (result.is_err() || session.random.random_ratio(1, 4)) {
-            retry = Some((key, data, has_key));
+            retry = Some((key.clone(), data, has_key));
+        }
+        if let Ok(reply) = result && let Some(lines) = reply.outputs {
+            let (input_offset, outputs) = (reply.saved.offset, lines.into_iter().map(Output::from).collect());
+            session.record_event(&key, invoked_us, Observation::Call { input_offset, outputs });
         }
     }
 }
@@ -197,6 +192,22 @@ pub async fn query_states(mut session: Session, gateways: Vec<GatewayClient>) {
             Err(_) => continue,
         };
         session.record_event(&key, invoked_us, Observation::State { point, answer });
+    }
+}
+
+pub async fn query_live_states(mut session: Session, gateways: Vec<GatewayClient>) {
+    while session.wait_for_turn(INTERVAL).await {
+        let (key, gateway) = (session.select_key(), select_gateway(&mut session, &gateways));
+        let invoked_us = session.shared.clock.read_us();
+        let observation = match gateway.get_json(&format!("workloads/{key}/query")).await {
+            Ok(LiveStateBody { offset, state }) => Observation::LiveState { offset, state },
+            Err(error @ HttpError::Refused { .. }) if !error.is_transient() => {
+                let answer = Err(StateRefusal::Unexpected(error.to_string()));
+                Observation::State { point: StatePoint::Latest, answer }
+            }
+            Err(_) => continue,
+        };
+        session.record_event(&key, invoked_us, observation);
     }
 }
 

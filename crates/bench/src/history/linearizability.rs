@@ -50,6 +50,10 @@ fn list_bounds(event: &Event) -> Vec<(Bound, Counter, u64)> {
             (AtLeast, NextInputOffset, output.input_offset + 1),
             (AtLeast, OutputTail, output.offset + 1),
         ],
+        Observation::Call { input_offset, .. } => vec![(AtLeast, NextInputOffset, input_offset + 1)],
+        Observation::LiveState { offset, .. } => {
+            [list_exact(InputTail, *offset), list_exact(NextInputOffset, *offset)].concat()
+        }
         Observation::State { point: StatePoint::Latest, answer: Ok(answer) } => {
             list_exact(NextInputOffset, answer.offset)
         }

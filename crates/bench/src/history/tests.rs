@@ -84,6 +84,29 @@ fn accepts_correct_history() {
 }
 
 #[test]
+fn detects_a_call_with_other_or_missing_outputs() {
+    let outputs = fold_inputs(&create_logs(&[0, 1, 2])).outputs;
+    let check_call = |outputs: &[Output]| {
+        check_added_event(500, Observation::Call { input_offset: 1, outputs: outputs.to_vec() })
+    };
+    assert_eq!(check_call(&outputs[1..2]), []);
+    for wrong_outputs in [&outputs[..1], &outputs[1..], &[]] {
+        assert_eq!(check_call(wrong_outputs), [Promise::ExactOutputs]);
+    }
+}
+
+#[test]
+fn detects_a_stale_or_wrong_live_query() {
+    let states = fold_inputs(&create_logs(&[0, 1, 2])).states;
+    let check_query = |offset, state_offset: usize| {
+        check_added_event(105, Observation::LiveState { offset, state: states[state_offset].clone() })
+    };
+    assert_eq!(check_query(2, 2), []);
+    assert_eq!(check_query(1, 1), [Promise::Linearizability]);
+    assert_eq!(check_query(2, 1), [Promise::ExactReplay]);
+}
+
+#[test]
 fn detects_lost_acknowledged_input() {
     let Input { offset, timestamp, data } = create_logs(&[0, 1, 2, 3]).inputs.remove(3);
     let append = Observation::Append { data, result: AppendResult::Saved { offset, timestamp } };

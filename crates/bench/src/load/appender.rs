@@ -7,8 +7,8 @@ use base64::prelude::*;
 use bytes::Bytes;
 use tailfold_client::{PendingAppend, Producer, Receipt};
 use tailfold_protocol::{
-    AppId, GroupId, InputOffset, Timestamp,
-    records::{AppendBatch, AppendRecord},
+    AppId, GroupId, InputOffset, OutputOffset, Timestamp,
+    records::{AppendBatch, AppendRecord, KeyedOutput, KeyedOutputBatch, OutputBody},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
@@ -20,6 +20,7 @@ use super::{
     verifier::{SentInput, Verifier},
 };
 use crate::{
+    clock::RunClock,
     cluster::CLIENT_TIMEOUT,
     gateway_client::{Acknowledgement, AppendLine, GatewayClient, HttpError},
 };
@@ -35,7 +36,8 @@ const HTTP_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 pub enum Destination {
     Shard { producer: Producer, app: AppId, shard: GroupId },
     HttpLines(GatewayClient),
-    HttpSingle(GatewayClient),
+    /// With a wait, each request is a call.
+    HttpSingle(GatewayClient, Option<Duration>),
 }
 
 #[derive(PartialEq, Eq)]
@@ -48,7 +50,7 @@ pub enum SubmitStatus {
 enum Request {
     Submitted(PendingAppend),
     HttpLines(GatewayClient, Bytes),
-    HttpSingle { gateway: GatewayClient, idempotency_key: String, data: Vec<u8> },
+    HttpSingle { gateway: GatewayClient, idempotency_key: String, data: Vec<u8>, wait: Option<Duration> },
 }
 
 struct SentBatch {
@@ -74,6 +76,7 @@ impl Appender {
     pub fn new(
         destination: Destination,
         verifier: Arc<Verifier>,
+        clock: RunClock,
     ) -> (Self, impl Future<Output = anyhow::Result<()>>) {
         // HTTP requests are sent one at a time, which keeps each workload's order.
         let is_native = matches!(destination, Destination::Shard { .. });
@@ -82,7 +85,7 @@ impl Appender {
         let (inputs, body, idempotency_key, base64_data) = Default::default();
         let appender =
             Self { destination, inputs, body, idempotency_key, base64_data, sent_batches, window };
-        (appender, receive_acknowledgements(receiver, verifier))
+        (appender, receive_acknowledgements(receiver, verifier, clock))
     }
 
     pub fn get_inputs(&self) -> &[SentInput] {
@@ -91,7 +94,7 @@ impl Appender {
 
     pub fn is_batch_full(&self) -> bool {
         match self.destination {
-            Destination::HttpSingle(_) => !self.inputs.is_empty(),
+            Destination::HttpSingle(..) => !self.inputs.is_empty(),
             Destination::HttpLines(_) => self.body.get_size_bytes() >= FULL_HTTP_BODY_BYTES,
             Destination::Shard { .. } => self.body.get_size_bytes() >= FULL_BATCH_BYTES,
         }
@@ -112,7 +115,7 @@ impl Appender {
         self.idempotency_key.clear();
         write!(self.idempotency_key, "payment-request-{offset:020}")
             .expect("a String accepts every write");
-        if let Destination::HttpSingle(_) = self.destination {
+        if let Destination::HttpSingle(..) = self.destination {
             return self.body.0.extend_from_slice(data);
         }
         self.base64_data.clear();
@@ -143,7 +146,8 @@ impl Appender {
                 }
             }
             Destination::HttpLines(gateway) => Request::HttpLines(gateway.clone(), body.0.into()),
-            Destination::HttpSingle(gateway) => Request::HttpSingle {
+            Destination::HttpSingle(gateway, wait) => Request::HttpSingle {
+ wait: *wait,
                 gateway: gateway.clone(),
                 idempotency_key: self.idempotency_key.clone(),
                 data: body.0,
@@ -160,11 +164,12 @@ impl Appender {
 async fn receive_acknowledgements(
     mut batches: mpsc::UnboundedReceiver<SentBatch>,
     verifier: Arc<Verifier>,
+    clock: RunClock,
 ) -> anyhow::Result<()> {
     let (mut findings, mut record, mut receipts) = (Findings::default(), Vec::new(), Vec::new());
     while let Some(SentBatch { inputs, sent_us, request, permit }) = batches.recv().await {
         let key = &verifier.workloads[inputs[0].rank as usize].key;
-        complete_request(request, key, &mut receipts).await.context("an append failed")?;
+        let outputs = complete_request(request, key, &mut receipts).await.context("an append failed")?;
         drop(permit);
         let (receipt_count, input_count) = (receipts.len(), inputs.len());
         ensure!(
@@ -174,16 +179,18 @@ async fn receive_acknowledgements(
         for (input, receipt) in inputs.into_iter().zip(receipts.drain(..)) {
             verifier.record_acknowledgement(input, sent_us, receipt, &mut record, &mut findings);
         }
-        verifier.merge_findings(&mut findings);
+        verifier.record_outputs(&outputs, clock.read_us(), &mut findings)?;
     }
     Ok(())
 }
 
+/// Returns the outputs of a call.
 async fn complete_request(
     request: Request,
     first_key: &str,
     receipts: &mut Vec<(InputOffset, Timestamp)>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<KeyedOutputBatch> {
+    let mut outputs = KeyedOutputBatch::default();
     let convert = |saved: Acknowledgement| (InputOffset(saved.offset), saved.timestamp);
     match request {
         Request::Submitted(pending) => {
@@ -200,12 +207,24 @@ async fn complete_request(
             let saved: Vec<_> = retry_request(append).await?;
             receipts.extend(saved.into_iter().map(convert));
         }
-        Request::HttpSingle { gateway, idempotency_key, data } => {
-            let append = || gateway.append_record(first_key, Some(&idempotency_key), data.clone());
-            receipts.push(convert(retry_request(append).await?));
+        Request::HttpSingle { gateway, idempotency_key, data, wait } => {
+            let append = || gateway.append_record(first_key, Some(&idempotency_key), data.clone(), wait);
+            let reply = retry_request(append).await?;
+            ensure!(reply.outputs.is_some() == wait.is_some(), "a call was not processed in time");
+            receipts.push(convert(reply.saved));
+            for line in reply.outputs.iter().flatten() {
+                let data = line.data.as_ref().map(|data| OutputBody::Data(&data.0));
+                outputs.push(&KeyedOutput {
+                    sequence: Default::default(),
+                    key: first_key,
+                    offset: OutputOffset(line.offset),
+                    input_offset: InputOffset(line.input_offset),
+                    body: data.unwrap_or(OutputBody::Rejected { reason: "" }),
+                });
+            }
         }
     }
-    Ok(())
+    Ok(outputs)
 }
 
 async fn retry_request<T, F>(send_request: impl Fn() -> F) -> Result<T, HttpError>

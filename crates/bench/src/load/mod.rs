@@ -9,6 +9,7 @@
 mod appender;
 mod checker;
 mod generator;
+mod live_queries;
 mod monitor;
 pub mod options;
 mod readers;

@@ -44,6 +44,8 @@ pub enum AppendProtocol {
     HttpLines,
     /// One HTTP request with an idempotency key for each record
     HttpSingle,
+    /// Like http-single, and each request waits for its outputs instead of a subscriber
+    HttpCall,
 }
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -97,7 +99,7 @@ pub struct LoadOptions {
     /// With `--guest digest`: make the sandbox reject every input of the hottest workload
     #[arg(long)]
     pub poison: bool,
-    /// How inputs are appended; outputs always arrive through the Rust client
+    /// How inputs are appended
     #[arg(long, value_enum, default_value_t = AppendProtocol::Native)]
     pub protocol: AppendProtocol,
     /// The number of HTTP connections, each with one request in flight
@@ -106,6 +108,9 @@ pub struct LoadOptions {
     /// State queries per second, at random past offsets
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=1000))]
     pub audit_rate: u32,
+    /// Live queries per second over `--connections` HTTP connections; each answer is checked
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "audit_horizon")]
+    pub query_rate: u32,
     /// Time a second subscriber that reads every output from the start, after the load
     #[arg(long)]
     pub catch_up: bool,

@@ -38,6 +38,7 @@ pub struct BenchReport {
     pub disturbance: Option<Disturbance>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub audit_latency_ms: Option<Percentiles>,
+    pub query_latency_ms: Option<Percentiles>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub catch_up_outputs_per_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -226,6 +227,9 @@ impl fmt::Display for BenchReport {
         )?;
         if let Some(disturbance) = &self.disturbance {
             disturbance.fmt(formatter)?;
+        }
+        if let Some(latency) = self.query_latency_ms {
+            write_row(formatter, "live queries", latency.to_string())?;
         }
         if let Some(latency) = self.audit_latency_ms {
             write_row(formatter, "audit queries", latency.to_string())?;

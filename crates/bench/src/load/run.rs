@@ -12,6 +12,7 @@ use super::{
     Progress,
     appender::{Appender, Destination},
     generator::{Pacing, Source, run_sources},
+    live_queries::run_queries,
     monitor::{ShardCounters, sample_processes},
     options::{AppendProtocol, LoadOptions},
     readers::Readers,
@@ -62,7 +63,7 @@ pub async fn run_load(
     let subscriptions = readers.open_subscriptions(vec![Start::Latest; 2 * thread_count]).await?;
     let cursors =
         subscriptions.iter().map(|subscription| subscription.get_cursor().clone()).collect();
-    for subscription in subscriptions {
+    for subscription in subscriptions.into_iter().filter(|_| options.protocol != AppendProtocol::HttpCall) {
         tasks.spawn(readers.clone().verify_outputs(subscription));
     }
     let sources = create_sources(options, access, &readers, &mut tasks)?;
@@ -83,7 +84,7 @@ pub async fn run_load(
 fn create_sources(
     options: &LoadOptions,
     access: &ClusterAccess,
-    Readers { client, app, verifier, .. }: &Readers,
+    Readers { client, app, verifier, clock }: &Readers,
     tasks: &mut JoinSet<anyhow::Result<()>>,
 ) -> anyhow::Result<Vec<Source>> {
     let mut ranks_by_partition = std::collections::BTreeMap::<u32, Vec<u32>>::new();
@@ -104,9 +105,10 @@ fn create_sources(
                 shard: GroupId(partition),
             },
             AppendProtocol::HttpLines => Destination::HttpLines(connect_gateway()?),
-            AppendProtocol::HttpSingle => Destination::HttpSingle(connect_gateway()?),
+            AppendProtocol::HttpSingle => Destination::HttpSingle(connect_gateway()?, None),
+ AppendProtocol::HttpCall => Destination::HttpSingle(connect_gateway()?, Some(CLIENT_TIMEOUT / 2)),
         };
-        let (appender, task) = Appender::new(destination, verifier.clone());
+        let (appender, task) = Appender::new(destination, verifier.clone(), *clock);
         tasks.spawn(task);
         Ok(Source::new(ranks, appender, verifier))
     };
@@ -162,12 +164,18 @@ impl Run<'_> {
         );
 
         (self.report_progress)(Progress::Phase("warming up"));
-        let measurement = self.measure_load(sources, pacing).await?;
+        let mut measurement = self.measure_load(sources, pacing).await?;
+        let queries = measurement.queries.take();
         (self.report_progress)(Progress::Phase("waiting for the last outputs"));
         self.wait_for_outputs().await;
         verifier.check_end(clock.read_us());
         let mut report = create_report(self, measurement);
 
+        if let Some(queries) = queries {
+            (self.report_progress)(Progress::Phase("checking the live queries"));
+            report.query_latency_ms = Some(queries.latencies.summarize());
+            queries.check_answers(&self.readers).await?;
+        }
         if self.options.catch_up {
             (self.report_progress)(Progress::Phase("catching up from the first cursor"));
             report.catch_up_outputs_per_s = Some(self.readers.measure_catch_up(cursors).await?);
@@ -223,7 +231,12 @@ impl Run<'_> {
         let audit = gateway.as_ref().map(|gateway| {
             self.readers.query_states(gateway, options.audit_rate, measured_us.end, self.seed)
         });
-        let (sources, samples, first_counters, disturbance, audit_latencies) = tokio::try_join!(
+        let queries = (options.query_rate > 0).then_some(async {
+            let connect = |_| self.access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT);
+            let gateways = (0..options.connections).map(connect).collect::<Result<_, _>>()?;
+            run_queries(&self.readers, gateways, options.query_rate, measured_us.clone(), self.seed).await
+        });
+        let (sources, samples, first_counters, disturbance, audit_latencies, queries) = tokio::try_join!(
             run_sources(sources, self.thread_count, pacing),
             async {
                 Ok(sample_processes(self.cluster, *clock, measured_us.clone(), report_second).await)
@@ -234,10 +247,11 @@ impl Run<'_> {
             },
             self.run_disturbance(&profile),
             async { OptionFuture::from(audit).await.transpose() },
+            async { OptionFuture::from(queries).await.transpose() },
         )?;
         let activity =
             ShardCounters::fetch(self.get_client()).await.subtract_earlier(&first_counters);
-        Ok(Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies })
+        Ok(Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies, queries })
     }
 
     async fn run_disturbance(

@@ -24,6 +24,7 @@ pub(super) struct Measurement {
     pub activity: ClusterActivity,
     pub disturbance: Option<DisturbanceRecord>,
     pub audit_latencies: Option<Latencies>,
+    pub queries: Option<super::live_queries::QueryResults>,
 }
 
 pub(super) fn summarize_second(statistics: &Statistics, start_us: u64, time_s: u64) -> Second {
@@ -95,7 +96,7 @@ fn list_settings(run: &Run<'_>, duration_s: f64) -> Settings {
 
 /// The report does not yet include the verifier's violations.
 pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchReport {
-    let Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies } =
+    let Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies, .. } =
         measurement;
     let mut totals = run.readers.verifier.totals.lock();
     for source in &sources {
@@ -138,6 +139,7 @@ pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchRep
         activity,
         disturbance: disturbance
             .map(|record| summarize_disturbance(statistics, measured_us.start, record)),
+        query_latency_ms: None,
         audit_latency_ms: audit_latencies.map(|latencies| latencies.summarize()),
         catch_up_outputs_per_s: None,
         read_back_input_count: None,

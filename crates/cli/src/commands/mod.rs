@@ -29,6 +29,7 @@ mod verify;
 
 use tailfold_protocol::Role;
 
+pub use self::append::join_wait_value;
 use crate::executor::{block_on, block_on_pool};
 
 #[derive(clap::Subcommand)]

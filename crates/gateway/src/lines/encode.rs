@@ -67,22 +67,29 @@ impl LineEncoder {
         self.write_raw(if receipt.is_duplicate { ",\"duplicate\":true}\n" } else { "}\n" });
     }
 
-    /// Writes a saved input's position with its outputs.
+    /// Writes a saved input's position, with its outputs if they are known.
     pub fn write_call_result(
         &mut self,
+        key: Option<&str>,
         receipt: &Receipt,
-        outputs: &OutputBatch,
+        outputs: Option<&OutputBatch>,
     ) -> Result<(), DecodeError> {
-        self.buffer.reserve(128 + 2 * outputs.get_size_bytes());
+        self.buffer.reserve(128 + 2 * outputs.map_or(0, OutputBatch::get_size_bytes));
         self.write_integer(r#"{"offset":"#, receipt.offset.0);
         self.write_timestamp(receipt.timestamp);
-        self.write_raw(r#","outputs":["#);
-        for (index, output) in outputs.iter().enumerate() {
-            self.write_raw(if index == 0 { "" } else { "," });
-            self.write_output(&output?);
-            self.buffer.pop();
+        if let Some(key) = key {
+            self.write_value(r#","key":"#, key);
         }
-        self.write_raw("]}\n");
+        if let Some(outputs) = outputs {
+            self.write_raw(r#","outputs":["#);
+            for (index, output) in outputs.iter().enumerate() {
+                self.write_raw(if index == 0 { "" } else { "," });
+                self.write_output(&output?);
+                self.buffer.pop();
+            }
+            self.write_raw("]");
+        }
+        self.write_raw("}\n");
         Ok(())
     }
 

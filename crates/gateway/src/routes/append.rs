@@ -1,6 +1,6 @@
 //! Appends. Every failure states whether the record is not saved or its outcome is unknown.
 
-use axum::{Json, extract::Request, http::{HeaderValue, StatusCode, header::CONTENT_TYPE}, response::{IntoResponse, Response}};
+use axum::{extract::Request, http::{HeaderValue, StatusCode, header::CONTENT_TYPE}, response::{IntoResponse, Response}};
 use serde::{Deserialize, Serialize};
 use tailfold_client::RecordBatch;
 use tailfold_protocol::{
@@ -89,18 +89,16 @@ pub(super) async fn append_input(
         AppendRecord { app, key: &key, idempotency_key: &idempotency_key, data: &body.bytes };
     let receipt = caller.gateway.client.append(&record).await?;
     drop(body);
-    let respond_with_receipt = |status| {
-        let timestamp = receipt.timestamp.to_string();
-        Ok((status, Json(AppendReceipt { offset: receipt.offset.0, timestamp })).into_response())
+    let outputs = match wait {
+        Some(wait) => caller.gateway.client.wait_for_outputs(app, &key, receipt, wait).await,
+        None => Ok(None),
     };
-    let Some(wait) = wait else { return respond_with_receipt(StatusCode::OK) };
-    let outputs = caller.gateway.client.wait_for_outputs(app, &key, receipt, wait).await;
-    let Some(outputs) = outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))? else {
-        return respond_with_receipt(StatusCode::ACCEPTED);
-    };
+    let outputs = outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))?;
+    let status = if wait.is_some() && outputs.is_none() { StatusCode::ACCEPTED } else { StatusCode::OK };
     let mut encoder = LineEncoder::new(encoding);
-    encoder.write_call_result(&receipt, &outputs)?;
-    Ok(([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], encoder.take_lines()).into_response())
+    encoder.write_call_result(None, &receipt, outputs.as_ref())?;
+    let headers = [(CONTENT_TYPE, HeaderValue::from_static("application/json"))];
+    Ok((status, headers, encoder.take_lines()).into_response())
 }
 
 /// Returns an empty key if the header is absent.

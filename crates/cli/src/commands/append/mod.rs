@@ -6,20 +6,23 @@
 mod fields;
 mod prefix;
 mod source;
+mod wait;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{anyhow, ensure};
 use serde::Serialize;
 use tailfold_client::{AppendError, Client, PendingBatch, Receipt};
 use tokio::sync::mpsc;
 
+pub use self::wait::join_wait_value;
 use self::{
     prefix::SkippedRecords,
     source::{Batch, RecordSource},
+    wait::OutputWaiter,
 };
 use crate::{
-    connection::ClusterArguments, output::OutputArguments, progress::create_byte_bar,
+    connection::ClusterArguments, output::print_note, record_printer::PrinterArguments, progress::create_byte_bar,
     record_reader::RecordFormat,
 };
 
@@ -59,8 +62,11 @@ pub struct Arguments {
     /// Give the Nth record of each workload the idempotency key PREFIX:N, so that the command can be repeated
     #[arg(long, value_name = "PREFIX", group = "idempotency")]
     idempotency_prefix: Option<String>,
+    /// Print each record's outputs or rejection, and wait up to this long for them [default: 30s]
+    #[arg(long, value_name = "DURATION", num_args = 0..=1, require_equals = true, default_missing_value = "30s", value_parser = tailfold_protocol::text::parse_duration)]
+    wait: Option<Duration>,
     #[command(flatten)]
-    output: OutputArguments,
+    printer: PrinterArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -81,9 +87,18 @@ struct Summary {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let output = arguments.output;
+    let output = arguments.printer.output;
     let client = arguments.cluster.connect_client().await?;
     let app = client.find_application(&arguments.app).await?;
+    arguments.wait.map_or(Ok(()), |wait| client.check_wait(wait))?;
+    let mut waiter = arguments.wait.map(|wait| OutputWaiter {
+        client: client.clone(),
+        app,
+        wait,
+        printer: arguments.printer.create_printer(),
+        prints_keys: arguments.key.is_none(),
+    });
+    let mut wait_result = Ok(());
     let source = RecordSource::open(arguments, &client, app)?;
     let progress = create_byte_bar("Appending", source.get_size_bytes());
     let (batch_sender, batches) = mpsc::channel(1);
@@ -93,13 +108,17 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (pending_sender, mut pending_batches) = mpsc::channel(MAX_PENDING_BATCH_COUNT);
     let collect_results = async {
         let mut summary = Summary::default();
-        while let Some(Batch { records, line_numbers, skipped, end_position_bytes }) =
+        while let Some(Batch { records, line_numbers, keys, skipped, end_position_bytes }) =
             pending_batches.recv().await
         {
-            summary.add_results(PendingBatch::wait_for_results(records).await, &line_numbers);
+            let results = PendingBatch::wait_for_results(records).await;
+            if let (Some(waiter), Ok(())) = (&mut waiter, &wait_result) {
+                wait_result = waiter.print_outputs(&keys, &results).await;
+            }
+            summary.add_results(results, &line_numbers);
             summary.add_skipped_records(skipped, line_numbers.last().copied());
             progress.set_position(end_position_bytes);
-            if summary.first_failure.is_some() {
+            if summary.first_failure.is_some() || wait_result.is_err() {
                 pending_batches.close();
             }
         }
@@ -109,12 +128,17 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         tokio::join!(submit_batches(&client, batches, pending_sender), collect_results);
     drop(progress);
     // After a failure or an interruption, the reader may be blocked on stdin.
-    let is_stopped = is_interrupted || summary.first_failure.is_some();
+    let is_stopped = is_interrupted || summary.first_failure.is_some() || wait_result.is_err();
     let read_result = if is_stopped { Ok(()) } else { reader.await? };
     if summary.saved_count > 0 || (summary.first_failure.is_none() && read_result.is_ok()) {
-        output.print_result(&summary, Summary::format_text)?;
+        match waiter {
+            Some(_) if output.json && !is_stopped => {}
+            Some(_) => print_note(&summary.format_text()),
+            None => output.print_result(&summary, Summary::format_text)?,
+        }
     }
     summary.check_failure()?;
+    wait_result?;
     ensure!(
         !is_interrupted,
         "interrupted; the first {} records are saved, and no later one",
@@ -140,12 +164,13 @@ async fn submit_batches(
             () = pending.closed() => None,
             batch = batches.recv() => batch,
         };
-        let Some(Batch { records, line_numbers, skipped, end_position_bytes }) = batch else {
+        let Some(Batch { records, line_numbers, keys, skipped, end_position_bytes }) = batch else {
             break;
         };
         slot.send(Batch {
             records: producer.submit_batch(records).await,
             line_numbers,
+            keys,
             skipped,
             end_position_bytes,
         });

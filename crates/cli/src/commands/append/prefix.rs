@@ -86,11 +86,13 @@ pub(super) struct PrefixKeys {
     queued_records: Vec<QueuedRecord>,
     /// Whether an earlier pass has checked the whole input.
     is_checked: bool,
+    /// False if the receipt of every record is needed.
+    skips_saved_records: bool,
     skipped: SkippedRecords,
 }
 
 impl PrefixKeys {
-    pub(super) fn new(client: Client, app: AppId, prefix: String) -> Self {
+    pub(super) fn new(client: Client, app: AppId, prefix: String, skips_saved_records: bool) -> Self {
         Self {
             client,
             app,
@@ -102,6 +104,7 @@ impl PrefixKeys {
             queries: KeyQueryBatch::default(),
             queued_records: Vec::new(),
             is_checked: false,
+            skips_saved_records,
             skipped: SkippedRecords::default(),
         }
     }
@@ -118,7 +121,7 @@ impl PrefixKeys {
         let idempotency_key = workload_index.map_or(Some(record.idempotency_key), |index| {
             let workload = &mut self.workloads[index];
             workload.record_count += 1;
-            if self.is_checked && workload.record_count <= workload.saved_count {
+            if self.is_checked && self.skips_saved_records && workload.record_count <= workload.saved_count {
                 self.skipped.record_count += 1;
                 self.skipped.last_record = Some((line_number, workload.last_receipt));
                 return None;

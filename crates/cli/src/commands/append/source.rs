@@ -10,6 +10,7 @@ use super::{
     Arguments,
     fields::select_fields,
     prefix::{PrefixKeys, SkippedRecords},
+    wait::check_permission,
 };
 use crate::{
     progress::create_byte_bar,
@@ -21,6 +22,8 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 pub(super) struct Batch<Records = RecordBatch> {
     pub records: Records,
     pub line_numbers: Vec<u64>,
+    /// With `--wait`, the workload key of each record.
+    pub keys: Vec<String>,
     pub skipped: SkippedRecords,
     pub end_position_bytes: u64,
 }
@@ -51,7 +54,7 @@ impl RecordSource {
             None => RecordReader::open(arguments.file.as_deref(), arguments.format)?,
         };
         let prefix = arguments.idempotency_prefix.clone();
-        let prefix_keys = prefix.map(|prefix| PrefixKeys::new(client.clone(), app, prefix));
+        let prefix_keys = prefix.map(|prefix| PrefixKeys::new(client.clone(), app, prefix, arguments.wait.is_none()));
         let parser = RecordParser { arguments, app, decoder: LineDecoder::default(), prefix_keys };
         let mut source = Self { reader, parser };
         if source.get_size_bytes().is_some() {
@@ -92,10 +95,20 @@ impl RecordSource {
         client: &Client,
         sender: &mpsc::Sender<Batch>,
     ) -> anyhow::Result<()> {
+        let is_waiting = self.parser.arguments.wait.is_some();
+        let mut needs_permission_check = is_waiting;
         loop {
             let (mut records, mut line_numbers) = (client.create_batch(), Vec::new());
+            let mut keys = Vec::new();
             let result = loop {
-                let result = self.read_record(|record| records.push(record));
+                let result = self.read_record(|record| {
+                    if std::mem::take(&mut needs_permission_check) {
+                        tailfold_client::block_on(check_permission(client, record.app, record.key))?;
+                    }
+                    records.push(record)?;
+                    keys.extend(is_waiting.then(|| record.key.to_owned()));
+                    Ok(())
+                });
                 if !matches!(result, Ok(true)) {
                     break result;
                 }
@@ -116,6 +129,7 @@ impl RecordSource {
             let batch = Batch {
                 records,
                 line_numbers,
+                keys,
                 skipped: self
                     .parser
                     .prefix_keys
