@@ -1,6 +1,6 @@
 //! A workload's instance with its uncommitted results. It can move to another thread.
 
-use tailfold_protocol::{InputOffset, input_digest::InputDigest, records::InputRecord};
+use tailfold_protocol:: { InputOffset , input_digest::InputDigest , live_query:: { LiveQuery , QueryAnswer } , records::InputRecord , } ; 
 use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
 
 use crate::{inputs::InputRun, journal::Journal, schedule::SnapshotSchedule};
@@ -15,6 +15,8 @@ pub struct WorkloadInstance {
     pub journal: Journal,
     pub schedule: SnapshotSchedule,
     pub is_capturing: bool,
+    /// Carries the answer of a query from its job to the event loop.
+    pub query_result: Option<Box<(LiveQuery, QueryAnswer)>>,
 }
 
 /// A bounded amount of folding.
@@ -41,7 +43,7 @@ impl WorkloadInstance {
     pub fn new(workload: Workload) -> Self {
         let position = workload.get_position();
         let schedule = SnapshotSchedule::new(position.next_input_offset);
-        Self { workload, journal: Journal::new(position), schedule, is_capturing: false }
+Self { workload , journal: Journal::new ( position ) , schedule , is_capturing: false , query_result: None , } 
     }
 
     /// Returns the offset of the next input.

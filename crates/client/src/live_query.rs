@@ -57,9 +57,11 @@ impl Client {
             return Err(describe_wrong_response("LiveState").into());
         };
         let state = match outcome {
-            QueryOutcome::Emitted(json) => Some(serde_json::from_slice(&json).map_err(|error| {
-                QueryError::Failed { reason: format!("its result is not JSON: {error}") }
-            })?),
+            QueryOutcome::Emitted(json) => {
+                Some(serde_json::from_slice(&json).map_err(|error| QueryError::Failed {
+                    reason: format!("its result is not JSON: {error}"),
+                })?)
+            }
             QueryOutcome::Absent => None,
             QueryOutcome::Failed { reason } => return Err(QueryError::Failed { reason }),
             QueryOutcome::TooExpensive => return Err(QueryError::TooExpensive { offset }),

@@ -6,7 +6,7 @@ use serde::Serialize;
 use tailfold_client::Client;
 use tailfold_protocol::{
     Error,
-    cluster::{ClusterMap, Retention},
+    cluster::Retention,
     metadata::{AdminLogRecord, Change},
     text::format_duration,
 };

@@ -81,7 +81,8 @@ impl ApiError {
     /// Marks a call whose record was saved.
     pub(crate) fn mark_saved(mut self, receipt: &Receipt) -> Self {
         self.error.outcome = Some(Outcome::Saved);
-        let prefix = format!("saved at offset {}, but its outputs are unreadable: ", receipt.offset);
+        let prefix =
+            format!("saved at offset {}, but its outputs are unreadable: ", receipt.offset);
         self.error.message.insert_str(0, &prefix);
         self
     }

@@ -53,7 +53,9 @@ impl TokenDefinition {
             (Some(time), None) => Some(parse_time(&time, None)?),
             (None, Some(duration)) => Some(now.saturating_add(parse_duration(&duration)?)),
             (Some(_), Some(_)) => {
-                return Err(Error::InvalidRequest("pass expires_at or expires_in, not both".into()));
+                return Err(Error::InvalidRequest(
+                    "pass expires_at or expires_in, not both".into(),
+                ));
             }
         };
         let role = role.unwrap_or(TokenRole::Consumer);

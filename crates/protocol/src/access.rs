@@ -119,7 +119,14 @@ pub struct Grant {
 
 impl Grant {
     pub fn new_admin(name: impl Into<String>) -> Self {
-        Self { name: name.into(), role: TokenRole::Admin, app: None, key_prefix: String::new(), permissions: Vec::new(), expires_at: None }
+        Self {
+            name: name.into(),
+            role: TokenRole::Admin,
+            app: None,
+            key_prefix: String::new(),
+            permissions: Vec::new(),
+            expires_at: None,
+        }
     }
 
     pub fn has_expired(&self, time: Timestamp) -> bool {

@@ -46,7 +46,9 @@ pub enum QueryOutcome {
     Emitted(Bytes),
     /// The workload has no input, or its module does not export `query`.
     Absent,
-    Failed { reason: String },
+    Failed {
+        reason: String,
+    },
     /// The query needs more than [`MAX_GAS`] or emits more than [`MAX_ANSWER_BYTES`].
     TooExpensive,
 }

@@ -134,7 +134,10 @@ pub enum ShardResponse {
     },
     Keys(Vec<KeyStatus>),
     NotProcessed,
-    LiveState { offset: InputOffset, outcome: crate::live_query::QueryOutcome },
+    LiveState {
+        offset: InputOffset,
+        outcome: crate::live_query::QueryOutcome,
+    },
 }
 
 /// A workload's committed position and the nodes that serve it.

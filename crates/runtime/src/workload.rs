@@ -183,7 +183,11 @@ impl Workload {
             if !target.get_module().has_entry(Entry::ImportState) {
                 return Ok(Err("the new module does not export `import_state`".into()));
             }
-            let state = match self.run_and_roll_back(Entry::ExportState, &[])? {
+            let budget = compute_state_budget(
+                &self.program.get_deployment().limits,
+                self.get_memory_bytes(),
+            );
+            let state = match self.run_and_roll_back(Entry::ExportState, &[], budget)? {
                 Ok(state) => state,
                 Err(fault) => return Ok(Err(format!("export_state failed: {fault}"))),
             };
@@ -210,9 +214,8 @@ impl Workload {
         &mut self,
         entry: Entry,
         argument: &[u8],
+        budget: crate::call::Budget,
     ) -> Result<Result<Vec<u8>, Fault>, RuntimeError> {
-        let limits = &self.program.get_deployment().limits;
-        let budget = compute_state_budget(limits, self.get_memory_bytes() + argument.len());
         let mut call = Call::new(&[], argument, budget)?;
         let result = self.instance.run_call(&mut call, entry, 0, 0)?;
         self.instance.roll_back(&mut call)?;
@@ -224,11 +227,32 @@ impl Workload {
 
     /// Returns what the guest's `query` emits, and leaves the state unchanged.
     pub fn run_query(&mut self, argument: &[u8]) -> Result<Vec<u8>, QueryError> {
+        let answer = self.try_query(argument, u64::MAX, usize::MAX)?;
+        Ok(answer.expect("no allowance is below the deployment's limits"))
+    }
+
+    /// Like [`Self::run_query`], but returns `None` if the query exceeds an allowance that is below
+    /// the deployment's limit.
+    pub fn try_query(
+        &mut self,
+        argument: &[u8],
+        gas_allowance: u64,
+        output_allowance_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, QueryError> {
         if !self.program.get_module().has_entry(Entry::Query) {
             return Err(QueryError::NotExported);
         }
-        let result = self.run_and_roll_back(Entry::Query, argument)?;
-        result.map_err(|fault| QueryError::Failed { reason: fault.to_string() })
+        let limits = &self.program.get_deployment().limits;
+        let full = compute_state_budget(limits, self.get_memory_bytes() + argument.len());
+        let mut budget = full;
+        budget.gas = full.gas.min(gas_allowance);
+        budget.output_bytes = full.output_bytes.min(output_allowance_bytes as _);
+        match self.run_and_roll_back(Entry::Query, argument, budget)? {
+            Ok(answer) => Ok(Some(answer)),
+            Err(Fault::Gas(_)) if budget.gas < full.gas => Ok(None),
+            Err(Fault::OutputBytes(_)) if budget.output_bytes < full.output_bytes => Ok(None),
+            Err(fault) => Err(QueryError::Failed { reason: fault.to_string() }),
+        }
     }
 
     /// Hashes the module, the memory and the globals. Equals a snapshot's `state_digest`.

@@ -108,6 +108,12 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slot.request_snapshot();
             slot
         }
+        FeedItem::Query(query) => {
+            scope.port.is_report_due = true;
+            let Some(slot) = slots.find_slot(query.workload) else { return };
+            slot.handle_query(scope, query);
+            slot
+        }
         FeedItem::Release(workload) => {
             slots.find_slot(workload).into_iter().for_each(|slot| slot.release(scope));
             return;

@@ -12,6 +12,7 @@
 //! - Nothing that depends on an uncommitted input outlives the connection that delivered it.
 
 mod fold;
+mod query;
 mod restore;
 mod snapshot;
 
@@ -96,6 +97,7 @@ pub struct Slot {
     accounted_journal_bytes: usize,
     accounted_input_bytes: usize,
     snapshot: SnapshotState,
+    queries: Option<Box<query::PendingQueries>>,
     /// A committed position that the instance has not been compared with.
     unverified: Option<Box<Position>>,
     retry_at: MonotonicTime,
@@ -127,6 +129,7 @@ impl Slot {
             accounted_journal_bytes: 0,
             accounted_input_bytes: 0,
             snapshot: SnapshotState::default(),
+            queries: None,
             unverified: None,
             retry_at: MonotonicTime(0),
             app: assignment.app,
@@ -159,6 +162,7 @@ impl Slot {
     }
 
     pub fn release(&mut self, scope: &mut Scope<'_>) {
+        self.refuse_queries(scope);
         (self.role, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
         self.account_bytes(scope);
     }
@@ -365,7 +369,9 @@ impl Slot {
 
     /// Returns whether every known input is committed, so that eviction loses no work.
     pub fn is_idle(&self) -> bool {
-        self.committed_offset >= self.input_tail && !self.is_ready_notice_due
+        self.committed_offset >= self.input_tail
+            && !self.is_ready_notice_due
+            && self.queries.is_none()
     }
 
     #[inline]

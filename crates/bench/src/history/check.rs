@@ -77,7 +77,8 @@ impl fmt::Display for HistoryReport {
         let Self { repeated_acknowledgement_count, read_count, state_query_count, .. } = self;
         let Self { delivery_count, max_stall_ms, violations, .. } = self;
         let Self { horizon_refusal_count, trimmed_input_count, .. } = self;
-        let Self { call_count, live_query_count, migration_count, failed_migration_count, .. } = self;
+        let Self { call_count, live_query_count, migration_count, failed_migration_count, .. } =
+            self;
         write!(
             formatter,
             "appends     {saved_input_count} saved, {refused_append_count} refused, \
@@ -260,13 +261,19 @@ impl WorkloadCheck<'_> {
                 }
                 Observation::Call { input_offset, outputs } => {
                     self.report.call_count += 1;
-                    let find_end = |end| self.outputs.partition_point(|output| output.input_offset < end);
-                    let expected = &self.outputs[find_end(*input_offset)..find_end(input_offset + 1)];
+                    let find_end =
+                        |end| self.outputs.partition_point(|output| output.input_offset < end);
+                    let expected =
+                        &self.outputs[find_end(*input_offset)..find_end(input_offset + 1)];
                     (Promise::ExactOutputs, outputs == expected)
                 }
                 Observation::LiveState { offset, state } => {
                     self.report.live_query_count += 1;
-                    let expected = if *offset == 0 { Some(&Value::Null) } else { self.states.get(*offset as usize) };
+                    let expected = if *offset == 0 {
+                        Some(&Value::Null)
+                    } else {
+                        self.states.get(*offset as usize)
+                    };
                     (Promise::ExactReplay, expected == Some(state))
                 }
                 Observation::State { point, answer: Ok(answer) } => {

@@ -52,8 +52,14 @@ pub enum Observation {
         answer: Result<StateBody, StateRefusal>,
     },
     /// All outputs of one input, as a call returned them.
-    Call { input_offset: u64, outputs: Vec<Output> },
-    LiveState { offset: u64, state: serde_json::Value },
+    Call {
+        input_offset: u64,
+        outputs: Vec<Output>,
+    },
+    LiveState {
+        offset: u64,
+        state: serde_json::Value,
+    },
     FinalLogs(FinalLogs),
 }
 

@@ -13,8 +13,8 @@ use super::{
     recorder::{KEY_PREFIX, Session},
 };
 use crate::gateway_client::{
-    Acknowledgement, AppendLine, Base64Data, GatewayClient, HttpError, LiveStateBody, OutputLine, decode_line,
-    decode_timestamp, split_lines,
+    Acknowledgement, AppendLine, Base64Data, GatewayClient, HttpError, LiveStateBody, OutputLine,
+    decode_line, decode_timestamp, split_lines,
 };
 
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -64,7 +64,11 @@ fn convert_result(result: Result<&Acknowledgement, &HttpError>) -> AppendResult 
 
 /// Sends most records with an idempotency key, and repeats those until they are acknowledged. Some
 /// are repeated after that too, as when an acknowledgement is lost. With `wait`, each is a call.
-pub async fn append_records(mut session: Session, gateways: Vec<GatewayClient>, wait: Option<Duration>) {
+pub async fn append_records(
+    mut session: Session,
+    gateways: Vec<GatewayClient>,
+    wait: Option<Duration>,
+) {
     let mut retry = None;
     while session.wait_for_turn(INTERVAL).await {
         let (key, data, has_key) = retry.take().unwrap_or_else(|| {
@@ -73,15 +77,21 @@ pub async fn append_records(mut session: Session, gateways: Vec<GatewayClient>, 
         let idempotency_key = has_key.then(|| BASE64_STANDARD.encode(&data));
         let invoked_us = session.shared.clock.read_us();
         let gateway = select_gateway(&mut session, &gateways);
-        let result = gateway.append_record(&key, idempotency_key.as_deref(), data.clone(), wait).await;
-        let observation =
-            Observation::Append { data: data.clone(), result: convert_result(result.as_ref().map(|reply| &reply.saved)) };
+        let result =
+            gateway.append_record(&key, idempotency_key.as_deref(), data.clone(), wait).await;
+        let observation = Observation::Append {
+            data: data.clone(),
+            result: convert_result(result.as_ref().map(|reply| &reply.saved)),
+        };
         session.record_event(&key, invoked_us, observation);
         if has_key && (result.is_err() || session.random.random_ratio(1, 4)) {
             retry = Some((key.clone(), data, has_key));
         }
-        if let Ok(reply) = result && let Some(lines) = reply.outputs {
-            let (input_offset, outputs) = (reply.saved.offset, lines.into_iter().map(Output::from).collect());
+        if let Ok(reply) = result
+            && let Some(lines) = reply.outputs
+        {
+            let (input_offset, outputs) =
+                (reply.saved.offset, lines.into_iter().map(Output::from).collect());
             session.record_event(&key, invoked_us, Observation::Call { input_offset, outputs });
         }
     }

@@ -50,7 +50,9 @@ fn list_bounds(event: &Event) -> Vec<(Bound, Counter, u64)> {
             (AtLeast, NextInputOffset, output.input_offset + 1),
             (AtLeast, OutputTail, output.offset + 1),
         ],
-        Observation::Call { input_offset, .. } => vec![(AtLeast, NextInputOffset, input_offset + 1)],
+        Observation::Call { input_offset, .. } => {
+            vec![(AtLeast, NextInputOffset, input_offset + 1)]
+        }
         Observation::LiveState { offset, .. } => {
             [list_exact(InputTail, *offset), list_exact(NextInputOffset, *offset)].concat()
         }

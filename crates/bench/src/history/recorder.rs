@@ -229,8 +229,13 @@ impl Recorder {
                 clients.spawn(http_clients::append_records(open(name), gateways.clone(), None));
             }
             let wait = Some(HTTP_TIMEOUT / 2);
-            clients.spawn(http_clients::append_records(open("http-caller"), gateways.clone(), wait));
-            clients.spawn(http_clients::query_live_states(open("http-dashboard"), gateways.clone()));
+            clients.spawn(http_clients::append_records(
+                open("http-caller"),
+                gateways.clone(),
+                wait,
+            ));
+            clients
+                .spawn(http_clients::query_live_states(open("http-dashboard"), gateways.clone()));
             clients.spawn(http_clients::append_lines(open("http-lines"), gateways.clone()));
             clients.spawn(http_clients::read_logs(open("http-reader"), gateways.clone()));
             clients.spawn(http_clients::query_states(open("http-auditor"), gateways));

@@ -99,7 +99,10 @@ fn detects_a_call_with_other_or_missing_outputs() {
 fn detects_a_stale_or_wrong_live_query() {
     let states = fold_inputs(&create_logs(&[0, 1, 2])).states;
     let check_query = |offset, state_offset: usize| {
-        check_added_event(105, Observation::LiveState { offset, state: states[state_offset].clone() })
+        check_added_event(
+            105,
+            Observation::LiveState { offset, state: states[state_offset].clone() },
+        )
     };
     assert_eq!(check_query(2, 2), []);
     assert_eq!(check_query(1, 1), [Promise::Linearizability]);

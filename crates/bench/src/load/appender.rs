@@ -34,7 +34,11 @@ const MAX_NATIVE_BATCHES: usize = 1 << 20;
 const HTTP_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub enum Destination {
-    Shard { producer: Producer, app: AppId, shard: GroupId },
+    Shard {
+        producer: Producer,
+        app: AppId,
+        shard: GroupId,
+    },
     HttpLines(GatewayClient),
     /// With a wait, each request is a call.
     HttpSingle(GatewayClient, Option<Duration>),
@@ -50,7 +54,12 @@ pub enum SubmitStatus {
 enum Request {
     Submitted(PendingAppend),
     HttpLines(GatewayClient, Bytes),
-    HttpSingle { gateway: GatewayClient, idempotency_key: String, data: Vec<u8>, wait: Option<Duration> },
+    HttpSingle {
+        gateway: GatewayClient,
+        idempotency_key: String,
+        data: Vec<u8>,
+        wait: Option<Duration>,
+    },
 }
 
 struct SentBatch {
@@ -147,7 +156,7 @@ impl Appender {
             }
             Destination::HttpLines(gateway) => Request::HttpLines(gateway.clone(), body.0.into()),
             Destination::HttpSingle(gateway, wait) => Request::HttpSingle {
- wait: *wait,
+                wait: *wait,
                 gateway: gateway.clone(),
                 idempotency_key: self.idempotency_key.clone(),
                 data: body.0,
@@ -169,7 +178,8 @@ async fn receive_acknowledgements(
     let (mut findings, mut record, mut receipts) = (Findings::default(), Vec::new(), Vec::new());
     while let Some(SentBatch { inputs, sent_us, request, permit }) = batches.recv().await {
         let key = &verifier.workloads[inputs[0].rank as usize].key;
-        let outputs = complete_request(request, key, &mut receipts).await.context("an append failed")?;
+        let outputs =
+            complete_request(request, key, &mut receipts).await.context("an append failed")?;
         drop(permit);
         let (receipt_count, input_count) = (receipts.len(), inputs.len());
         ensure!(
@@ -208,7 +218,8 @@ async fn complete_request(
             receipts.extend(saved.into_iter().map(convert));
         }
         Request::HttpSingle { gateway, idempotency_key, data, wait } => {
-            let append = || gateway.append_record(first_key, Some(&idempotency_key), data.clone(), wait);
+            let append =
+                || gateway.append_record(first_key, Some(&idempotency_key), data.clone(), wait);
             let reply = retry_request(append).await?;
             ensure!(reply.outputs.is_some() == wait.is_some(), "a call was not processed in time");
             receipts.push(convert(reply.saved));

@@ -52,7 +52,9 @@ pub async fn run_queries(
             if let Some(delay_us) = scheduled_us.checked_sub(clock.read_us()) {
                 std::thread::sleep(Duration::from_micros(delay_us));
             }
-            if scheduled_us >= interval_us.end || sender.send((random.sample(&ranks), scheduled_us)).is_err() {
+            if scheduled_us >= interval_us.end
+                || sender.send((random.sample(&ranks), scheduled_us)).is_err()
+            {
                 break;
             }
         }
@@ -85,7 +87,8 @@ async fn serve_connection(
         let min_offset = verifier.lock_checker(rank).acknowledged_inputs.length;
         let body = fetch_state(rank).await?;
         if body.offset < min_offset {
-            let description = format!("a live query returned offset={}, min_offset={min_offset}", body.offset);
+            let description =
+                format!("a live query returned offset={}, min_offset={min_offset}", body.offset);
             verifier.report_violation(rank, Promise::Linearizability, description);
         }
         answers.push(Answer { rank, latency_us: clock.read_us() - scheduled_us, body });
@@ -99,10 +102,12 @@ impl QueryResults {
         let Readers { client, app, verifier, .. } = readers;
         let checks = stream::iter(self.answers).map(async |(rank, mut answers)| {
             let spec = &verifier.workloads[rank];
-            let report = |description| verifier.report_violation(rank, Promise::ExactReplay, description);
+            let report =
+                |description| verifier.report_violation(rank, Promise::ExactReplay, description);
             let (mut fold, mut offset) = (spec.traffic.guest.create_reference_fold(), 0);
             while !answers.is_empty() {
-                let inputs = client.read_inputs(*app, &spec.key, InputOffset(offset), u32::MAX).await?;
+                let inputs =
+                    client.read_inputs(*app, &spec.key, InputOffset(offset), u32::MAX).await?;
                 if inputs.is_empty() {
                     report(format!("live queries returned {answers:?}, input_tail={offset}"));
                     break;
@@ -113,7 +118,9 @@ impl QueryResults {
                     for state in answers.remove(&offset).into_iter().flatten() {
                         let expected = fold.query_state();
                         if serde_json::from_str::<Value>(&state)? != expected {
-                            report(format!("the live state at offset={offset} is {state}, expected {expected}"));
+                            report(format!(
+                                "the live state at offset={offset} is {state}, expected {expected}"
+                            ));
                         }
                     }
                 }

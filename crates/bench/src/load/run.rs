@@ -63,7 +63,9 @@ pub async fn run_load(
     let subscriptions = readers.open_subscriptions(vec![Start::Latest; 2 * thread_count]).await?;
     let cursors =
         subscriptions.iter().map(|subscription| subscription.get_cursor().clone()).collect();
-    for subscription in subscriptions.into_iter().filter(|_| options.protocol != AppendProtocol::HttpCall) {
+    for subscription in
+        subscriptions.into_iter().filter(|_| options.protocol != AppendProtocol::HttpCall)
+    {
         tasks.spawn(readers.clone().verify_outputs(subscription));
     }
     let sources = create_sources(options, access, &readers, &mut tasks)?;
@@ -106,7 +108,9 @@ fn create_sources(
             },
             AppendProtocol::HttpLines => Destination::HttpLines(connect_gateway()?),
             AppendProtocol::HttpSingle => Destination::HttpSingle(connect_gateway()?, None),
- AppendProtocol::HttpCall => Destination::HttpSingle(connect_gateway()?, Some(CLIENT_TIMEOUT / 2)),
+            AppendProtocol::HttpCall => {
+                Destination::HttpSingle(connect_gateway()?, Some(CLIENT_TIMEOUT / 2))
+            }
         };
         let (appender, task) = Appender::new(destination, verifier.clone(), *clock);
         tasks.spawn(task);
@@ -232,9 +236,11 @@ impl Run<'_> {
             self.readers.query_states(gateway, options.audit_rate, measured_us.end, self.seed)
         });
         let queries = (options.query_rate > 0).then_some(async {
-            let connect = |_| self.access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT);
+            let connect =
+                |_| self.access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT);
             let gateways = (0..options.connections).map(connect).collect::<Result<_, _>>()?;
-            run_queries(&self.readers, gateways, options.query_rate, measured_us.clone(), self.seed).await
+            run_queries(&self.readers, gateways, options.query_rate, measured_us.clone(), self.seed)
+                .await
         });
         let (sources, samples, first_counters, disturbance, audit_latencies, queries) = tokio::try_join!(
             run_sources(sources, self.thread_count, pacing),
@@ -251,7 +257,15 @@ impl Run<'_> {
         )?;
         let activity =
             ShardCounters::fetch(self.get_client()).await.subtract_earlier(&first_counters);
-        Ok(Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies, queries })
+        Ok(Measurement {
+            measured_us,
+            sources,
+            samples,
+            activity,
+            disturbance,
+            audit_latencies,
+            queries,
+        })
     }
 
     async fn run_disturbance(

@@ -96,8 +96,9 @@ fn list_settings(run: &Run<'_>, duration_s: f64) -> Settings {
 
 /// The report does not yet include the verifier's violations.
 pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchReport {
-    let Measurement { measured_us, sources, samples, activity, disturbance, audit_latencies, .. } =
-        measurement;
+    let Measurement {
+        measured_us, sources, samples, activity, disturbance, audit_latencies, ..
+    } = measurement;
     let mut totals = run.readers.verifier.totals.lock();
     for source in &sources {
         if let Some(first_us) = source.get_first_unsent_us() {

@@ -66,9 +66,26 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
     let client = common.cluster.connect_client().await?;
     let output = common.output;
     match command {
-        Command::Create { name, role, permissions, expires_in, expires_at, app, key_prefix, .. } => {
+        Command::Create {
+            name,
+            role,
+            permissions,
+            expires_in,
+            expires_at,
+            app,
+            key_prefix,
+            ..
+        } => {
             let key_prefix = key_prefix.unwrap_or_default();
-            let definition = TokenDefinition { name, role, permissions, app, key_prefix, expires_at, expires_in };
+            let definition = TokenDefinition {
+                name,
+                role,
+                permissions,
+                app,
+                key_prefix,
+                expires_at,
+                expires_in,
+            };
             let grant = definition.into_grant(tailfold_transport::Clock::read_system_time())?;
             let name = grant.name.clone();
             let token = client.create_token(grant, None).await?.0;

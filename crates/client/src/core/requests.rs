@@ -125,12 +125,13 @@ impl Requests {
         }
         let wait = match &request {
             Request::Shard(ShardRequest::Read {
-                query: WorkloadQuery::Outputs { wait, .. } | WorkloadQuery::OutputsOfInput { wait, .. },
+                query:
+                    WorkloadQuery::Outputs { wait, .. } | WorkloadQuery::OutputsOfInput { wait, .. },
                 ..
             }) => *wait,
-            Request::Shard(ShardRequest::Read { query: WorkloadQuery::LiveState { .. }, .. }) => {
-                tailfold_protocol::live_query::TIMEOUT
-            }
+            Request::Shard(ShardRequest::Read {
+                query: WorkloadQuery::LiveState { .. }, ..
+            }) => tailfold_protocol::live_query::TIMEOUT,
             _ => Duration::ZERO,
         };
         let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;

@@ -2,20 +2,16 @@
 
 use axum::{Json, extract::Request, http::StatusCode, response::Response};
 use serde::Deserialize;
-use tailfold_protocol::{
-    access::Action,
-    metadata::Change,
-    text::parse_duration,
-};
+use tailfold_protocol::{access::Action, metadata::Change, text::parse_duration};
 
 use super::streams::create_lines_response;
 use crate::{
     access::Caller,
     administration::{AdminLogEntry, RetentionChange, RetentionReport},
- tokens::{CreatedToken, TokenDefinition, list_grants},
     error::ApiError,
     extract::{NoParameters, Path, Query, read_json},
     lines::LineEncoder,
+    tokens::{CreatedToken, TokenDefinition, list_grants},
 };
 
 /// Create a token

@@ -1,6 +1,10 @@
 //! Appends. Every failure states whether the record is not saved or its outcome is unknown.
 
-use axum::{extract::Request, http::{HeaderValue, StatusCode, header::CONTENT_TYPE}, response::{IntoResponse, Response}};
+use axum::{
+    extract::Request,
+    http::{HeaderValue, StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
 use serde::{Deserialize, Serialize};
 use tailfold_client::RecordBatch;
 use tailfold_protocol::{
@@ -67,7 +71,8 @@ pub(super) async fn append_input(
     request: Request,
 ) -> Result<Response, ApiError> {
     let check_parameters = || {
-        let (caller, Path(path), Query(AppendParameters { wait, encoding })) = (caller?, path?, query?);
+        let (caller, Path(path), Query(AppendParameters { wait, encoding })) =
+            (caller?, path?, query?);
         let wait = wait.as_deref().map(parse_duration).transpose()?;
         if let Some(wait) = wait {
             let scope = Scope::Workloads { app: &path.app, key_prefix: &path.key };
@@ -94,7 +99,8 @@ pub(super) async fn append_input(
         None => Ok(None),
     };
     let outputs = outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))?;
-    let status = if wait.is_some() && outputs.is_none() { StatusCode::ACCEPTED } else { StatusCode::OK };
+    let status =
+        if wait.is_some() && outputs.is_none() { StatusCode::ACCEPTED } else { StatusCode::OK };
     let mut encoder = LineEncoder::new(encoding);
     encoder.write_call_result(None, &receipt, outputs.as_ref())?;
     let headers = [(CONTENT_TYPE, HeaderValue::from_static("application/json"))];

@@ -104,9 +104,6 @@ impl Metadata {
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
         let actor = authorize_request(map, &session, &request)?;
         let version = map.active_version;
-        if let MetadataRequest::Change { change: Change::CreateToken { grant, .. }, .. } = &request {
-            tokens::check_grant_version(map, grant)?;
-        }
         if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
             return Err(Error::Overloaded(
                 "the metadata group has too many requests waiting".into(),
@@ -135,7 +132,8 @@ impl Metadata {
 
     /// Proposes the removal of expired tokens, and returns the time of the next check.
     fn expire_tokens(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
-        let (expiry, now) = (tokens::find_next_expiry(self.get_cluster_map()?)?, context.now.monotonic);
+        let (expiry, now) =
+            (tokens::find_next_expiry(self.get_cluster_map()?)?, context.now.monotonic);
         if let Some(time) = context.consensus.get_majority_time(context.now)
             && time >= expiry
             && now >= self.next_expiry_proposal_at
@@ -144,7 +142,7 @@ impl Metadata {
             // The ids of clients are random, so they do not collide with a time.
             let (change_id, actor) = (time.0 as u128, context.node.to_string());
             let command = Command::Change { change_id, actor, time, change: Change::ExpireTokens };
-            context.consensus.propose_entry(encode_value(&command).into());
+            context.consensus.propose_entry(encode_stored(&command).into());
             self.next_expiry_proposal_at = now + EXPIRY_CHECK_INTERVAL;
         }
         Some(now + EXPIRY_CHECK_INTERVAL)

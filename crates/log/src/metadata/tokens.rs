@@ -5,18 +5,9 @@ use tailfold_protocol::{
     access::{Action, Grant, Scope},
     cluster::ClusterMap,
     limits::MAX_KEY_BYTES,
-    version::FormatVersion,
 };
 
 use super::state::check_name;
-
-/// Refuses a grant that would lose its restrictions in the active version's encoding.
-pub fn check_grant_version(map: &ClusterMap, grant: &Grant) -> Result<(), Error> {
-    if grant.permissions.is_empty() && grant.expires_at.is_none() {
-        return Ok(());
-    }
-    map.active_version.require(FormatVersion::V2, "a token with permissions or an expiry")
-}
 
 pub fn create_token(
     map: &mut ClusterMap,
@@ -34,7 +25,9 @@ pub fn create_token(
     }
     let expiry = expires_at.map(|time| format!(", expires_at={time}")).unwrap_or_default();
     if grant.has_expired(time) {
-        return Err(Error::InvalidRequest(format!("the expiry is in the past: time={time}{expiry}")));
+        return Err(Error::InvalidRequest(format!(
+            "the expiry is in the past: time={time}{expiry}"
+        )));
     }
     map.tokens.insert(token_hash, grant.clone());
     let app = app.as_deref().unwrap_or("*");

@@ -24,6 +24,7 @@ pub fn check_request(
     let grant = session.find_grant(map)?;
     if state.time == Timestamp(0) && state.active_version < map.active_version {
         return Err(build_activation_error(context));
+    }
     // The metadata group removes an expired token, but it can be unavailable.
     if grant.is_some_and(|grant| grant.has_expired(state.time)) {
         return Err(Error::Unauthenticated);
@@ -93,9 +94,9 @@ fn select_action(query: &WorkloadQuery) -> Action {
     match query {
         WorkloadQuery::Describe => Action::Describe,
         WorkloadQuery::LiveState { .. } => Action::Query,
-        WorkloadQuery::Outputs { .. } | WorkloadQuery::OutputsOfInputs { .. } | WorkloadQuery::OutputsOfInput { .. } => {
-            Action::ReadOutputs
-        }
+        WorkloadQuery::Outputs { .. }
+        | WorkloadQuery::OutputsOfInputs { .. }
+        | WorkloadQuery::OutputsOfInput { .. } => Action::ReadOutputs,
         WorkloadQuery::Inputs { .. }
         | WorkloadQuery::OffsetAtTime { .. }
         | WorkloadQuery::SnapshotAtOrBefore { .. }

@@ -105,7 +105,13 @@ fn select_workload_answer(
             if let Some(index) = index {
                 return Ok(Answer::LiveQuery(index, argument.clone()));
             }
-            (None, Ok(ShardResponse::LiveState { offset: InputOffset(0), outcome: QueryOutcome::Absent }))
+            (
+                None,
+                Ok(ShardResponse::LiveState {
+                    offset: InputOffset(0),
+                    outcome: QueryOutcome::Absent,
+                }),
+            )
         }
         WorkloadQuery::Inputs { from, limit } => (
             index.map(|workload| Query::Inputs { workload, from, limit }),
@@ -129,7 +135,9 @@ fn select_workload_answer(
             let is_processed = (index.and_then(|index| state.get_workload(index)))
                 .is_some_and(|workload| offset < workload.position.next_input_offset);
             (
-                index.filter(|_| is_processed).map(|workload| Query::OutputsOfInput { workload, offset }),
+                index
+                    .filter(|_| is_processed)
+                    .map(|workload| Query::OutputsOfInput { workload, offset }),
                 Ok(ShardResponse::NotProcessed),
             )
         }

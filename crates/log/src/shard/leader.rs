@@ -152,9 +152,12 @@ impl Leader {
                 });
                 let read = PendingRead { requester, session, request };
                 match unprocessed {
-                    Some(index) => {
-                        self.calls.add_call(context.now.monotonic, (app, index, offset), wait, read)?
-                    }
+                    Some(index) => self.calls.add_call(
+                        context.now.monotonic,
+                        (app, index, offset),
+                        wait,
+                        read,
+                    )?,
                     None => self.reads.push_ready(read),
                 }
             }
@@ -283,7 +286,12 @@ impl Leader {
             }
             Answer::LiveQuery(index, argument) => {
                 let workload = state.get_workload(index).expect("select_answer found the workload");
-                self.live_queries.add_request(context, read.requester, (index, workload), argument)?;
+                self.live_queries.add_request(
+                    context,
+                    read.requester,
+                    (index, workload),
+                    argument,
+                )?;
             }
             Answer::Subscribe { app, key_prefix, from, credit_bytes } => {
                 self.subscriptions.add_subscription(&read, app, key_prefix, from, credit_bytes)?;
@@ -299,7 +307,8 @@ impl Leader {
         self.proposals.fail_waiters(context);
         let requesters = (self.reads.into_requesters())
             .chain(self.subscriptions.into_requesters())
-            .chain(self.calls.into_requesters()).chain(self.live_queries.into_requesters());
+            .chain(self.calls.into_requesters())
+            .chain(self.live_queries.into_requesters());
         for requester in requesters {
             let error = context.build_not_leader_error();
             requester.send_error(context, error);
@@ -345,7 +354,9 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
             self.leader.reads.notify_waiting(self.context.now.monotonic, Some(step.workload));
             self.leader.live_queries.handle_commit(step.workload, &workload.position);
             let next_input_offset = workload.position.next_input_offset;
-            while let Some(read) = self.leader.calls.take_processed(step.workload, next_input_offset) {
+            while let Some(read) =
+                self.leader.calls.take_processed(step.workload, next_input_offset)
+            {
                 self.leader.reads.push_ready(read);
             }
         }

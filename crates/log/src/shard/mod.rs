@@ -6,9 +6,9 @@
 mod admission;
 mod answers;
 pub mod apply;
+mod calls;
 mod checkpoint;
 mod checkpoint_v1;
-mod calls;
 pub mod command;
 mod configuration;
 pub mod dispatch;

@@ -67,7 +67,8 @@ impl GroupStore {
             Query::Outputs { workload, from, .. } => {
                 (workload, Stream::Outputs, Bound::Key(from.0))
             }
-            Query::OutputsOfInputs { workload, from, .. } | Query::OutputsOfInput { workload, offset: from } => {
+            Query::OutputsOfInputs { workload, from, .. }
+            | Query::OutputsOfInput { workload, offset: from } => {
                 (workload, Stream::Outputs, Bound::Order(from.0))
             }
             Query::OffsetAtTime { workload, time } => {

@@ -22,8 +22,8 @@ use self::{
     wait::OutputWaiter,
 };
 use crate::{
-    connection::ClusterArguments, output::print_note, record_printer::PrinterArguments, progress::create_byte_bar,
-    record_reader::RecordFormat,
+    connection::ClusterArguments, output::print_note, progress::create_byte_bar,
+    record_printer::PrinterArguments, record_reader::RecordFormat,
 };
 
 const MAX_PENDING_BATCH_COUNT: usize = 8;

@@ -92,7 +92,12 @@ pub(super) struct PrefixKeys {
 }
 
 impl PrefixKeys {
-    pub(super) fn new(client: Client, app: AppId, prefix: String, skips_saved_records: bool) -> Self {
+    pub(super) fn new(
+        client: Client,
+        app: AppId,
+        prefix: String,
+        skips_saved_records: bool,
+    ) -> Self {
         Self {
             client,
             app,
@@ -121,7 +126,10 @@ impl PrefixKeys {
         let idempotency_key = workload_index.map_or(Some(record.idempotency_key), |index| {
             let workload = &mut self.workloads[index];
             workload.record_count += 1;
-            if self.is_checked && self.skips_saved_records && workload.record_count <= workload.saved_count {
+            if self.is_checked
+                && self.skips_saved_records
+                && workload.record_count <= workload.saved_count
+            {
                 self.skipped.record_count += 1;
                 self.skipped.last_record = Some((line_number, workload.last_receipt));
                 return None;

@@ -54,7 +54,8 @@ impl RecordSource {
             None => RecordReader::open(arguments.file.as_deref(), arguments.format)?,
         };
         let prefix = arguments.idempotency_prefix.clone();
-        let prefix_keys = prefix.map(|prefix| PrefixKeys::new(client.clone(), app, prefix, arguments.wait.is_none()));
+        let prefix_keys = prefix
+            .map(|prefix| PrefixKeys::new(client.clone(), app, prefix, arguments.wait.is_none()));
         let parser = RecordParser { arguments, app, decoder: LineDecoder::default(), prefix_keys };
         let mut source = Self { reader, parser };
         if source.get_size_bytes().is_some() {
@@ -103,7 +104,9 @@ impl RecordSource {
             let result = loop {
                 let result = self.read_record(|record| {
                     if std::mem::take(&mut needs_permission_check) {
-                        tailfold_client::block_on(check_permission(client, record.app, record.key))?;
+                        tailfold_client::block_on(check_permission(
+                            client, record.app, record.key,
+                        ))?;
                     }
                     records.push(record)?;
                     keys.extend(is_waiting.then(|| record.key.to_owned()));

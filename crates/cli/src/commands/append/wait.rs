@@ -16,12 +16,16 @@ const MAX_CONCURRENT_WAIT_COUNT: usize = 256;
 
 /// Turns `--wait 10s` into `--wait=10s`. The option's value is optional, so the parser could not
 /// tell it from a following APP or KEY.
-pub fn join_wait_value(arguments: impl Iterator<Item = OsString>) -> impl Iterator<Item = OsString> {
+pub fn join_wait_value(
+    arguments: impl Iterator<Item = OsString>,
+) -> impl Iterator<Item = OsString> {
     let mut arguments = arguments.peekable();
     let is_duration = |text: &OsString| parse_duration(&text.to_string_lossy()).is_ok();
     std::iter::from_fn(move || {
         let mut argument = arguments.next()?;
-        if argument == "--wait" && let Some(value) = arguments.next_if(is_duration) {
+        if argument == "--wait"
+            && let Some(value) = arguments.next_if(is_duration)
+        {
             argument.extend(["=".into(), value]);
         }
         Some(argument)
@@ -50,12 +54,16 @@ impl OutputWaiter {
         results: &[Result<Receipt, AppendError>],
     ) -> anyhow::Result<()> {
         let Self { client, app, wait, printer, prints_keys } = self;
-        let saved = keys.iter().zip(results).filter_map(|(key, result)| Some((key, *result.as_ref().ok()?)));
+        let saved = keys
+            .iter()
+            .zip(results)
+            .filter_map(|(key, result)| Some((key, *result.as_ref().ok()?)));
         let waits = stream::iter(saved).map(|(key, receipt)| {
             let outputs = client.wait_for_outputs(*app, key, receipt, *wait);
             async move { (key, receipt, outputs.await) }
         });
-        let mut waits = waits.buffered(MAX_CONCURRENT_WAIT_COUNT).ready_chunks(MAX_CONCURRENT_WAIT_COUNT);
+        let mut waits =
+            waits.buffered(MAX_CONCURRENT_WAIT_COUNT).ready_chunks(MAX_CONCURRENT_WAIT_COUNT);
         while let Some(chunk) = waits.next().await {
             let result = chunk.into_iter().try_for_each(|(key, receipt, outputs)| {
                 let describe_input = || format!("input {} of workload {key:?} is saved", receipt.offset);

@@ -16,7 +16,9 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
     match (method, path.rsplit('/').next().unwrap()) {
         ("post", "inputs") => &["producer"],
         ("get", "outputs") => &["consumer", "auditor"],
-        ("get", "inputs" | "state" | "explain" | "verify" | "export" | "admin-log") => &["auditor"],
+        ("get", "inputs" | "query" | "state" | "explain" | "verify" | "export" | "admin-log") => {
+            &["auditor"]
+        }
         ("get", "apps" | "deployments" | "{key}" | "status" | "metrics" | "retention") => {
             &["producer", "consumer", "auditor"]
         }
@@ -181,4 +183,69 @@ async fn commands_show_a_scoped_token_no_more_than_the_gateway_does() {
 
     fixture.token = unscoped;
     assert!(fixture.run_command("node list", "").await.get_text().contains("agent-0"));
+}
+
+#[tokio::test]
+async fn a_token_has_exactly_its_permissions() {
+    let mut fixture = Fixture::start().await;
+    let admin_token = fixture.token.clone();
+    for (permissions, expected_statuses) in [
+        ("append", [200, 403, 403, 403, 403]),
+        ("append,outputs", [200, 200, 200, 403, 403]),
+        ("query", [403, 403, 403, 200, 403]),
+    ] {
+        fixture.token = admin_token.clone();
+        let name = permissions.replace(',', "-");
+        let command = format!("token create {name} --permissions {permissions}");
+        fixture.token = fixture.run_command(&command, "").await.get_text().trim().into();
+        let operations = [
+            ("POST", "inputs", "append echo m1 --data a"),
+            ("POST", "inputs?wait=30s", "append echo m1 --data a --wait"),
+            ("GET", "outputs", "read echo m1"),
+            ("GET", "query", "query echo m1"),
+            ("GET", "state", "state echo m1"),
+        ];
+        for ((method, resource, command), expected_status) in
+            operations.into_iter().zip(expected_statuses)
+        {
+            let reply = fixture.send(&format!("{method} {WORKLOAD}/{resource}"), "").await;
+            assert_eq!(reply.status, expected_status, "{resource} with {permissions}");
+            let reply = fixture.run_command(command, "").await;
+            assert_eq!(
+                reply.status == 0,
+                expected_status == 200,
+                "{command} with {permissions}: {reply:?}"
+            );
+        }
+    }
+    assert_eq!(
+        fixture.get(WORKLOAD).await.parse_json()["input_tail"],
+        6,
+        "a refused call saves nothing"
+    );
+}
+
+#[tokio::test]
+async fn an_expiry_ends_a_token_and_its_streams() {
+    let mut fixture = Fixture::start().await;
+    let admin_token = fixture.token.clone();
+    let past = json!({"name": "past", "role": "admin", "expires_at": "2020-01-01T00:00:00Z"});
+    fixture.send("POST /v1/tokens", past.to_string()).await.assert_error(
+        400,
+        "invalid_request",
+        "past",
+    );
+    create_token(&fixture, json!({"name": "daily", "role": "admin", "expires_in": "1d"})).await;
+    fixture.send("DELETE /v1/tokens/admin", "").await.assert_error(400, "invalid_request", "last");
+
+    let grant = json!({"name": "brief", "permissions": ["outputs"], "expires_in": "8s"});
+    fixture.token = create_token(&fixture, grant).await;
+    let mut stream = fixture.open_stream("/v1/apps/echo/outputs?follow=true").await;
+    fixture.run_command("subscribe echo", "").await.assert_command_failure("expired");
+    assert_eq!(stream.read_record().await.unwrap()["error"]["code"], "unauthenticated");
+    fixture.get(WORKLOAD).await.assert_error(401, "unauthenticated", "expired");
+    fixture.token = admin_token;
+    assert!(
+        fixture.get("/v1/admin-log").await.get_text().contains("removed expired tokens brief\"")
+    );
 }

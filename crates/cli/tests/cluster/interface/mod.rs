@@ -2,11 +2,13 @@
 
 mod access;
 mod audit;
+mod calls;
 mod capacity;
 mod commands;
 mod encodings;
 mod fixture;
 mod https;
+mod live_queries;
 mod operations;
 mod records;
 mod repeated_appends;

@@ -25,6 +25,7 @@ use tailfold_protocol::{
     ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
     agent::{AgentMessage, FeedItem, Notice, Placement, Report},
     limits::MAX_CHUNK_BYTES,
+    live_query::LiveQuery,
     records::InputRecord,
     step::{SnapshotPart, Step, StepVerdict},
     throttle::ThrottleLog,
@@ -333,6 +334,25 @@ impl Dispatcher {
     /// Records that appends wait for the agents, the store or consensus.
     pub fn record_backpressure(&mut self, now: MonotonicTime) {
         self.detector.record_backpressure(now);
+    }
+
+    /// Queues `query` for the workload's owner and returns that agent's connection. Does nothing if
+    /// no owner can take it, or if the owner's connection is `asked`.
+    pub fn send_query(
+        &mut self,
+        state: &ShardState,
+        query: LiveQuery,
+        asked: Option<ConnectionId>,
+    ) -> Option<ConnectionId> {
+        let link = self.router.assign_owner(state, query.workload)?;
+        let window_bytes = self.router.agent_table.config.window_bytes;
+        let channel = &mut self.router.agent_table.get_link_mut(link).channel;
+        // Half of the window closes the admission of appends.
+        if channel.connection == asked || channel.get_unacknowledged_bytes() > window_bytes / 4 {
+            return None;
+        }
+        channel.push_item(&FeedItem::Query(query), Urgency::NeedsAnswer);
+        channel.connection
     }
 
     /// Returns the workload's owner and standby.

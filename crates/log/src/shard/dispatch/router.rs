@@ -177,6 +177,20 @@ impl Router {
         routed_tail.max(applied_tail).unwrap_or_default()
     }
 
+    /// Assigns the workload if it is dormant, and returns a responsive owner, preferably a ready one.
+    pub fn assign_owner(&mut self, state: &ShardState, index: WorkloadIndex) -> Option<LinkIndex> {
+        let route = &mut self.routes[index.0 as usize];
+        if route.epoch != self.agent_table.epoch {
+            route.reconcile(&mut self.agent_table, index, state.get_workload(index)?);
+        }
+        let owners = route.feeds.iter().filter(|feed| {
+            feed.role.is_owner
+                && !feed.is_stale
+                && self.agent_table.get_link(feed.link).status.is_responsive()
+        });
+        owners.max_by_key(|feed| feed.is_ready).map(|feed| feed.link)
+    }
+
     /// Applies `update` to a workload's route, and reconciles the route if it has assignments.
     pub fn update_route(
         &mut self,

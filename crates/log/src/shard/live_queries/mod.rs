@@ -20,8 +20,8 @@ use tailfold_protocol::{
 };
 
 use self::cache::AnswerCache;
-use super::{state::ShardState, workload::Workload};
-use crate::{dispatch::Dispatcher, request::Requester, service::Context};
+use super::{dispatch::Dispatcher, state::ShardState, workload::Workload};
+use crate::{request::Requester, service::Context};
 
 const MAX_WAITERS_PER_APPLICATION: usize = 8192;
 const MAX_EVALUATIONS_PER_WORKLOAD: usize = 256;
@@ -101,14 +101,20 @@ impl LiveQueries {
         let waiter = Waiter { requester, min_offset, deadline: context.now.monotonic + TIMEOUT };
         match shared {
             Some((_, evaluation)) => evaluation.waiters.push(waiter),
-            None => self.start_evaluation(Evaluation {
-                app,
-                argument,
-                waiters: vec![waiter],
-                connection: None,
-                commits: vec![(workload.position.next_input_offset, workload.position.chain_hash)],
-                answer: None,
-            }, index),
+            None => self.start_evaluation(
+                Evaluation {
+                    app,
+                    argument,
+                    waiters: vec![waiter],
+                    connection: None,
+                    commits: vec![(
+                        workload.position.next_input_offset,
+                        workload.position.chain_hash,
+                    )],
+                    answer: None,
+                },
+                index,
+            ),
         }
         Ok(())
     }
@@ -166,8 +172,10 @@ impl LiveQueries {
             } else if evaluation.answer.is_none()
                 && let Some(&Waiter { min_offset, .. }) = evaluation.waiters.last()
             {
-                let query = LiveQuery { workload, id, min_offset, argument: evaluation.argument.clone() };
-                if let Some(connection) = dispatcher.send_query(state, query, evaluation.connection) {
+                let query =
+                    LiveQuery { workload, id, min_offset, argument: evaluation.argument.clone() };
+                if let Some(connection) = dispatcher.send_query(state, query, evaluation.connection)
+                {
                     (evaluation.connection, deadline) = (Some(connection), now);
                 }
             }
@@ -228,7 +236,9 @@ fn send_outcome(
     outcome: &QueryOutcome,
 ) {
     let result = match context.network.get_queued_bytes(requester.connection) {
-        ..MAX_QUEUED_RESPONSE_BYTES => Ok(ShardResponse::LiveState { offset, outcome: outcome.clone() }),
+        ..MAX_QUEUED_RESPONSE_BYTES => {
+            Ok(ShardResponse::LiveState { offset, outcome: outcome.clone() })
+        }
         _ => Err(Error::Overloaded("the connection does not read its responses".into())),
     };
     requester.send_shard_result(context, result);

@@ -1,0 +1,127 @@
+//! Answers live queries on a workload's instance.
+//!
+//! A query is tried on the event loop with a small allowance, and otherwise runs in a job. The
+//! instance can be ahead of the log; the leader uses an answer only once its position has committed.
+
+use std::collections::VecDeque;
+
+use tailfold_protocol::{
+    InputOffset, MonotonicTime,
+    agent::AgentMessage,
+    live_query::{self, LiveQuery, QueryAnswer, QueryOutcome, QueryReply},
+    machine::JobClass,
+};
+use tailfold_runtime::{QueryError, RuntimeError, Workload};
+
+use super::{InstanceState, WakeCondition, Slot};
+use crate::{instance::FoldCost, shard::Scope};
+
+const INLINE_GAS: u64 = 500_000;
+const INLINE_ANSWER_BYTES: usize = 64 << 10;
+/// The time that the event loop is charged for an attempt.
+const ATTEMPT_NS: u64 = 20_000;
+const MAX_ATTEMPTS_PER_QUANTUM: usize = 8;
+
+/// Exists while a slot has unanswered queries.
+#[derive(Default)]
+pub(super) struct PendingQueries {
+    /// Each with the time at which the leader stops waiting for it.
+    queue: VecDeque<(LiveQuery, MonotonicTime)>,
+    /// The inputs below this offset waited for a query's job, so they precede the next query.
+    min_offset: InputOffset,
+}
+
+impl Slot {
+    pub fn handle_query(&mut self, scope: &mut Scope<'_>, query: LiveQuery) {
+        let deadline = scope.now + live_query::TIMEOUT;
+        self.queries.get_or_insert_default().queue.push_back((query, deadline));
+        self.used_at = scope.now;
+        if !self.is_owner() {
+            self.refuse_queries(scope);
+        }
+    }
+
+    /// Tells the leader to ask again.
+    pub(super) fn refuse_queries(&mut self, scope: &mut Scope<'_>) {
+        for (query, _) in self.queries.take().into_iter().flat_map(|pending| pending.queue) {
+            send_reply(scope, &query, None);
+        }
+    }
+
+    /// Answers the oldest queries whose offset the instance has reached.
+    pub(super) fn answer_queries(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
+        if self.queries.is_none() {
+            return WakeCondition::Event;
+        }
+        // A step must end at the position of each answer.
+        self.flush_results(scope);
+        for _ in 0..MAX_ATTEMPTS_PER_QUANTUM {
+            let Some(pending) = &mut self.queries else { return WakeCondition::Event };
+            while pending.queue.pop_front_if(|(_, deadline)| *deadline <= scope.now).is_some() {}
+            let Some((query, _)) = pending.queue.front() else {
+                self.queries = None;
+                return WakeCondition::Event;
+            };
+            let InstanceState::Present(instance) = &mut self.instance else { return WakeCondition::Event };
+            if let Some((finished, answer)) = instance.query_result.take().map(|result| *result) {
+                pending.min_offset = self.input_tail;
+                if let Some((query, _)) =
+                    pending.queue.pop_front_if(|(query, _)| *query == finished)
+                {
+                    send_reply(scope, &query, Some(answer));
+                }
+                continue;
+            } else if instance.get_offset() < query.min_offset.max(pending.min_offset) {
+                return WakeCondition::Event;
+            }
+            scope.host.fold_ns += ATTEMPT_NS;
+            match evaluate_query(&mut instance.workload, query, INLINE_GAS, INLINE_ANSWER_BYTES) {
+                Ok(QueryAnswer { outcome: QueryOutcome::TooExpensive, .. }) => {
+                    let query = query.clone();
+                    self.spawn_query_job(scope, query);
+                }
+                Ok(answer) => {
+                    send_reply(scope, query, Some(answer));
+                    pending.queue.pop_front();
+                }
+                Err(error) => self.handle_failure(scope, error),
+            }
+        }
+        WakeCondition::Run
+    }
+
+    fn spawn_query_job(&mut self, scope: &mut Scope<'_>, query: LiveQuery) {
+        if let InstanceState::Present(mut instance) =
+            std::mem::replace(&mut self.instance, InstanceState::Absent)
+        {
+            self.spawn_job(scope, JobClass::Background, instance.get_offset(), move || {
+                let (gas, size_bytes) = (live_query::MAX_GAS, live_query::MAX_ANSWER_BYTES);
+                let answer = evaluate_query(&mut instance.workload, &query, gas, size_bytes)?;
+                instance.query_result = Some(Box::new((query, answer)));
+                Ok((instance, FoldCost::default(), None))
+            });
+        }
+    }
+}
+
+fn evaluate_query(
+    workload: &mut Workload,
+    query: &LiveQuery,
+    gas_allowance: u64,
+    output_allowance_bytes: usize,
+) -> Result<QueryAnswer, RuntimeError> {
+    let outcome = match workload.try_query(&query.argument, gas_allowance, output_allowance_bytes) {
+        Ok(Some(json)) => QueryOutcome::Emitted(json.into()),
+        Ok(None) => QueryOutcome::TooExpensive,
+        Err(QueryError::NotExported) => QueryOutcome::Absent,
+        Err(QueryError::Failed { reason }) => QueryOutcome::Failed { reason },
+        Err(QueryError::Runtime(error)) => return Err(error),
+    };
+    let position = workload.get_position();
+    Ok(QueryAnswer { offset: position.next_input_offset, chain_hash: position.chain_hash, outcome })
+}
+
+fn send_reply(scope: &mut Scope<'_>, query: &LiveQuery, answer: Option<QueryAnswer>) {
+    let reply = QueryReply { workload: query.workload, id: query.id, answer };
+    scope.port.send_message(scope.network, scope.port.main, AgentMessage::QueryReply(reply));
+}
