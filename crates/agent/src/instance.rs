@@ -1,6 +1,11 @@
 //! A workload's instance with its uncommitted results. It can move to another thread.
 
-use tailfold_protocol:: { InputOffset , input_digest::InputDigest , live_query:: { LiveQuery , QueryAnswer } , records::InputRecord , } ; 
+use tailfold_protocol::{
+    InputOffset,
+    input_digest::InputDigest,
+    live_query::{LiveQuery, QueryAnswer},
+    records::InputRecord,
+};
 use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
 
 use crate::{inputs::InputRun, journal::Journal, schedule::SnapshotSchedule};
@@ -43,7 +48,13 @@ impl WorkloadInstance {
     pub fn new(workload: Workload) -> Self {
         let position = workload.get_position();
         let schedule = SnapshotSchedule::new(position.next_input_offset);
-Self { workload , journal: Journal::new ( position ) , schedule , is_capturing: false , query_result: None , } 
+        Self {
+            workload,
+            journal: Journal::new(position),
+            schedule,
+            is_capturing: false,
+            query_result: None,
+        }
     }
 
     /// Returns the offset of the next input.

@@ -68,9 +68,20 @@ impl Slot {
         if scope.now < self.retry_at {
             return WakeCondition::Retry;
         }
-let conditions = [ self.restore_instance ( scope ) , self.answer_queries ( scope ) , self.fold_inputs ( scope ) ] ; let had_instance = ! matches!( self.instance , InstanceState::Absent ) ; 
+        let conditions =
+            [self.restore_instance(scope), self.answer_queries(scope), self.fold_inputs(scope)];
+        let had_instance = !matches!(self.instance, InstanceState::Absent);
         self.flush_results(scope);
-let is_discarded = had_instance && matches!( self.instance , InstanceState::Absent ) ; let conditions = [ conditions [ 0 ] , conditions [ 1 ] , conditions [ 2 ] , self.advance_snapshot ( scope ) , self.fetch_history ( scope ) ] ; let fallback = if is_discarded { WakeCondition::Retry } else { WakeCondition::Event } ; [ WakeCondition::Run , WakeCondition::Fetch , WakeCondition::Retry ] 
+        let is_discarded = had_instance && matches!(self.instance, InstanceState::Absent);
+        let conditions = [
+            conditions[0],
+            conditions[1],
+            conditions[2],
+            self.advance_snapshot(scope),
+            self.fetch_history(scope),
+        ];
+        let fallback = if is_discarded { WakeCondition::Retry } else { WakeCondition::Event };
+        [WakeCondition::Run, WakeCondition::Fetch, WakeCondition::Retry]
             .into_iter()
             .find(|condition| conditions.contains(condition))
             .unwrap_or(fallback)
@@ -81,7 +92,9 @@ let is_discarded = had_instance && matches!( self.instance , InstanceState::Abse
     pub fn has_work(&self) -> bool {
         match &self.instance {
             InstanceState::Present(instance) => {
-                instance.is_capturing || self.queries.is_some() || instance.get_offset() < self.input_tail
+                instance.is_capturing
+                    || self.queries.is_some()
+                    || instance.get_offset() < self.input_tail
             }
             _ => true,
         }

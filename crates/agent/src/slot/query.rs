@@ -13,7 +13,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::{QueryError, RuntimeError, Workload};
 
-use super::{InstanceState, WakeCondition, Slot};
+use super::{InstanceState, Slot, WakeCondition};
 use crate::{instance::FoldCost, shard::Scope};
 
 const INLINE_GAS: u64 = 500_000;
@@ -62,7 +62,9 @@ impl Slot {
                 self.queries = None;
                 return WakeCondition::Event;
             };
-            let InstanceState::Present(instance) = &mut self.instance else { return WakeCondition::Event };
+            let InstanceState::Present(instance) = &mut self.instance else {
+                return WakeCondition::Event;
+            };
             if let Some((finished, answer)) = instance.query_result.take().map(|result| *result) {
                 pending.min_offset = self.input_tail;
                 if let Some((query, _)) =

@@ -1,5 +1,7 @@
 //! Appends. Every failure states whether the record is not saved or its outcome is unknown.
 
+use std::time::Duration;
+
 use axum::{
     extract::Request,
     http::{HeaderValue, StatusCode, header::CONTENT_TYPE},
@@ -8,18 +10,18 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tailfold_client::RecordBatch;
 use tailfold_protocol::{
-    AppId,
+    AppId, Error,
     access::{Action, Scope},
     limits::MAX_RECORD_BYTES,
     records::AppendRecord,
     text::{parse_duration, strip_byte_order_mark},
 };
 
-use super::{openapi::Binary, streams::create_lines_response};
+use super::{calls::Calls, openapi::Binary, streams::create_lines_response};
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, NoParameters, Path, Query, WorkloadPath, read_body},
+    extract::{AppPath, Path, Query, WorkloadPath, read_body},
     lines::{AppendLine, Encoding, LineDecoder, LineEncoder},
 };
 
@@ -43,6 +45,17 @@ pub(super) struct AppendParameters {
     /// The encoding of the outputs.
     #[serde(default)]
     encoding: Encoding,
+}
+
+impl AppendParameters {
+    /// Returns `wait` if the caller may read the outputs of `scope`.
+    fn authorize_wait(&self, caller: &Caller, scope: Scope<'_>) -> Result<Option<Duration>, Error> {
+        let Some(wait) = self.wait.as_deref().map(parse_duration).transpose()? else {
+            return Ok(None);
+        };
+        caller.grant.authorize_action(Action::ReadOutputs, scope)?;
+        caller.gateway.client.check_wait(wait).map(|()| Some(wait))
+    }
 }
 
 /// Append one record
@@ -70,25 +83,16 @@ pub(super) async fn append_input(
     query: Result<Query<AppendParameters>, ApiError>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let check_parameters = || {
-        let (caller, Path(path), Query(AppendParameters { wait, encoding })) =
-            (caller?, path?, query?);
-        let wait = wait.as_deref().map(parse_duration).transpose()?;
-        if let Some(wait) = wait {
-            let scope = Scope::Workloads { app: &path.app, key_prefix: &path.key };
-            caller.grant.authorize_action(Action::ReadOutputs, scope)?;
-            caller.gateway.client.check_wait(wait)?;
-        }
-        Ok((caller, path, wait, encoding))
-    };
-    let (caller, path, wait, encoding) = check_parameters().map_err(ApiError::mark_not_saved)?;
     let parse_request = async {
+        let (caller, Path(path), Query(parameters)) = (caller?, path?, query?);
+        let scope = Scope::Workloads { app: &path.app, key_prefix: &path.key };
+        let call = (parameters.authorize_wait(&caller, scope)?, parameters.encoding);
         let app = caller.authorize_workload(Action::Append, &path).await?;
         let idempotency_key = parse_idempotency_key(&request)?;
         let body = read_body(request, "the record", MAX_RECORD_BYTES).await?;
-        Ok((caller, app, path.key, idempotency_key, body))
+        Ok((caller, app, path.key, idempotency_key, body, call))
     };
-    let (caller, app, key, idempotency_key, body) =
+    let (caller, app, key, idempotency_key, body, (wait, encoding)) =
         parse_request.await.map_err(ApiError::mark_not_saved)?;
     let record =
         AppendRecord { app, key: &key, idempotency_key: &idempotency_key, data: &body.bytes };
@@ -121,20 +125,22 @@ fn parse_idempotency_key(request: &Request) -> Result<Vec<u8>, ApiError> {
 ///
 /// The response has one line for each line that is not blank, in order: a receipt or an error.
 /// Records of one workload are saved in line order. An invalid or forbidden line refuses the whole
-/// request, and nothing is saved.
+/// request, and nothing is saved. With `wait`, a receipt has `outputs` if its input is processed in time.
 #[utoipa::path(
-    post, path = "/v1/apps/{app}/inputs", tag = "records", params(AppPath),
+    post, path = "/v1/apps/{app}/inputs", tag = "records", params(AppPath, AppendParameters),
     request_body(content = AppendLine, content_type = "application/x-ndjson"),
     responses((status = 200, body = AppendReceipt, content_type = "application/x-ndjson", description = "One result per line"))
 )]
 pub(super) async fn append_lines(
     caller: Result<Caller, ApiError>,
     path: Result<Path<AppPath>, ApiError>,
-    query: Result<Query<NoParameters>, ApiError>,
+    query: Result<Query<AppendParameters>, ApiError>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let parse_request = async {
-        let (caller, Path(path), _) = (caller?, path?, query?);
+        let (caller, Path(path), Query(parameters)) = (caller?, path?, query?);
+        let scope = Scope::Workloads { app: &path.app, key_prefix: &caller.grant.key_prefix };
+        let wait = parameters.authorize_wait(&caller, scope)?;
         let app =
             caller.authorize_prefix(Action::Append, &path.app, &caller.grant.key_prefix).await?;
         if request.headers().contains_key("idempotency-key") {
@@ -143,18 +149,25 @@ pub(super) async fn append_lines(
             return Err(ApiError::new_invalid(message));
         }
         let body = read_body(request, "the request body", MAX_LINES_BYTES).await?;
-        let decode_body = || decode_batch(&caller, &path.app, app, &body.bytes);
+        let mut keys = Vec::new();
+        let record_key = |key: &str| keys.extend(wait.map(|_| key.to_owned()));
+        let decode_body = || decode_batch(&caller, &path.app, app, &body.bytes, record_key);
         let batch = if body.bytes.len() > MAX_INLINE_DECODE_BYTES {
             tokio::task::block_in_place(decode_body)?
         } else {
             decode_body()?
         };
-        Ok((caller, batch, body))
+        let calls = wait.map(|wait| Calls { app, keys, wait, encoding: parameters.encoding });
+        Ok((caller, batch, body, calls))
     };
     // The body's share of the memory budget stands for the batch until the results arrive.
-    let (caller, batch, _body) = parse_request.await.map_err(ApiError::mark_not_saved)?;
+    let (caller, batch, body, calls) = parse_request.await.map_err(ApiError::mark_not_saved)?;
+    let results = caller.gateway.client.append_batch(batch).await;
+    if let Some(calls) = calls {
+        return Ok(calls.stream_results(caller, results, body));
+    }
     let mut encoder = LineEncoder::default();
-    for result in caller.gateway.client.append_batch(batch).await {
+    for result in results {
         match result {
             Ok(receipt) => encoder.write_receipt(&receipt),
             Err(error) => encoder.write_object(&ApiError::from(error)),
@@ -168,6 +181,7 @@ fn decode_batch(
     app_name: &str,
     app: AppId,
     body: &[u8],
+    mut record_key: impl FnMut(&str),
 ) -> Result<RecordBatch, ApiError> {
     let body = strip_byte_order_mark(body);
     let mut batch = caller.gateway.client.create_batch();
@@ -182,6 +196,7 @@ fn decode_batch(
         let result = decoder.decode_line(app, line, |record| {
             let scope = Scope::Workloads { app: app_name, key_prefix: record.key };
             caller.grant.authorize_action(Action::Append, scope)?;
+            record_key(record.key);
             batch.push(record)
         });
         result.map_err(|error| ApiError::from(error).add_line_number(line_index + 1))?;

@@ -4,6 +4,7 @@ mod administration;
 mod append;
 mod applications;
 mod audit;
+mod calls;
 mod console;
 mod health;
 mod openapi;

@@ -7,14 +7,14 @@ use tailfold_protocol::{NodeId, Role};
 
 use super::fixture::{Fixture, Reply, WORKLOAD};
 
-/// Emits one output of 300,000 bytes for each byte of the input.
+/// Emits one output of 1,024 bytes for each byte of the input.
 const REPEATING_MODULE: &str = r#"(module
   (import "tailfold" "emit" (func $emit (param i32 i32)))
   (memory (export "memory") 5)
   (func (export "apply") (param $length i32) (param i64) (param i64)
     (block $done (loop $outputs
       (br_if $done (i32.eqz (local.get $length)))
-      (call $emit (i32.const 0) (i32.const 300000))
+      (call $emit (i32.const 0) (i32.const 1024))
       (local.set $length (i32.sub (local.get $length) (i32.const 1)))
       (br $outputs)))))"#;
 
@@ -26,7 +26,7 @@ async fn send_call(fixture: &Fixture, wait: &str, data: &str) -> Reply {
 
 #[tokio::test]
 async fn concurrent_calls_and_their_retries_get_their_own_outputs() {
-    let mut fixture = Fixture::start().await;
+    let fixture = Fixture::start().await;
     let payloads: Vec<_> =
         (0..200).map(|index| format!("{}{index}", if index % 7 == 0 { "!" } else { "" })).collect();
     let send_calls = || {
@@ -43,20 +43,18 @@ async fn concurrent_calls_and_their_retries_get_their_own_outputs() {
     }
     let leader =
         fixture.get(WORKLOAD).await.parse_json()["log_leader"].as_str().unwrap().parse().unwrap();
-    fixture.cluster.kill_node(leader).unwrap();
+    fixture.cluster.signal_node(leader, Signal::KILL).unwrap();
     assert_eq!(send_calls().await, results);
 }
 
 #[tokio::test]
 async fn a_call_returns_no_outputs_or_more_than_one_page() {
     let fixture = Fixture::start().await;
-    fixture
-        .send("PUT /v1/apps/repeat?output_bytes_per_input=4000000", REPEATING_MODULE)
-        .await
-        .parse_json();
-    for data in ["", "0123456789", "", "0"] {
+    fixture.send("PUT /v1/apps/repeat", REPEATING_MODULE).await.parse_json();
+    for output_count in [0, 1024, 0, 1] {
+        let data = "x".repeat(output_count);
         let result = fixture.send("POST /v1/apps/repeat/workloads/m1/inputs?wait=30s", data).await;
-        assert_eq!(result.parse_json()["outputs"].as_array().unwrap().len(), data.len());
+        assert_eq!(result.parse_json()["outputs"].as_array().unwrap().len(), output_count);
     }
 }
 
