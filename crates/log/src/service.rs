@@ -95,8 +95,8 @@ pub trait Service: Send {
         Duration::ZERO
     }
 
-    /// Encodes the replicated state that is not in the store, for a checkpoint.
-    fn encode_state(&self) -> Vec<u8>;
+    /// Encodes the replicated state that is not in the store, for the checkpoint that is sealed next.
+    fn encode_state(&mut self) -> Vec<u8>;
 
     /// Handles a `Message::Request` or `Message::Agent` for this group, or a `Message::Response`
     /// on an outbound connection that the lane did not open itself.

@@ -8,16 +8,19 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    MAX_READ_BYTES, Query, ReadResult, SequencedOutput, SequencedOutputBatch, StorageError,
+    MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
+    SequencedOutputBatch, StorageError,
     memtable::Memtable,
-    record::{Bound, Record, Stream, Tail, Visitor},
-    segment::{Access, Segment, SegmentReader},
+    record::{Bound, Record, Stream, Tail, Tails, Visitor},
+    segment::{Access, Segment, SegmentReader, read_tails},
 };
 
 /// `segments` followed by `memtables`. Each of them is a source.
 pub(crate) struct History<'a> {
     pub segments: &'a [Segment],
     pub memtables: &'a [&'a Memtable],
+    /// The tails of the queried workload before `memtables`.
+    pub flushed_tails: Tails,
     pub access: Access,
 }
 
@@ -163,7 +166,7 @@ impl History<'_> {
         let (mut batch, mut result) = (SequencedOutputBatch::default(), Ok(()));
         let end = from.saturating_add(limit.into());
         let mut visit = |record: &Record<'_>| {
-            if record.sequence >= end || batch.get_size_bytes() >= MAX_READ_BYTES {
+            if record.sequence >= end || batch.get_size_bytes() >= MAX_SEQUENCE_READ_BYTES {
                 return false;
             }
             let sequence = OutputSequence(record.sequence);
@@ -267,8 +270,8 @@ impl History<'_> {
                 visit,
             ),
             None => {
-                let buffer = self.memtables[index - self.segments.len()].get_stream(stream);
-                Ok(buffer.scan_workload(workload, bound, visit))
+                let memtable = self.memtables[index - self.segments.len()];
+                Ok(memtable.scan_workload(workload, stream, bound, visit))
             }
         }
     }
@@ -303,13 +306,13 @@ impl History<'_> {
         workload: u32,
         stream: Stream,
     ) -> Result<Tail, StorageError> {
-        let Some(index) = index.checked_sub(1) else { return Ok(Tail::default()) };
-        match self.segments.get(index) {
-            Some(segment) => SegmentReader::new(segment, self.access).read_tail(workload, stream),
-            None => Ok(self.memtables[index - self.segments.len()]
-                .get_stream(stream)
-                .get_tail(workload)),
-        }
+        let tails = match index.saturating_sub(self.segments.len()) {
+            0 => read_tails(&self.segments[..index], self.access, workload)?,
+            memtable_count => (self.memtables[..memtable_count].iter().rev())
+                .find_map(|memtable| memtable.find_tails(workload))
+                .unwrap_or(self.flushed_tails),
+        };
+        Ok(tails[stream as usize])
     }
 
     fn count_sources(&self) -> usize {

@@ -34,7 +34,7 @@ pub struct FileReport {
     pub hash: String,
     /// The kind of content, and a segment's stage.
     pub description: String,
-    /// The first and last log index of a segment or a key run.
+    /// The first and last log index of a segment or a run.
     pub indexes: Option<(LogIndex, LogIndex)>,
     pub input_count: u64,
     pub output_count: u64,
@@ -72,7 +72,13 @@ pub fn inspect_store(
         description: format!("module {:.16}", blob.digest),
         ..FileReport::default()
     });
-    let contents = manifest.segments.iter().map(describe_segment).chain(key_runs).chain(blobs);
+    let workload_runs = manifest.workload_runs.iter().map(|run| FileReport {
+        description: format!("{} workloads", run.row_count),
+        indexes: Some((run.first_index, run.last_index)),
+        ..FileReport::default()
+    });
+    let segments = manifest.segments.iter().map(describe_segment);
+    let contents = segments.chain(key_runs).chain(blobs).chain(workload_runs);
     let complete_report = |(content, file): (FileReport, &Arc<StoredFile>)| {
         let result = match names.remove(&file.get_name()) {
             true if should_verify => FileVerifier::verify_file(file),
@@ -93,7 +99,7 @@ pub fn inspect_store(
         checkpoint_index: manifest.get_index(),
         checkpoint_term: manifest.checkpoint.as_ref().map_or(Term(0), |checkpoint| checkpoint.term),
         shard_time: manifest.times.shard_time.to_string(),
-        workload_count: manifest.tails.len(),
+        workload_count: manifest.count_workloads(),
         files,
         unreferenced_files: names.into_iter().collect(),
     })

@@ -201,13 +201,26 @@ impl KeyRun {
     /// depends on a fingerprint, so the cache misses of the runs overlap.
     pub fn preload_buckets(runs: &[Self], hash: u128) {
         let load_bucket = |run: &Self| {
-            let partitions = run.partitions.get()?;
-            let bucket = compute_bucket(hash, partitions.len());
-            let (filter, _) = partitions.get(bucket / BUCKETS_PER_PARTITION)?.filter.get()?;
-            let fingerprints = filter.list_fingerprints(bucket % BUCKETS_PER_PARTITION);
+            let fingerprints = run.find_fingerprints(hash)?;
             Some(fingerprints.first()?[0] ^ fingerprints.last()?[1])
         };
         std::hint::black_box(runs.iter().filter_map(load_bucket).fold(0, u8::wrapping_add));
+    }
+
+    /// Returns false if a filter in memory excludes `hash`.
+    #[inline]
+    pub fn may_contain(&self, hash: u128) -> bool {
+        self.find_fingerprints(hash)
+            .is_none_or(|bucket| bucket.contains(&compute_fingerprint(hash)))
+    }
+
+    /// Returns the bucket of `hash` if its filter is in memory.
+    #[inline]
+    fn find_fingerprints(&self, hash: u128) -> Option<&[[u8; 2]]> {
+        let partitions = self.partitions.get()?;
+        let bucket = compute_bucket(hash, partitions.len());
+        let (filter, _) = partitions.get(bucket / BUCKETS_PER_PARTITION)?.filter.get()?;
+        Some(filter.list_fingerprints(bucket % BUCKETS_PER_PARTITION))
     }
 
     pub fn find_key(&self, hash: u128) -> Result<Option<KeyRecord>, StorageError> {
@@ -234,7 +247,7 @@ impl KeyRun {
         self.partitions.get().is_some()
     }
 
-    /// Loads the filters, so that lookups on the lane need not.
+    /// Loads the filters, so that the lane can exclude keys without a job.
     pub fn load_filters(&self) -> Result<(), StorageError> {
         let mut partitions =
             self.get_partitions()?.iter().filter(|partition| partition.filter.get().is_none());

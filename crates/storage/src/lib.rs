@@ -20,7 +20,9 @@ mod quota;
 mod record;
 mod segment;
 mod store;
+mod tail_table;
 pub mod wal;
+mod workloads;
 
 pub use archive::{Archive, MemoryArchive};
 pub use config::StoreConfig;
@@ -31,5 +33,12 @@ pub use keys::KeyRecord;
 pub use manifest::Checkpoint;
 pub use manual_executor::ManualExecutor;
 pub use node::Storage;
-pub use query::{MAX_READ_BYTES, Query, ReadResult, SequencedOutput, SequencedOutputBatch};
-pub use store::{CheckpointExport, CheckpointImport, GroupStore, PieceId, ReadPlan};
+pub use query::{
+    MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
+    SequencedOutputBatch,
+};
+pub use store::{
+    CheckpointExport, CheckpointImport, GroupStore, KeyFiles, KeySearch, LoadedImport, PieceId,
+    ReadPlan,
+};
+pub use workloads::WorkloadVisitor;

@@ -11,18 +11,21 @@ use std::{path::Path, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Digest, LogIndex, Term, Timestamp,
-    codec::{decode_prefix, encode_into},
+    Digest, LogIndex, Term, Timestamp, WorkloadIndex,
+    codec::{decode_sequence_in, encode_into_in},
+    version::{FormatVersion, since_v2},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     StorageError,
-    file::{BlockHandle, Directory, FileWriter, STORE_FORMAT_VERSION, StoredFile},
+    file::{BlockHandle, Directory, FileWriter, StoredFile},
     fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode},
     keys::KeyRun,
     record::Tails,
     segment::Segment,
+    tail_table::TailTable,
+    workloads::{WorkloadRun, WorkloadVisitor},
 };
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
@@ -63,11 +66,14 @@ pub(crate) struct ExpiredObject {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
+    /// Stored in the header.
+    #[serde(skip)]
+    pub version: FormatVersion,
     /// `None` before the first seal.
     pub checkpoint: Option<Checkpoint>,
     /// At the checkpoint.
     pub times: Times,
-    /// At the checkpoint, by workload index.
+    /// At the checkpoint, by workload index. Empty from version 2, which has `workload_runs`.
     pub tails: Arc<Vec<Tails>>,
     /// In log order.
     pub segments: Vec<Segment>,
@@ -75,6 +81,9 @@ pub(crate) struct Manifest {
     pub key_runs: Vec<KeyRun>,
     pub blobs: Vec<Blob>,
     pub expired_objects: Vec<ExpiredObject>,
+    /// In log order.
+    #[serde(default, with = "since_v2")]
+    pub workload_runs: Vec<WorkloadRun>,
 }
 
 impl Manifest {
@@ -93,19 +102,45 @@ impl Manifest {
     pub fn list_files(&self) -> impl Iterator<Item = &Arc<StoredFile>> {
         let segments = self.segments.iter().map(|segment| &segment.file);
         let key_runs = self.key_runs.iter().map(|run| &run.file);
-        segments.chain(key_runs).chain(self.blobs.iter().map(|blob| &blob.file))
+        let blobs = self.blobs.iter().map(|blob| &blob.file);
+        segments.chain(key_runs).chain(blobs).chain(self.workload_runs.iter().map(|run| &run.file))
     }
 
     /// In the order of [`Self::list_files`].
     pub fn list_files_mut(&mut self) -> impl Iterator<Item = &mut Arc<StoredFile>> {
         let segments = self.segments.iter_mut().map(|segment| &mut segment.file);
         let key_runs = self.key_runs.iter_mut().map(|run| &mut run.file);
-        segments.chain(key_runs).chain(self.blobs.iter_mut().map(|blob| &mut blob.file))
+        let blobs = self.blobs.iter_mut().map(|blob| &mut blob.file);
+        let workload_runs = self.workload_runs.iter_mut().map(|run| &mut run.file);
+        segments.chain(key_runs).chain(blobs).chain(workload_runs)
+    }
+
+    pub fn count_workloads(&self) -> usize {
+        let ends = self.workload_runs.iter().map(|run| run.workload_end as usize);
+        ends.fold(self.tails.len(), usize::max)
+    }
+
+    /// Passes each workload's state to `visit`, and returns the tails. Blocks.
+    pub fn load_workloads(
+        &self,
+        visit: &mut WorkloadVisitor<'_>,
+    ) -> Result<TailTable, StorageError> {
+        let mut table = TailTable::default();
+        (0..)
+            .zip(self.tails.iter())
+            .for_each(|(workload, tails)| table.set_tails(workload, *tails));
+        WorkloadRun::scan_runs(&self.workload_runs, |row| {
+            table.set_tails(row.workload, row.tails);
+            visit(WorkloadIndex(row.workload), row.state).map_err(StorageError::Malformed)
+        })?;
+        Ok(table)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&MANIFEST_MAGIC[..], &STORE_FORMAT_VERSION.to_le_bytes()].concat();
-        encode_into(self, &mut bytes);
+        let version_number = u32::from(u8::from(self.version));
+        let mut bytes = [&MANIFEST_MAGIC[..], &version_number.to_le_bytes()].concat();
+        encode_into_in(self.version, self, &mut bytes)
+            .expect("the files have the manifest's version");
         let checksum_size = size_of::<u64>();
         bytes.resize(
             (bytes.len() + checksum_size).next_multiple_of(BLOCK_SIZE_BYTES) - checksum_size,
@@ -123,15 +158,18 @@ impl Manifest {
             (xxh3_64(content) == u64::from_le_bytes(*checksum))
                 .then(|| (u32::from_le_bytes(*version), body))
         };
-        match split_parts() {
-            None => Err(StorageError::new_corrupt(path, "manifest checksum mismatch")),
-            Some((STORE_FORMAT_VERSION, mut body)) => {
-                decode_prefix(&mut body).map_err(|error| StorageError::new_corrupt(path, error))
-            }
-            Some((actual, _)) => {
-                let (path, expected) = (path.to_owned(), STORE_FORMAT_VERSION);
-                Err(StorageError::UnsupportedVersion { path, expected, actual })
-            }
+        let Some((actual, body)) = split_parts() else {
+            return Err(StorageError::new_corrupt(path, "manifest checksum mismatch"));
+        };
+        let Some(version) = u8::try_from(actual).ok().and_then(|number| number.try_into().ok())
+        else {
+            let (path, expected) = (path.to_owned(), u8::from(FormatVersion::LATEST).into());
+            return Err(StorageError::UnsupportedVersion { path, expected, actual });
+        };
+        match decode_sequence_in(version, body).next() {
+            Some(Ok(manifest)) => Ok(Self { version, ..manifest }),
+            Some(Err(error)) => Err(StorageError::new_corrupt(path, error)),
+            None => Err(StorageError::new_corrupt(path, "the manifest is empty")),
         }
     }
 

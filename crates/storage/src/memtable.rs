@@ -12,6 +12,7 @@ use crate::{
     KeyRecord,
     pool::{BufferPool, PagedVec},
     record::{Bound, Record, RecordId, Stream, Tail, Tails, Visitor},
+    workloads::Row,
 };
 
 /// Pages never move, so an append copies only its own record. The size leaves room for the
@@ -39,8 +40,17 @@ struct Entry {
 
 #[derive(Clone, Copy)]
 struct Slot {
-    tail: Tail,
-    last_entry: u32,
+    tails: Tails,
+    /// By stream.
+    last_entries: [u32; 4],
+    /// The start and the end of the workload's state in `Memtable::workload_states`.
+    state_bounds: (usize, usize),
+}
+
+impl Slot {
+    fn new(tails: Tails) -> Self {
+        Self { tails, last_entries: [NO_ENTRY; 4], state_bounds: (0, 0) }
+    }
 }
 
 /// The buffers that the memtables of one node reuse.
@@ -64,17 +74,11 @@ impl MemtablePools {
 pub(crate) struct StreamBuffer {
     entries: PagedVec<Entry>,
     pages: Vec<Vec<u8>>,
-    /// By workload index.
-    slots: Vec<Slot>,
     /// The sequence of entry 0, for outputs.
     first_sequence: Option<u64>,
 }
 
 impl StreamBuffer {
-    pub fn get_tail(&self, workload: u32) -> Tail {
-        self.slots.get(workload as usize).map_or_else(Tail::default, |slot| slot.tail)
-    }
-
     /// Returns the record at `index` in arrival order.
     #[inline]
     pub fn get_record(&self, index: usize) -> Record<'_> {
@@ -101,12 +105,15 @@ impl StreamBuffer {
         })
     }
 
-    /// Visits one workload's records from `bound`. Returns false if `visit` ended the scan.
-    pub fn scan_workload(&self, workload: u32, bound: Bound, visit: &mut Visitor<'_>) -> bool {
-        let mut index = self.slots.get(workload as usize).map_or(NO_ENTRY, |slot| slot.last_entry);
+    /// `index` is that of the workload's last entry.
+    fn scan_workload(&self, mut index: u32, bound: Bound, visit: &mut Visitor<'_>) -> bool {
         let mut indexes = Vec::new();
         while let Some(entry) = self.entries.get(index as usize)
-            && bound.includes(&RecordId { workload, key: entry.key, order: entry.order })
+            && bound.includes(&RecordId {
+                workload: entry.workload,
+                key: entry.key,
+                order: entry.order,
+            })
         {
             indexes.push(index);
             index = entry.previous;
@@ -116,19 +123,13 @@ impl StreamBuffer {
 
     /// Returns the records at `range` in arrival order, sorted by workload and key.
     pub fn sort_records(&self, range: Range<usize>) -> impl Iterator<Item = Record<'_>> {
-        let entries = self.entries.iter_range(range.clone());
-        let mut positions = vec![0u32; self.slots.len()];
-        entries.clone().for_each(|entry| positions[entry.workload as usize] += 1);
-        let mut total_count = 0;
-        for position in &mut positions {
-            (*position, total_count) = (total_count, total_count + *position);
-        }
-        let mut sorted = vec![Entry::default(); range.len()];
-        entries.for_each(|entry| {
-            let position = &mut positions[entry.workload as usize];
-            sorted[*position as usize] = *entry;
-            *position += 1;
-        });
+        let compute_sort_key =
+            |entry: &Entry| u64::from(entry.workload) << 32 | u64::from(entry.index);
+        let mut sort_keys: Vec<_> = self.entries.iter_range(range).map(compute_sort_key).collect();
+        sort_keys.sort_unstable();
+        let get_entry =
+            |key| *self.entries.get(key as u32 as usize).expect("a key ends in its index");
+        let sorted: Vec<_> = sort_keys.into_iter().map(get_entry).collect();
         (0..sorted.len()).map(move |index| {
             if index.is_multiple_of(PRELOAD_COUNT) {
                 self.preload_payloads(&sorted[index..sorted.len().min(index + PRELOAD_COUNT)]);
@@ -162,6 +163,9 @@ impl StreamBuffer {
 
 pub(crate) struct Memtable {
     streams: [StreamBuffer; 4],
+    /// By workload index. Only the workloads that changed have a slot.
+    slots: hashbrown::HashMap<u32, Slot>,
+    workload_states: Vec<u8>,
     pub keys: hashbrown::HashMap<u128, KeyRecord>,
     pub blobs: BTreeMap<Digest, Bytes>,
     size_bytes: usize,
@@ -169,24 +173,21 @@ pub(crate) struct Memtable {
 }
 
 impl Memtable {
-    /// Returns an empty memtable whose streams continue after `tails` and `output_tail`.
-    pub fn new(pools: &Arc<MemtablePools>, tails: &[Tails], output_tail: u64) -> Self {
-        let streams = Stream::ALL.map(|stream| {
-            let create_slot =
-                |tails: &Tails| Slot { tail: tails[stream as usize], last_entry: NO_ENTRY };
-            StreamBuffer {
-                slots: tails.iter().map(create_slot).collect(),
-                first_sequence: (stream == Stream::Outputs).then_some(output_tail),
-                ..StreamBuffer::default()
-            }
+    /// Returns an empty memtable whose outputs continue at the sequence `output_tail`.
+    pub fn new(pools: &Arc<MemtablePools>, output_tail: u64) -> Self {
+        let streams = Stream::ALL.map(|stream| StreamBuffer {
+            first_sequence: (stream == Stream::Outputs).then_some(output_tail),
+            ..StreamBuffer::default()
         });
-        Self {
-            streams,
-            keys: Default::default(),
-            blobs: BTreeMap::new(),
-            size_bytes: 0,
-            pools: pools.clone(),
-        }
+        let (slots, workload_states, keys, blobs, size_bytes) = Default::default();
+        Self { streams, slots, workload_states, keys, blobs, size_bytes, pools: pools.clone() }
+    }
+
+    /// Returns the next memtable, with room for as many keys, which avoids rehashing on the lane.
+    pub fn create_successor(&self) -> Self {
+        let mut successor = Self::new(&self.pools, self.get_output_range().end);
+        successor.keys.reserve(self.keys.len());
+        successor
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -197,9 +198,27 @@ impl Memtable {
         &self.streams[stream as usize]
     }
 
-    /// Returns whether this memtable or an earlier one has an input.
-    pub fn has_workloads(&self) -> bool {
-        !self.get_stream(Stream::Inputs).slots.is_empty()
+    pub fn count_changed_workloads(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Returns the workload's tails if it changed in this memtable.
+    #[inline]
+    pub fn find_tails(&self, workload: u32) -> Option<Tails> {
+        self.slots.get(&workload).map(|slot| slot.tails)
+    }
+
+    /// Visits one workload's records from `bound`. Returns false if `visit` ended the scan.
+    pub fn scan_workload(
+        &self,
+        workload: u32,
+        stream: Stream,
+        bound: Bound,
+        visit: &mut Visitor<'_>,
+    ) -> bool {
+        self.slots.get(&workload).is_none_or(|slot| {
+            self.get_stream(stream).scan_workload(slot.last_entries[stream as usize], bound, visit)
+        })
     }
 
     pub fn has_records(&self) -> bool {
@@ -212,12 +231,29 @@ impl Memtable {
         first_sequence..first_sequence + outputs.entries.len() as u64
     }
 
-    /// Returns every workload's tails, by workload index.
-    pub fn collect_tails(&self) -> Vec<Tails> {
-        let workload_count = self.streams.iter().map(|buffer| buffer.slots.len()).max();
-        (0..workload_count.unwrap_or_default() as u32)
-            .map(|workload| self.streams.each_ref().map(|buffer| buffer.get_tail(workload)))
-            .collect()
+    /// Returns the workloads that changed, sorted by index.
+    pub fn list_rows(&self) -> Vec<Row<'_>> {
+        let rows = self.slots.iter().map(|(&workload, &Slot { tails, state_bounds, .. })| Row {
+            workload,
+            tails,
+            state: &self.workload_states[state_bounds.0..state_bounds.1],
+        });
+        let mut rows: Vec<_> = rows.collect();
+        rows.sort_unstable_by_key(|row| row.workload);
+        rows
+    }
+
+    /// Stores the state that `write_state` appends to a buffer.
+    pub fn put_workload(
+        &mut self,
+        workload: u32,
+        get_previous_tails: impl FnOnce() -> Tails,
+        write_state: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let slot = self.slots.entry(workload).or_insert_with(|| Slot::new(get_previous_tails()));
+        let start = self.workload_states.len();
+        write_state(&mut self.workload_states);
+        slot.state_bounds = (start, self.workload_states.len());
     }
 
     pub fn insert_blob(&mut self, digest: Digest, content: Bytes) {
@@ -226,26 +262,23 @@ impl Memtable {
     }
 
     /// Appends a record whose payload `write_payload` appends to a page. The page has room for
-    /// `capacity_bytes`.
+    /// `capacity_bytes`. `get_previous_tails` returns the workload's tails before this memtable.
     #[inline]
     pub fn append_record(
         &mut self,
         stream: Stream,
         id: RecordId,
         capacity_bytes: usize,
+        get_previous_tails: impl FnOnce() -> Tails,
         write_payload: impl FnOnce(&mut Vec<u8>),
     ) {
-        let StreamBuffer { entries, pages, slots, .. } = &mut self.streams[stream as usize];
-        if slots.len() <= id.workload as usize {
-            let empty_slot = Slot { tail: Tail::default(), last_entry: NO_ENTRY };
-            slots.resize(id.workload as usize + 1, empty_slot);
-        }
-        let slot = &mut slots[id.workload as usize];
+        let StreamBuffer { entries, pages, .. } = &mut self.streams[stream as usize];
+        let slot = self.slots.entry(id.workload).or_insert_with(|| Slot::new(get_previous_tails()));
+        let previous = slot.tails[stream as usize];
         let tail = Tail { key_end: id.key + 1, order_end: id.order + 1 };
         assert!(
-            tail.key_end > slot.tail.key_end && tail.order_end >= slot.tail.order_end,
-            "record out of order: stream={stream:?}, id={id:?}, tail={:?}",
-            slot.tail
+            tail.key_end > previous.key_end && tail.order_end >= previous.order_end,
+            "record out of order: stream={stream:?}, id={id:?}, tail={previous:?}"
         );
         if pages.last().is_none_or(|page| page.capacity() - page.len() < capacity_bytes) {
             pages.push(self.pools.pages.take_buffer(capacity_bytes));
@@ -259,14 +292,14 @@ impl Memtable {
             key: id.key,
             order: id.order,
             workload: id.workload,
-            previous: slot.last_entry,
+            previous: slot.last_entries[stream as usize],
             page_index: page_index as u32,
             payload_start: payload_start as u32,
             payload_end: page.len() as u32,
             index,
         };
         entries.push(entry, &self.pools.entry_pages);
-        *slot = Slot { tail, last_entry: index };
+        (slot.tails[stream as usize], slot.last_entries[stream as usize]) = (tail, index);
         self.size_bytes += page.len() - payload_start + ENTRY_SIZE_BYTES;
     }
 }

@@ -11,6 +11,8 @@ use tailfold_protocol::{
 
 /// A batch ends with the record that reaches this size.
 pub const MAX_READ_BYTES: usize = 1 << 20;
+/// The same for [`Query::OutputsBySequence`], whose result a lane converts record by record.
+pub const MAX_SEQUENCE_READ_BYTES: usize = 128 << 10;
 
 /// A batch has at least one record if one exists and `limit` is positive. It can have fewer than
 /// `limit` although more exist.
@@ -38,6 +40,22 @@ pub enum Query {
     Blob { digest: Digest },
     /// Returns `SequencedOutputs`: the outputs of all workloads in sequence order, without gaps.
     OutputsBySequence { from: OutputSequence, limit: u32 },
+}
+
+impl Query {
+    pub fn get_workload(self) -> Option<WorkloadIndex> {
+        match self {
+            Self::Inputs { workload, .. }
+            | Self::Outputs { workload, .. }
+            | Self::OutputsOfInputs { workload, .. }
+            | Self::OutputsOfInput { workload, .. }
+            | Self::OffsetAtTime { workload, .. }
+            | Self::SnapshotAtOrBefore { workload, .. }
+            | Self::SnapshotAtOrAfter { workload, .. }
+            | Self::Chunk { workload, .. } => Some(workload),
+            Self::Blob { .. } | Self::OutputsBySequence { .. } => None,
+        }
+    }
 }
 
 /// The result of a [`Query`].

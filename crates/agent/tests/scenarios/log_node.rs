@@ -86,12 +86,19 @@ impl LogNode {
     pub fn new(map: ClusterMap, config: DispatchConfig) -> Self {
         let executor = ManualExecutor::new();
         let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
-        let (store, _) =
-            GroupStore::open(&storage, Path::new("/shard"), SHARD, executor.clone(), 0).unwrap();
+        let (store, _) = GroupStore::open(
+            &storage,
+            Path::new("/shard"),
+            SHARD,
+            executor.clone(),
+            0,
+            &mut |_, _| Ok(()),
+        )
+        .unwrap();
         Self {
             map: Arc::new(map),
             are_commits_paused: false,
-            shard: Shard::restore(store, None, config, 0).unwrap(),
+            shard: Shard::restore(store, None, Default::default(), config, 0).unwrap(),
             consensus: SingleReplica { term: Term(1), ..SingleReplica::default() },
             leading_term: Term(0),
             applied_index: LogIndex(0),

@@ -11,10 +11,10 @@ use tailfold_protocol::{
     machine::{JobClass, Network},
     replication::TransferMessage,
 };
-use tailfold_storage::{CheckpointImport, PieceId, StorageError};
+use tailfold_storage::{CheckpointImport, LoadedImport, PieceId, StorageError};
 
 use super::{LaneState, exports::send_transfer_message, pending_job::PendingJob};
-use crate::{replica::Replica, server::NodeError};
+use crate::{replica::Replica, server::NodeError, shard::workload_table::WorkloadTable};
 
 /// Several, so that a short catch-up does not wait for the copy of a whole replica.
 const MAX_CONCURRENT_FETCHES: usize = 4;
@@ -32,6 +32,7 @@ enum Stage {
     Ready(CheckpointImport),
     AwaitingPiece(CheckpointImport, PieceId),
     Writing(PendingJob<Result<CheckpointImport, StorageError>>),
+    Loading(PendingJob<Result<(LoadedImport, WorkloadTable), StorageError>>),
     Completed,
     Failed(String),
 }
@@ -68,7 +69,9 @@ impl Fetcher {
 
     pub fn handle_disconnection(&mut self, connection: ConnectionId) {
         for fetch in self.fetches.values_mut().filter(|fetch| fetch.connection == connection) {
-            fetch.stage = Stage::Failed("the connection was closed".into());
+            if !matches!(fetch.stage, Stage::Loading(_)) {
+                fetch.stage = Stage::Failed("the connection was closed".into());
+            }
         }
     }
 
@@ -200,10 +203,23 @@ impl Fetcher {
                     (self.resume_at, fetch.deadline) = (now, now + REPLY_TIMEOUT);
                     Stage::AwaitingPiece(import, piece)
                 }
-                None => match replica.complete_import(lane, network, import)? {
-                    true => Stage::Completed,
-                    false => Stage::Failed("the checkpoint no longer fits the local state".into()),
-                },
+                None if replica.needs_replacement() => {
+                    let load = move || load_workloads(import);
+                    Stage::Loading(PendingJob::spawn(&*lane.executor, JobClass::Foreground, load))
+                }
+                None => {
+                    let store = replica.get_service().get_store();
+                    select_final_stage(
+                        store.get_corruption().is_some() && store.repair_files(import),
+                    )
+                }
+            },
+            Stage::Loading(job) => match job.take_result() {
+                Some(Ok(loaded)) => {
+                    select_final_stage(replica.install_import(lane, network, loaded)?)
+                }
+                Some(Err(error)) => Stage::Failed(error.to_string()),
+                None => Stage::Loading(job),
             },
             stage @ Stage::Failed(_) => stage,
             _ if now >= fetch.deadline => Stage::Failed("the peer did not reply in time".into()),
@@ -214,5 +230,19 @@ impl Fetcher {
             }
             stage => stage,
         })
+    }
+}
+
+fn load_workloads(import: CheckpointImport) -> Result<(LoadedImport, WorkloadTable), StorageError> {
+    let mut workloads = WorkloadTable::default();
+    let loaded =
+        import.load_workloads(&mut |index, state| workloads.load_workload(index, state))?;
+    Ok((loaded, workloads))
+}
+
+fn select_final_stage(is_import_used: bool) -> Stage {
+    match is_import_used {
+        true => Stage::Completed,
+        false => Stage::Failed("the checkpoint no longer fits the local state".into()),
     }
 }

@@ -98,7 +98,7 @@ impl Lane {
         let lane = &mut self.state;
         replica.close_service(lane, network);
         self.fetcher.cancel_fetch(network, group);
-        drop(replica);
+        replica.discard_service();
         lane.writes.push_record(Record::DiscardEntries { group });
         lane.writes.push_record(StoredGroup::Removed(membership.clone()).build_record(group));
         self.hosting.add_tombstone(lane, group, membership);

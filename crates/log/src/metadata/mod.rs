@@ -289,7 +289,7 @@ impl Service for Metadata {
         self.state.metadata.as_ref().map(|metadata| &metadata.map)
     }
 
-    fn encode_state(&self) -> Vec<u8> {
+    fn encode_state(&mut self) -> Vec<u8> {
         encode_stored(&self.state)
     }
 

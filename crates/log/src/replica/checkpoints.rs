@@ -11,7 +11,7 @@ use tailfold_protocol::{
     machine::Network,
     replication::{EntryKind, GroupMessage, LogPosition, Membership},
 };
-use tailfold_storage::{Checkpoint, CheckpointExport, CheckpointImport};
+use tailfold_storage::{Checkpoint, CheckpointExport, LoadedImport};
 
 use super::{
     Replica,
@@ -21,6 +21,7 @@ use super::{
 use crate::{
     lane::{LaneState, TICKS_PER_SECOND},
     server::{NodeError, encode_versioned},
+    shard::workload_table::WorkloadTable,
 };
 
 /// How long a replica pins the WAL without applying an entry before each rewrite of its entries.
@@ -206,23 +207,34 @@ impl Replica {
         export
     }
 
-    /// Uses a complete import to catch up or to repair files. Returns false if it fits neither.
-    pub fn complete_import(
+    /// Closes the store, and frees the service's state off the lane.
+    pub fn discard_service(self) {
+        drop(self.service.map(|service| service.into_store()));
+    }
+
+    /// Returns whether a peer's checkpoint must replace the service's state.
+    pub fn needs_replacement(&self) -> bool {
+        self.get_replacement_index().is_some()
+    }
+
+    /// Replaces the service's state. Returns false if the import is no longer needed.
+    pub fn install_import(
         &mut self,
         lane: &mut LaneState,
         network: &mut dyn Network,
-        import: CheckpointImport,
+        (import, workloads): (LoadedImport, WorkloadTable),
     ) -> Result<bool, NodeError> {
-        if self.get_replacement_index().is_none() {
-            let store = self.get_service().get_store();
-            return Ok(store.get_corruption().is_some() && store.repair_files(import));
-        } else if import.get_checkpoint().index <= self.raft.get_applied_index() {
+        if !self.needs_replacement()
+            || import.get_checkpoint().index <= self.raft.get_applied_index()
+        {
+            self.get_service().get_store().drop_in_background((import, workloads));
             return Ok(false);
         }
         self.close_service(lane, network);
         let mut store = self.service.take().expect("a replica has a service").into_store();
         let checkpoint = store.install_checkpoint(import);
-        self.service = Some(restore_service(lane, self.group, store, Some(&checkpoint))?);
+        self.service =
+            Some(restore_service(lane, self.group, (store, workloads), Some(&checkpoint))?);
         self.checkpoints = CheckpointState {
             installing: Some(decode_checkpoint(self.group, &checkpoint)?),
             ..CheckpointState::new(checkpoint.index, lane.now.monotonic)

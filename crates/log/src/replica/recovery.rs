@@ -23,13 +23,13 @@ use crate::{
     metadata::Metadata,
     server::{NodeError, NodeState, decode_versioned},
     service::Service,
-    shard::Shard,
+    shard::{Shard, workload_table::WorkloadTable},
 };
 
 pub struct OpenedStore {
-    store: GroupStore,
+    store: (GroupStore, WorkloadTable),
     checkpoint: Option<Checkpoint>,
-    /// The manifest was unreadable, so the store is empty.
+    /// The checkpoint was unreadable, so the store is empty.
     is_damaged: bool,
 }
 
@@ -41,12 +41,20 @@ pub fn open_store(
     seed: u64,
 ) -> Result<OpenedStore, StorageError> {
     let directory = node.directory.get_group_path(group);
-    match GroupStore::open(&node.storage, &directory, group, executor.clone(), seed) {
-        Ok((store, checkpoint)) => Ok(OpenedStore { store, checkpoint, is_damaged: false }),
+    let mut workloads = WorkloadTable::default();
+    let visit = &mut |index, state: &[u8]| workloads.load_workload(index, state);
+    match GroupStore::open(&node.storage, &directory, group, executor.clone(), seed, visit) {
+        Ok((store, checkpoint)) => {
+            Ok(OpenedStore { store: (store, workloads), checkpoint, is_damaged: false })
+        }
         Err(error @ StorageError::Corrupt { .. }) => {
             tracing::error!(%group, %error, "the replica will be fetched from a peer");
             let store = GroupStore::open_empty(&node.storage, &directory, group, executor, seed)?;
-            Ok(OpenedStore { store, checkpoint: None, is_damaged: true })
+            Ok(OpenedStore {
+                store: (store, Default::default()),
+                checkpoint: None,
+                is_damaged: true,
+            })
         }
         Err(error) => Err(error),
     }
@@ -55,7 +63,7 @@ pub fn open_store(
 pub(super) fn restore_service(
     lane: &mut LaneState,
     group: GroupId,
-    store: GroupStore,
+    (store, workloads): (GroupStore, WorkloadTable),
     checkpoint: Option<&Checkpoint>,
 ) -> Result<Box<dyn Service>, NodeError> {
     let state = checkpoint.map(|checkpoint| &checkpoint.service_state[..]);
@@ -64,7 +72,7 @@ pub(super) fn restore_service(
         Metadata::restore(store, state, initial_map)
             .map(|service| Box::new(service) as Box<dyn Service>)
     } else {
-        Shard::restore(store, state, lane.node.config.dispatch, lane.random.random())
+        Shard::restore(store, state, workloads, lane.node.config.dispatch, lane.random.random())
             .map(|service| Box::new(service) as Box<_>)
     };
     let name = format!("the checkpoint of group {group}");

@@ -52,6 +52,15 @@ fn list_initial_groups(config: &LogConfig) -> Vec<(GroupId, StoredGroup)> {
 
 /// Recovers a node and returns its lanes in the order of `resources.executors`. Blocks.
 pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, NodeError> {
+    open_node(config, resources)?.into_iter().map(|open_lane| open_lane()).collect()
+}
+
+/// Recovers what the lanes share, and returns a function for each lane that recovers its replicas.
+/// They can run in parallel, and all must return before any lane is polled.
+pub(super) fn open_node(
+    config: LogConfig,
+    resources: Resources,
+) -> Result<Vec<impl FnOnce() -> Result<Lane, NodeError> + Send>, NodeError> {
     if config.node.role != Role::Log {
         return Err(NodeError::WrongRole(config.node));
     }
@@ -87,8 +96,13 @@ pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, 
     for (id, executor) in (0..).map(LaneId).zip(resources.executors) {
         let is_assigned = |group| map.get_placement(group).is_some() && map.get_lane(group) == id;
         let lane_groups = groups.extract_if(.., |group, _| is_assigned(*group)).collect();
-        lanes.push(Lane::open(id, node.clone(), executor, lane_groups, random.random())?);
+        let records = is_assigned(GroupId::METADATA).then(|| std::mem::take(&mut initial_records));
+        let (node, seed) = (node.clone(), random.random());
+        lanes.push(move || {
+            let mut lane = Lane::open(id, node, executor, lane_groups, seed)?;
+            records.into_iter().for_each(|records| lane.submit_initial_records(records));
+            Ok(lane)
+        });
     }
-    lanes.last_mut().expect("there is a metadata lane").submit_initial_records(initial_records);
     Ok(lanes)
 }

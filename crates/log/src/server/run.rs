@@ -17,7 +17,8 @@ use super::{
     LogConfig, NodeError, Resources,
     data_directory::WAL_DIRECTORY,
     host::{lock_directory, prepare_mark_directory},
-    open_lanes, write_bootstrap_marker,
+    open::open_node,
+    write_bootstrap_marker,
 };
 use crate::lane::Lane;
 
@@ -74,7 +75,10 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         seed: rand::random(),
     };
     let (storage, executor) = (resources.storage.clone(), resources.executors[0].clone());
-    let lanes = open_lanes(log_config, resources)?;
+    let threads: Vec<_> =
+        open_node(log_config, resources)?.into_iter().map(std::thread::spawn).collect();
+    let results = threads.into_iter().map(|thread| thread.join().expect("recovery does not panic"));
+    let lanes = results.collect::<Result<Vec<_>, _>>()?;
     let verify_archive = move || {
         if let Err(error) = storage.verify_archive() {
             tracing::warn!(%error, "segments stay on this node until the archive is available");

@@ -1,31 +1,64 @@
 //! Encodes a shard's state in its active version, and decodes that of any version.
+//!
+//! From version 2 the store keeps the workloads, and a checkpoint passes it only those that changed.
 
 use tailfold_protocol::{
+    WorkloadIndex,
     codec::{
-        DecodeError, decode_value_in, encode_into_in, read_version_marker, write_version_marker,
+        DecodeError, decode_stored, decode_value_in, encode_into_in, read_version_marker,
+        write_version_marker,
     },
     version::FormatVersion,
 };
+use tailfold_storage::GroupStore;
 
-use super::{checkpoint_v1::CheckpointV1, state::ShardState};
+use super::{checkpoint_v1::CheckpointV1, state::ShardState, workload_table::WorkloadTable};
+
+fn write_value(version: FormatVersion, value: &impl serde::Serialize, buffer: &mut Vec<u8>) {
+    write_version_marker(version, buffer);
+    encode_into_in(version, value, buffer)
+        .expect("the state results from entries of the active version");
+}
 
 impl ShardState {
-    pub fn encode_checkpoint(&self) -> Vec<u8> {
+    /// The caller must seal `store` next.
+    pub fn encode_checkpoint(&mut self, store: &mut GroupStore) -> Vec<u8> {
         let (version, mut bytes) = (self.active_version, Vec::new());
-        write_version_marker(version, &mut bytes);
-        let result = match version {
-            FormatVersion::V1 => encode_into_in(version, &CheckpointV1::from(self), &mut bytes),
-            FormatVersion::V2 => encode_into_in(version, self, &mut bytes),
-        };
-        result.expect("the state results from entries of the active version");
+        store.activate_version(version);
+        match version {
+            // The workloads stay marked as changed, so the first later checkpoint has them all.
+            FormatVersion::V1 => write_value(version, &CheckpointV1::from(&*self), &mut bytes),
+            FormatVersion::V2 => {
+                self.workloads.drain_changes(|index, workload| {
+                    store.put_workload(index, |buffer| write_value(version, workload, buffer));
+                });
+                write_value(version, self, &mut bytes);
+            }
+        }
         bytes
     }
 
-    pub fn decode_checkpoint(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+    /// `workloads` are those that the store holds for the checkpoint.
+    pub fn decode_checkpoint(
+        mut bytes: &[u8],
+        workloads: WorkloadTable,
+    ) -> Result<Self, DecodeError> {
         let version = read_version_marker(&mut bytes)?;
         Ok(match version {
             FormatVersion::V1 => decode_value_in::<CheckpointV1>(version, bytes)?.into(),
-            FormatVersion::V2 => decode_value_in(version, bytes)?,
+            FormatVersion::V2 => Self { workloads, ..decode_value_in(version, bytes)? },
         })
+    }
+}
+
+impl WorkloadTable {
+    /// Adds the next workload that a store passes to its visitor.
+    pub fn load_workload(&mut self, index: WorkloadIndex, state: &[u8]) -> Result<(), DecodeError> {
+        assert_eq!(
+            self.push_stored(decode_stored(state)?),
+            index,
+            "a checkpoint has every workload"
+        );
+        Ok(())
     }
 }

@@ -34,7 +34,9 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{GroupStore, StorageError};
 
-use self::{dispatch::DispatchConfig, leader::Leader, state::ShardState};
+use self::{
+    dispatch::DispatchConfig, leader::Leader, state::ShardState, workload_table::WorkloadTable,
+};
 use crate::{
     request::Requester,
     service::{Context, Service, Session},
@@ -51,14 +53,16 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// `state` is from the checkpoint at which `store` was opened, if it has one.
+    /// `state` and `workloads` are from the checkpoint at which `store` was opened, if it has one.
     pub fn restore(
         store: GroupStore,
         state: Option<&[u8]>,
+        workloads: WorkloadTable,
         dispatch_config: DispatchConfig,
         seed: u64,
     ) -> Result<Self, DecodeError> {
-        let state = state.map(ShardState::decode_checkpoint).transpose()?.unwrap_or_default();
+        let state = state.map(|bytes| ShardState::decode_checkpoint(bytes, workloads));
+        let state = state.transpose()?.unwrap_or_default();
         Ok(Self { state, store, leader: None, last_barrier_id: 0, dispatch_config, seed })
     }
 }
@@ -82,6 +86,7 @@ impl Service for Shard {
     }
 
     fn into_store(self: Box<Self>) -> GroupStore {
+        self.store.drop_in_background(self.state);
         self.store
     }
 
@@ -96,8 +101,8 @@ impl Service for Shard {
             .unwrap_or_default()
     }
 
-    fn encode_state(&self) -> Vec<u8> {
-        self.state.encode_checkpoint()
+    fn encode_state(&mut self) -> Vec<u8> {
+        self.state.encode_checkpoint(&mut self.store)
     }
 
     fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {

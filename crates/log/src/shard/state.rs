@@ -29,6 +29,7 @@ pub struct ShardState {
     pub next_output_sequence: OutputSequence,
     pub counters: ShardCounters,
     pub(super) producers: Producers,
+    #[serde(skip)]
     pub workloads: WorkloadTable,
     /// The highest version of an applied entry. It decides how entries apply.
     pub active_version: FormatVersion,

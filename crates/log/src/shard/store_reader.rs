@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use tailfold_protocol::Error;
+use tailfold_protocol::{Error, machine::JobClass};
 use tailfold_storage::{GroupStore, Query, ReadResult};
 
 use crate::service::Context;
@@ -35,7 +35,7 @@ impl<T: Send + 'static> StoreReader<T> {
         if plan.is_in_memory() {
             complete(plan.execute());
         } else {
-            plan.spawn(context.executor, complete);
+            plan.spawn(context.executor, JobClass::Foreground, complete);
         }
     }
 

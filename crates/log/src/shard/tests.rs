@@ -18,7 +18,9 @@ use tailfold_protocol::{
     version::FormatVersion,
     *,
 };
-use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
+use tailfold_storage::{
+    Checkpoint, GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem,
+};
 
 use super::{
     apply::{ApplyObserver, CommandResult},
@@ -26,6 +28,7 @@ use super::{
     speculative_inputs::SpeculativeInputs,
     state::ShardState,
     workload::{SnapshotRefusal, Workload},
+    workload_table::WorkloadTable,
 };
 
 const APP: AppId = AppId(0);
@@ -82,20 +85,35 @@ fn encode_entry(time: Timestamp, command: &Command) -> Vec<u8> {
 struct TestShard {
     state: ShardState,
     store: GroupStore,
+    storage: Storage,
+    executor: Arc<ManualExecutor>,
     clock: Timestamp,
     next_sequence: u64,
     input_digests: Vec<InputDigest>,
 }
 
+fn open_store(storage: &Storage, executor: &Arc<ManualExecutor>) -> (GroupStore, ShardState) {
+    let mut workloads = WorkloadTable::default();
+    let visit = &mut |index, state: &[u8]| workloads.load_workload(index, state);
+    let (store, checkpoint) =
+        GroupStore::open(storage, Path::new("/shard"), GroupId(0), executor.clone(), 0, visit)
+            .unwrap();
+    let decode = |checkpoint: Checkpoint| {
+        ShardState::decode_checkpoint(&checkpoint.service_state, workloads)
+    };
+    (store, checkpoint.map(decode).transpose().unwrap().unwrap_or_default())
+}
+
 impl TestShard {
     fn new() -> Self {
         let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
-        let opened =
-            GroupStore::open(&storage, Path::new("/shard"), GroupId(0), ManualExecutor::new(), 0);
-        let (state, clock) = (ShardState::default(), Timestamp(1_800_000_000_000_000));
+        let (executor, clock) = (ManualExecutor::new(), Timestamp(1_800_000_000_000_000));
+        let (store, state) = open_store(&storage, &executor);
         let mut shard = Self {
             state,
-            store: opened.unwrap().0,
+            store,
+            storage,
+            executor,
             clock,
             next_sequence: 0,
             input_digests: Vec::new(),
@@ -103,6 +121,22 @@ impl TestShard {
         shard.deploy_module();
         shard.apply_command(Command::OpenProducer);
         shard
+    }
+
+    /// Seals a checkpoint and waits until it is durable.
+    fn write_checkpoint(&mut self) {
+        let service_state = self.state.encode_checkpoint(&mut self.store).into();
+        let index = self.store.get_durable_index() + 1;
+        self.store.seal(Checkpoint { index, service_state, ..Checkpoint::default() });
+        while self.store.get_durable_index() < index {
+            self.store.poll(MonotonicTime(0)).unwrap();
+            self.executor.run_all_jobs();
+        }
+    }
+
+    fn restart_from_checkpoint(&mut self) {
+        self.write_checkpoint();
+        (self.store, self.state) = open_store(&self.storage, &self.executor);
     }
 
     fn apply_command(&mut self, command: Command) -> Effects {
@@ -363,7 +397,7 @@ fn refuses_a_manifest_whose_chunk_is_past_the_horizon() {
 fn deduplicates_by_sequence_across_a_checkpoint() {
     let mut shard = TestShard::new();
     let original = shard.send_batch(0, "merchant", b"", b"first").unwrap();
-    shard.state = ShardState::decode_checkpoint(&shard.state.encode_checkpoint()).unwrap();
+    shard.restart_from_checkpoint();
     assert_eq!(shard.send_batch(0, "merchant", b"", b"first"), Ok(original));
     assert_eq!(
         shard.send_batch(0, "merchant", b"", b"other"),

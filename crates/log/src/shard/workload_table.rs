@@ -6,7 +6,6 @@
 use std::{hash::BuildHasher, ops::Index};
 
 use hashbrown::HashTable;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tailfold_protocol::{AppId, WorkloadIndex};
 
 use super::workload::Workload;
@@ -173,18 +172,6 @@ impl FromIterator<Workload> for WorkloadTable {
             table.push(workload);
         }
         table
-    }
-}
-
-impl Serialize for WorkloadTable {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter_from(WorkloadIndex(0)).map(|(_, workload)| workload))
-    }
-}
-
-impl<'a> Deserialize<'a> for WorkloadTable {
-    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        Vec::deserialize(deserializer).map(Self::from_iter)
     }
 }
 

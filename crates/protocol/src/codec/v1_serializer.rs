@@ -15,6 +15,7 @@ fn count_v1_variants(name: &str) -> u32 {
         | "ReplicationMessage" | "Result" | "SnapshotPart" | "StoredGroup" | "WorkloadRef" => 2,
         "AppendOutcome" | "EntryKind" | "StepVerdict" | "SubscriptionStart" | "VoteKind" => 3,
         "MetadataRequest" | "MetadataResponse" | "Notice" | "Response" | "Role" | "TokenRole" => 4,
+        "FileKind" | "Stage" => 4,
         "Frame" | "Request" => 5,
         "TransferMessage" => 6,
         "AgentMessage" => 7,

@@ -132,10 +132,16 @@ impl ReplicaMonitor {
         for group in groups {
             let directory = tailfold_log::get_group_directory(Path::new(DATA_DIRECTORY), *group);
             let executor = ManualExecutor::new();
+            let mut state = Vec::new();
+            let visit_workload = &mut |_, workload: &[u8]| {
+                state.extend_from_slice(workload);
+                Ok(())
+            };
             if let Ok((_, Some(checkpoint))) =
-                GroupStore::open(&storage, &directory, *group, executor.clone(), 0)
+                GroupStore::open(&storage, &directory, *group, executor.clone(), 0, visit_workload)
             {
-                let (index, hash) = (checkpoint.index, xxh3_64(&checkpoint.service_state));
+                state.extend_from_slice(&checkpoint.service_state);
+                let (index, hash) = (checkpoint.index, xxh3_64(&state));
                 let is_same =
                     *self.checkpoint_hashes.entry((*group, index)).or_insert(hash) == hash;
                 ensure!(

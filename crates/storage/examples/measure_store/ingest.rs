@@ -115,13 +115,13 @@ pub fn append_history(
                 }
             }
             if store.should_seal() || sequence >= arguments.inputs {
-                let service_state =
-                    vec![1; workload_count * SERVICE_STATE_BYTES_PER_WORKLOAD].into();
-                store.seal(Checkpoint {
-                    index: LogIndex(sequence),
-                    service_state,
-                    ..Checkpoint::default()
-                });
+                store.activate_version(tailfold_protocol::version::FormatVersion::LATEST);
+                for workload in (0..workload_count as u32).map(WorkloadIndex) {
+                    store.put_workload(workload, |state| {
+                        state.extend([1; SERVICE_STATE_BYTES_PER_WORKLOAD])
+                    });
+                }
+                store.seal(Checkpoint { index: LogIndex(sequence), ..Checkpoint::default() });
             }
         });
         while let Some((class, job)) = store.poll(now).map(|_| executor.take_job())? {

@@ -121,7 +121,14 @@ fn main() -> anyhow::Result<()> {
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let executor = ManualExecutor::new();
     let open_store = |storage| {
-        GroupStore::open(&storage, directory.path(), GroupId(0), executor.clone(), arguments.seed)
+        GroupStore::open(
+            &storage,
+            directory.path(),
+            GroupId(0),
+            executor.clone(),
+            arguments.seed,
+            &mut |_, _| Ok(()),
+        )
     };
 
     let (store, _) = open_store(arguments.create_storage()?)?;

@@ -31,7 +31,7 @@ use crate::{
     record::{Bound, Stream, Tails, get_tail},
     segment::{
         Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage,
-        StubMap,
+        StubMap, read_all_tails,
     },
 };
 
@@ -167,10 +167,8 @@ fn list_local_blocks(
     manifest: &Manifest,
     index: usize,
 ) -> Result<Vec<BlockHandle>, StorageError> {
-    let previous = manifest.segments[..index].last();
-    let read_tails = |segment| SegmentReader::new(segment, Access::Bulk).read_all_tails();
-    let previous_tails = previous.map(read_tails).transpose()?.unwrap_or_default();
-    let tails = reader.read_all_tails()?;
+    let previous_tails = read_all_tails(&manifest.segments[..index])?;
+    let tails = read_all_tails(&manifest.segments[..=index])?;
     let selection = select_latest_snapshots(manifest, &previous_tails, &tails)?;
     let root = reader.read_root()?;
     let mut handles = Vec::new();
@@ -194,19 +192,18 @@ fn select_latest_snapshots(
     previous_tails: &[Tails],
     tails: &[Tails],
 ) -> Result<Selection, StorageError> {
-    let history = History { segments: &manifest.segments, memtables: &[], access: Access::Query };
-    let read_latest_snapshot = |workload: u32| {
-        let has_records = previous_tails.get(workload as usize) != tails.get(workload as usize);
-        match get_tail(&manifest.tails, workload, Stream::Snapshots).key_end.checked_sub(1) {
-            Some(offset) if has_records => history.find_record(
-                workload,
-                Stream::Snapshots,
-                Bound::Key(offset),
-                SnapshotReferences::decode,
-            ),
-            _ => Ok(None),
+    let (segments, flushed_tails) = (&manifest.segments, Tails::default());
+    let history = History { segments, memtables: &[], flushed_tails, access: Access::Query };
+    let (latest_tails, mut snapshots) = (read_all_tails(segments)?, Vec::new());
+    for workload in 0..tails.len() as u32 {
+        if previous_tails.get(workload as usize) != tails.get(workload as usize)
+            && let tail = get_tail(&latest_tails, workload, Stream::Snapshots)
+            && let Some(offset) = tail.key_end.checked_sub(1)
+        {
+            let (bound, decode) = (Bound::Key(offset), SnapshotReferences::decode);
+            let snapshot = history.find_record(workload, Stream::Snapshots, bound, decode)?;
+            snapshots.extend(snapshot.map(|snapshot| (workload, snapshot)));
         }
-    };
-    let snapshots = (0..tails.len() as u32).map(read_latest_snapshot);
-    Ok(Selection::select_from_snapshots(snapshots.collect::<Result<Vec<_>, _>>()?))
+    }
+    Ok(Selection::select_from_snapshots(snapshots))
 }

@@ -28,7 +28,7 @@ pub(crate) use writer::FileWriter;
 
 use crate::{Storage, StorageError};
 
-/// The version in the header of the manifest and of every file that it references.
+/// The version in the header of every file that a manifest references.
 pub const STORE_FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,10 +38,11 @@ pub(crate) enum FileKind {
     Stub,
     Keys,
     Blob,
+    Workloads,
 }
 
 impl FileKind {
-    const ALL: [Self; 4] = [Self::Segment, Self::Stub, Self::Keys, Self::Blob];
+    const ALL: [Self; 5] = [Self::Segment, Self::Stub, Self::Keys, Self::Blob, Self::Workloads];
 
     pub fn get_extension(self) -> &'static str {
         match self {
@@ -49,6 +50,7 @@ impl FileKind {
             Self::Stub => "stub",
             Self::Keys => "keys",
             Self::Blob => "blob",
+            Self::Workloads => "workloads",
         }
     }
 }

@@ -4,32 +4,44 @@
 
 use super::{
     Access, BlockEntry, Extent, Segment, SegmentReader, SegmentWriter, Selection, Stage, Table,
+    tails::{SegmentTails, read_all_tails, read_changed_tails},
 };
 use crate::{
     StorageError,
-    record::{RecordCodec, Stream, Tails},
+    record::{RecordCodec, Stream},
 };
 
 const KEYED_STREAMS: [Stream; 3] = [Stream::Inputs, Stream::Chunks, Stream::Snapshots];
 
-/// Merges `segments`, which follow `previous`. Thins their snapshots if `stage` is `Final`.
+/// Merges the segments of `history` from `start`. Thins their snapshots if `stage` is `Final`.
 pub(crate) fn merge_segments(
-    previous: Option<&Segment>,
-    segments: &[Segment],
+    history: &[Segment],
+    start: usize,
     stage: Stage,
 ) -> Result<Segment, StorageError> {
+    let (previous, segments) = history.split_at(start);
     let last = segments.last().expect("a merge has at least one segment");
     let directory = last.file.get_directory();
     let config = &directory.storage.config;
     let selection = if stage == Stage::Final {
-        let previous_tails = previous.map(read_tails).transpose()?.unwrap_or_default();
+        let previous_tails = read_all_tails(previous)?;
         Selection::select_for_thinning(segments, &previous_tails, config.max_thinned_gap_inputs)?
     } else {
         Selection::default()
     };
     let Extent { first_index, first_sequence, .. } = segments[0].extent;
     let extent = Extent { first_index, first_sequence, ..last.extent };
-    SegmentWriter::write_segment(directory, extent, stage, &read_tails(last)?, |writer| {
+    let (all_tails, changed_tails);
+    let tails = if stage != Stage::Final
+        && segments.iter().all(|segment| segment.changed_tails.is_some())
+    {
+        changed_tails = read_changed_tails(segments)?;
+        SegmentTails::Changed(&changed_tails)
+    } else {
+        all_tails = read_all_tails(history)?;
+        SegmentTails::All(&all_tails)
+    };
+    SegmentWriter::write_segment(directory, extent, stage, tails, |writer| {
         for stream in KEYED_STREAMS {
             let tables = list_tables(segments, stream)?;
             merge_tables(writer, stream, open_cursors(&tables)?, &selection)?;
@@ -60,30 +72,32 @@ pub(crate) fn trim_segments(segments: &[Segment]) -> Result<Segment, StorageErro
     let first_index = segments[0].extent.first_index;
     let extent = Extent { first_index, first_sequence: last.extent.sequence_end, ..last.extent };
     let directory = last.file.get_directory();
-    SegmentWriter::write_segment(directory, extent, Stage::Base, &read_tails(last)?, |writer| {
-        for stream in KEYED_STREAMS {
-            let (mut cursors, mut previous_tails) = (Vec::new(), Vec::new());
-            for segment in segments {
-                let tails = read_tails(segment)?;
-                for mut cursor in
-                    open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)?
-                {
-                    let is_needed = |entry: &_| {
-                        selection.is_block_needed(stream, entry, &previous_tails, &tails)
-                    };
-                    cursor.entries.retain(is_needed);
-                    cursors.push(cursor);
+    SegmentWriter::write_segment(
+        directory,
+        extent,
+        Stage::Base,
+        SegmentTails::All(&read_all_tails(segments)?),
+        |writer| {
+            for stream in KEYED_STREAMS {
+                let (mut cursors, mut previous_tails) = (Vec::new(), Vec::new());
+                for (index, segment) in segments.iter().enumerate() {
+                    let tails = read_all_tails(&segments[..=index])?;
+                    for mut cursor in
+                        open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)?
+                    {
+                        let is_needed = |entry: &_| {
+                            selection.is_block_needed(stream, entry, &previous_tails, &tails)
+                        };
+                        cursor.entries.retain(is_needed);
+                        cursors.push(cursor);
+                    }
+                    previous_tails = tails;
                 }
-                previous_tails = tails;
+                merge_tables(writer, stream, cursors, &selection)?;
             }
-            merge_tables(writer, stream, cursors, &selection)?;
-        }
-        Ok(())
-    })
-}
-
-fn read_tails(segment: &Segment) -> Result<Vec<Tails>, StorageError> {
-    SegmentReader::new(segment, Access::Bulk).read_all_tails()
+            Ok(())
+        },
+    )
 }
 
 fn list_tables(

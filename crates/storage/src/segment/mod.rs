@@ -7,12 +7,12 @@
 //!
 //! A segment has at most one table for each stream, except that its outputs are divided into
 //! tables of contiguous sequences, so that a subscription decodes one table at a time. The tail
-//! pages cover every workload, also one without records in the segment, so that a binary search
-//! over the segments finds any offset or time without an index in memory.
+//! pages let a binary search over the segments find any offset or time without an index in memory.
 
 mod merge;
 mod reader;
 mod retention;
+mod tails;
 mod writer;
 
 use std::sync::Arc;
@@ -22,14 +22,13 @@ pub(crate) use reader::{Access, SegmentReader};
 pub(crate) use retention::{Selection, SnapshotReferences};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{LogIndex, Timestamp};
+pub(crate) use tails::{SegmentTails, apply_tail_changes, read_all_tails, read_tails};
 pub(crate) use writer::{SegmentWriter, write_memtable};
 
 use crate::{
     file::{BlockHandle, StoredFile},
     record::{RecordId, Stream},
 };
-
-const WORKLOADS_PER_TAIL_PAGE: usize = 256;
 
 /// A segment's entry in the manifest.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +39,9 @@ pub(crate) struct Segment {
     pub raw_bytes: u64,
     pub extent: Extent,
     pub stage: Stage,
+    /// The index of the tail pages, if they list only the workloads that changed.
+    #[serde(default, with = "tailfold_protocol::version::since_v2")]
+    pub changed_tails: Option<BlockHandle>,
 }
 
 /// The part of the shard's history that a segment covers.
@@ -104,7 +106,7 @@ impl Segment {
 pub(crate) struct Root {
     /// The output tables are in sequence order.
     pub tables: Vec<Table>,
-    /// Each is a `Vec<Tails>` of [`WORKLOADS_PER_TAIL_PAGE`] workloads, or fewer in the last.
+    /// Each is a `Vec<Tails>` of consecutive workloads. Empty with [`Segment::changed_tails`].
     pub tail_pages: Vec<BlockHandle>,
 }
 

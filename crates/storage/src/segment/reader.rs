@@ -5,13 +5,13 @@ use std::{mem::size_of_val, ops::Range, sync::Arc};
 use serde::de::DeserializeOwned;
 use tailfold_protocol::codec::{DecodeError, decode_value};
 
-use super::{BlockEntry, Root, Segment, Stage, StubMap, Table, WORKLOADS_PER_TAIL_PAGE};
+use super::{BlockEntry, Root, Segment, Stage, StubMap, Table};
 use crate::{
     Storage, StorageError,
     archive::read_archived_block,
     file::{BlockHandle, FileReader, ReadWindow, decode_block},
     fs::WriteMode,
-    record::{Bound, Record, RecordCodec, RecordId, Stream, Tail, Tails, Visitor, get_tail},
+    record::{Bound, Record, RecordCodec, RecordId, Stream, Visitor},
 };
 
 /// Distinguishes cache keys of a sorted output table from those of its block index.
@@ -61,25 +61,14 @@ impl<'a> SegmentReader<'a> {
         &mut self,
         table: &Table,
     ) -> Result<Arc<Vec<BlockEntry>>, StorageError> {
-        self.read_value(&table.block_index, |entries: &Vec<_>| size_of_val(&**entries))
+        self.read_list(&table.block_index)
     }
 
-    pub fn read_tail(&mut self, workload: u32, stream: Stream) -> Result<Tail, StorageError> {
-        let root = self.read_root()?;
-        let Some(handle) = root.tail_pages.get(workload as usize / WORKLOADS_PER_TAIL_PAGE) else {
-            return Ok(Tail::default());
-        };
-        let page = self.read_tail_page(handle)?;
-        Ok(get_tail(&page, workload % WORKLOADS_PER_TAIL_PAGE as u32, stream))
-    }
-
-    /// Returns every workload's tails, by workload index.
-    pub fn read_all_tails(&mut self) -> Result<Vec<Tails>, StorageError> {
-        let mut tails = Vec::new();
-        for handle in &self.read_root()?.tail_pages {
-            tails.extend_from_slice(&self.read_tail_page(handle)?);
-        }
-        Ok(tails)
+    pub(super) fn read_list<T: DeserializeOwned + Send + Sync + 'static>(
+        &mut self,
+        handle: &BlockHandle,
+    ) -> Result<Arc<Vec<T>>, StorageError> {
+        self.read_value(handle, |items: &Vec<T>| size_of_val(&**items))
     }
 
     /// Visits one workload's records from `bound`. Returns false if `visit` ended the scan.
@@ -208,10 +197,6 @@ impl<'a> SegmentReader<'a> {
         Ok((SortedTable { payloads, records }, size_bytes))
     }
 
-    fn read_tail_page(&mut self, handle: &BlockHandle) -> Result<Arc<Vec<Tails>>, StorageError> {
-        self.read_value(handle, |page: &Vec<_>| size_of_val(&**page))
-    }
-
     /// Caches a block of several workloads, because a takeover reads it once for each of them.
     fn read_data_block(
         &mut self,
@@ -235,8 +220,11 @@ impl<'a> SegmentReader<'a> {
         let storage = self.storage;
         let access = self.access;
         let key = (self.segment.get_hash(), handle.offset);
+        // The tail pages are consecutive and precede the root.
+        let readahead_end = if access == Access::Bulk { self.segment.root.offset } else { 0 };
         let load = || {
-            let value = decode_value(&self.read_block(handle, 0)?).map_err(self.wrap_decode())?;
+            let value = decode_value(&self.read_block(handle, readahead_end)?)
+                .map_err(self.wrap_decode())?;
             let size_bytes = measure(&value);
             Ok((value, size_bytes))
         };

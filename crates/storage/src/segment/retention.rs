@@ -5,6 +5,7 @@
 //! A snapshot references only chunks of its workload's previous snapshot and chunks appended after
 //! that snapshot. So the chunks of one snapshot and all later chunks serve every later snapshot.
 
+use hashbrown::HashMap;
 use tailfold_protocol::{
     codec::{DecodeError, decode_stored},
     step::SnapshotRecord,
@@ -40,18 +41,17 @@ impl SnapshotReferences {
     fn read_all(
         segments: &[Segment],
         should_keep_older: bool,
-    ) -> Result<Vec<Vec<Self>>, StorageError> {
-        let mut workloads = Vec::<Vec<Self>>::new();
+    ) -> Result<HashMap<u32, Vec<Self>>, StorageError> {
+        let mut workloads = HashMap::<u32, Vec<Self>>::new();
         for segment in segments {
             let mut reader = SegmentReader::new(segment, Access::Bulk);
             for table in reader.read_root()?.list_tables(Stream::Snapshots) {
                 reader.scan_table(table, |record| {
-                    let workload = record.id.workload as usize;
-                    workloads.resize(workloads.len().max(workload + 1), Vec::new());
+                    let snapshots = workloads.entry(record.id.workload).or_default();
                     if !should_keep_older {
-                        workloads[workload].clear();
+                        snapshots.clear();
                     }
-                    workloads[workload].push(Self::decode(record)?);
+                    snapshots.push(Self::decode(record)?);
                     Ok(())
                 })?;
             }
@@ -89,18 +89,19 @@ impl KeySet {
 
 /// The kept keys by workload index and stream. The default keeps everything.
 #[derive(Default)]
-pub(crate) struct Selection(Vec<[KeySet; 4]>);
+pub(crate) struct Selection(HashMap<u32, [KeySet; 4]>);
 
 impl Selection {
     /// Keeps each workload's last snapshot in `segments` and what a replay from it needs.
     pub(super) fn select_for_trimming(segments: &[Segment]) -> Result<Self, StorageError> {
         let workloads = SnapshotReferences::read_all(segments, false)?;
-        Ok(Self::select_from_snapshots(workloads.into_iter().map(|mut snapshots| snapshots.pop())))
+        let take_last = |(workload, mut snapshots): (_, Vec<_>)| Some((workload, snapshots.pop()?));
+        Ok(Self::select_from_snapshots(workloads.into_iter().filter_map(take_last)))
     }
 
     /// Keeps one snapshot of each workload, its chunks, and all later inputs, chunks and snapshots.
     pub fn select_from_snapshots(
-        snapshots: impl IntoIterator<Item = Option<SnapshotReferences>>,
+        snapshots: impl IntoIterator<Item = (u32, SnapshotReferences)>,
     ) -> Self {
         let select_keys = |snapshot: SnapshotReferences| {
             let offsets = KeySet::new([], snapshot.next_input_offset);
@@ -110,7 +111,7 @@ impl Selection {
         Self(
             snapshots
                 .into_iter()
-                .map(|snapshot| snapshot.map(select_keys).unwrap_or_default())
+                .map(|(workload, snapshot)| (workload, select_keys(snapshot)))
                 .collect(),
         )
     }
@@ -122,7 +123,7 @@ impl Selection {
         previous_tails: &[Tails],
         max_gap_inputs: u64,
     ) -> Result<Self, StorageError> {
-        let select_keys = |(snapshots, workload): (&Vec<SnapshotReferences>, u32)| {
+        let select_keys = |workload: u32, snapshots: &[SnapshotReferences]| {
             let Some(last) = snapshots.last() else { return Default::default() };
             let previous_tail = get_tail(previous_tails, workload, Stream::Snapshots);
             let (mut kept_offset, mut dropped_count) = (previous_tail.key_end.saturating_sub(1), 0);
@@ -147,12 +148,17 @@ impl Selection {
             ]
         };
         let workloads = SnapshotReferences::read_all(segments, true)?;
-        Ok(Self(workloads.iter().zip(0..).map(select_keys).collect()))
+        Ok(Self(
+            workloads
+                .iter()
+                .map(|(&index, snapshots)| (index, select_keys(index, snapshots)))
+                .collect(),
+        ))
     }
 
     pub(super) fn get_keys(&self, workload: u32, stream: Stream) -> &KeySet {
         static ALL_KEYS: KeySet = KeySet { listed: Vec::new(), start: 0 };
-        self.0.get(workload as usize).map_or(&ALL_KEYS, |sets| &sets[stream as usize])
+        self.0.get(&workload).map_or(&ALL_KEYS, |sets| &sets[stream as usize])
     }
 
     /// Returns false only if the block has no kept record. The tails precede and end its segment.

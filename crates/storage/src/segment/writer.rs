@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use super::{BlockEntry, Extent, Root, Segment, Stage, Table, WORKLOADS_PER_TAIL_PAGE};
+use super::{BlockEntry, Extent, Root, Segment, SegmentTails, Stage, Table};
 use crate::{
     StorageError,
     file::{Directory, FileKind, FileWriter},
     memtable::Memtable,
-    record::{Record, RecordCodec, RecordId, Stream, Tails},
+    record::{Record, RecordCodec, RecordId, Stream},
 };
 
 /// Receives each table's records in order of workload and key.
@@ -29,10 +29,10 @@ impl SegmentWriter<'_> {
         directory: &Arc<Directory>,
         extent: Extent,
         stage: Stage,
-        tails: &[Tails],
+        tails: SegmentTails<'_>,
         write_tables: impl FnOnce(&mut SegmentWriter<'_>) -> Result<(), StorageError>,
     ) -> Result<Segment, StorageError> {
-        let (file, (root, raw_bytes)) =
+        let (file, (root, raw_bytes, changed_tails)) =
             FileWriter::write_file(directory, FileKind::Segment, |file| {
                 let mut writer = SegmentWriter {
                     file,
@@ -46,13 +46,11 @@ impl SegmentWriter<'_> {
                 };
                 write_tables(&mut writer)?;
                 let mut root = writer.root;
-                for page in tails.chunks(WORKLOADS_PER_TAIL_PAGE) {
-                    root.tail_pages.push(file.write_value(page)?);
-                }
+                let changed_tails = tails.write_pages(file, &mut root)?;
                 let raw_bytes = root.tables.iter().map(|table| table.raw_bytes).sum();
-                Ok((file.write_value(&root)?, raw_bytes))
+                Ok((file.write_value(&root)?, raw_bytes, changed_tails))
             })?;
-        Ok(Segment { file, root, raw_bytes, extent, stage })
+        Ok(Segment { file, root, raw_bytes, extent, stage, changed_tails })
     }
 
     #[inline]

@@ -1,8 +1,8 @@
-//! Writes a sealed memtable as a segment, a key run and blobs.
+//! Writes a sealed memtable as a segment, a key run, a workload run and blobs.
 
 use std::sync::Arc;
 
-use tailfold_protocol::LogIndex;
+use tailfold_protocol::{LogIndex, version::FormatVersion};
 
 use super::policy::compute_window_end;
 use crate::{
@@ -12,7 +12,10 @@ use crate::{
     manifest::{Blob, Manifest, Times},
     memtable::Memtable,
     record::Tails,
-    segment::{Extent, Segment, SegmentWriter, Stage, write_memtable},
+    segment::{
+        Extent, Segment, SegmentTails, SegmentWriter, Stage, apply_tail_changes, write_memtable,
+    },
+    workloads::WorkloadRun,
 };
 
 pub(super) struct SealedMemtable {
@@ -21,26 +24,48 @@ pub(super) struct SealedMemtable {
     pub first_index: LogIndex,
     pub checkpoint: Checkpoint,
     pub times: Times,
-    pub tails: Arc<Vec<Tails>>,
+    pub version: FormatVersion,
 }
 
 pub(super) struct FlushedFiles {
     segment: Option<Segment>,
     key_run: Option<KeyRun>,
     blobs: Vec<Blob>,
+    workload_run: Option<WorkloadRun>,
+    /// The value of `Manifest::tails`.
+    all_tails: Vec<Tails>,
+    pub changed_tails: Vec<(u32, Tails)>,
 }
 
 impl SealedMemtable {
-    /// `previous_history_bytes` is that of the last segment.
+    /// `previous` is the manifest of the previous checkpoint.
     pub fn write_files(
         &self,
         directory: &Arc<Directory>,
-        previous_history_bytes: u64,
+        previous: &Manifest,
     ) -> Result<FlushedFiles, StorageError> {
         let memtable = &self.memtable;
         let first_index = self.first_index;
         let last_index = self.checkpoint.index;
+        let rows = memtable.list_rows();
+        let changed_tails: Vec<_> = rows.iter().map(|row| (row.workload, row.tails)).collect();
+        let (is_incremental, mut all_tails) = (self.version >= FormatVersion::V2, Vec::new());
+        let tails = if is_incremental {
+            SegmentTails::Changed(&changed_tails)
+        } else {
+            all_tails.extend_from_slice(&previous.tails);
+            apply_tail_changes(&mut all_tails, &changed_tails);
+            SegmentTails::All(&all_tails)
+        };
+        let has_workload_run = is_incremental && !rows.is_empty();
+        let write_workloads = || {
+            WorkloadRun::write_run(directory, (first_index, last_index), |write_row| {
+                rows.into_iter().try_for_each(write_row)
+            })
+        };
         let write_segment = || {
+            let previous_history_bytes =
+                previous.segments.last().map_or(0, |last| last.extent.history_bytes);
             let (outputs, sealed_at) = (memtable.get_output_range(), self.times.shard_time);
             let (first_sequence, sequence_end) = (outputs.start, outputs.end);
             let history_bytes = previous_history_bytes + memtable.get_size_bytes() as u64;
@@ -54,7 +79,7 @@ impl SealedMemtable {
             };
             let window_end = compute_window_end(&directory.storage, &self.times);
             let stage = Stage::Mergeable { level: 0, window_end };
-            SegmentWriter::write_segment(directory, extent, stage, &self.tails, |writer| {
+            SegmentWriter::write_segment(directory, extent, stage, tails, |writer| {
                 write_memtable(writer, memtable, directory.storage.config.output_table_size_bytes)
             })
         };
@@ -69,6 +94,9 @@ impl SealedMemtable {
             segment: memtable.has_records().then(write_segment).transpose()?,
             key_run: (!memtable.keys.is_empty()).then(write_keys).transpose()?,
             blobs: blobs.collect::<Result<_, StorageError>>()?,
+            workload_run: has_workload_run.then(write_workloads).transpose()?,
+            all_tails,
+            changed_tails,
         })
     }
 
@@ -76,7 +104,9 @@ impl SealedMemtable {
     pub fn extend_manifest(&self, manifest: &mut Manifest, files: FlushedFiles) {
         manifest.checkpoint = Some(self.checkpoint.clone());
         manifest.times = self.times;
-        manifest.tails = self.tails.clone();
+        manifest.version = self.version;
+        manifest.tails = Arc::new(files.all_tails);
+        manifest.workload_runs.extend(files.workload_run);
         manifest.segments.extend(files.segment);
         manifest.key_runs.extend(files.key_run);
         // The log is replayed from this checkpoint, so later expiries must not remove a run.

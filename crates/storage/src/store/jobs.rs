@@ -26,6 +26,7 @@ pub(super) enum Task {
     RemoveFiles,
     MergeSegments,
     MaintainKeys,
+    MergeWorkloads,
     Trim,
     Archive,
     DeleteObjects,
@@ -132,6 +133,11 @@ impl GroupStore {
         Ok(self.scheduler.deadline)
     }
 
+    /// Frees a value that takes too long to free on the lane.
+    pub fn drop_in_background(&self, value: impl Send + 'static) {
+        self.scheduler.executor.spawn(JobClass::Maintenance, Box::new(move || drop(value)));
+    }
+
     fn complete_job(
         &mut self,
         task: Task,
@@ -160,9 +166,10 @@ impl GroupStore {
             (Task::RemoveFiles, Self::start_file_removal),
             (Task::Scrub, Self::start_scrub),
         ];
-        let rewriting_tasks: [(Task, StartJob); 5] = [
+        let rewriting_tasks: [(Task, StartJob); 6] = [
             (Task::MergeSegments, Self::start_segment_merge),
             (Task::MaintainKeys, Self::start_key_maintenance),
+            (Task::MergeWorkloads, Self::start_workload_merge),
             (Task::Trim, Self::start_trim),
             (Task::Archive, Self::start_archival),
             (Task::DeleteObjects, Self::start_object_deletion),
@@ -178,13 +185,14 @@ impl GroupStore {
 
     fn start_flush(&mut self) -> Option<()> {
         let sealed = self.sealed.front()?.clone();
-        let directory = self.directory.clone();
-        let history_bytes =
-            self.manifest.segments.last().map_or(0, |last| last.extent.history_bytes);
+        let (previous, directory) = (self.manifest.clone(), self.directory.clone());
         self.scheduler.spawn_job(Task::Flush, JobClass::Background, move || {
-            let files = sealed.write_files(&directory, history_bytes)?;
+            let files = sealed.write_files(&directory, &previous)?;
             Ok(Box::new(move |store| {
                 if store.sealed.pop_front_if(|front| Arc::ptr_eq(front, &sealed)).is_some() {
+                    for &(workload, tails) in &files.changed_tails {
+                        store.flushed_tails.set_tails(workload, tails);
+                    }
                     store.edit_manifest(|manifest| sealed.extend_manifest(manifest, files));
                 }
             }))

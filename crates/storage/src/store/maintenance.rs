@@ -18,6 +18,7 @@ use crate::{
     keys::KeyRun,
     manifest::{ExpiredObject, Manifest},
     segment::{Segment, Stage, merge_segments, trim_segments},
+    workloads::WorkloadRun,
 };
 
 const MAX_DELETED_OBJECT_COUNT: usize = 64;
@@ -36,11 +37,11 @@ impl GroupStore {
         let start_time = merge.compute_start_time(self.scheduler.merge_delay_fraction);
         (start_time <= self.times.shard_time).then_some(())?;
         let policy::Merge { range, stage, .. } = merge;
-        let previous = self.manifest.segments[..range.start].last().cloned();
-        let (inputs, directory) = (self.manifest.segments[range].to_vec(), self.directory.clone());
+        let (manifest, directory) = (self.manifest.clone(), self.directory.clone());
         self.scheduler.spawn_job(Task::MergeSegments, JobClass::Maintenance, move || {
+            let inputs = manifest.segments[range.clone()].to_vec();
             check_free_space(&directory, inputs.iter().map(|segment| &segment.file))?;
-            let merged = merge_segments(previous.as_ref(), &inputs, stage)?;
+            let merged = merge_segments(&manifest.segments[..range.end], range.start, stage)?;
             Ok(Box::new(move |store| store.replace_segments(&inputs, merged, |_| ())))
         });
         Some(())
@@ -66,6 +67,24 @@ impl GroupStore {
                     find_files(&store.manifest.key_runs, &inputs, |run| run.file.id)
                 {
                     store.edit_manifest(|manifest| drop(manifest.key_runs.splice(range, [merged])));
+                }
+            }))
+        });
+        Some(())
+    }
+
+    pub(super) fn start_workload_merge(&mut self) -> Option<()> {
+        let inputs = policy::select_workload_merge(&self.manifest.workload_runs)?.to_vec();
+        let directory = self.directory.clone();
+        self.scheduler.spawn_job(Task::MergeWorkloads, JobClass::Maintenance, move || {
+            check_free_space(&directory, inputs.iter().map(|run| &run.file))?;
+            let merged = WorkloadRun::merge_runs(&inputs)?;
+            Ok(Box::new(move |store| {
+                let runs = &store.manifest.workload_runs;
+                if let Some(range) = find_files(runs, &inputs, |run| run.file.id) {
+                    store.edit_manifest(|manifest| {
+                        drop(manifest.workload_runs.splice(range, [merged]))
+                    });
                 }
             }))
         });

@@ -15,6 +15,7 @@
 
 mod flush;
 mod jobs;
+mod key_search;
 mod maintenance;
 mod open;
 mod plan;
@@ -26,28 +27,32 @@ mod transfer;
 use std::{collections::VecDeque, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use key_search::{KeyFiles, KeySearch};
 pub use plan::ReadPlan;
 use tailfold_protocol::{
     ChunkOffset, Digest, LogIndex, OutputSequence, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_stored},
     records::{InputRecord, OutputBody, OutputRecord},
     step::SnapshotRecord,
+    version::FormatVersion,
 };
-pub use transfer::{CheckpointExport, CheckpointImport, PieceId};
+pub use transfer::{CheckpointExport, CheckpointImport, LoadedImport, PieceId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::{flush::SealedMemtable, jobs::Scheduler, scrub::Scrubber};
 use crate::{
-    Checkpoint, KeyRecord, StorageError,
+    Checkpoint,
     file::Directory,
-    keys::KeyRun,
     manifest::{Manifest, Times},
     memtable::Memtable,
-    record::{RecordId, Stream},
+    record::{RecordId, Stream, Tails},
+    tail_table::TailTable,
 };
 
 /// The number of sealed memtables from which the store is backlogged.
 const MAX_SEALED_COUNT: usize = 3;
+/// Bounds the time for which a seal occupies the lane.
+const MAX_CHANGED_WORKLOAD_COUNT: usize = 16_384;
 /// The advance of the shard time after which time-based jobs are considered again.
 const TIME_RESOLUTION: Duration = Duration::from_millis(250);
 
@@ -59,6 +64,10 @@ pub struct GroupStore {
     /// Oldest first.
     sealed: VecDeque<Arc<SealedMemtable>>,
     manifest: Arc<Manifest>,
+    /// At the checkpoint of `manifest`.
+    flushed_tails: TailTable,
+    /// Of the next checkpoint.
+    version: FormatVersion,
     /// Keeps the files of the manifest on disk from being deleted.
     durable_manifest: Arc<Manifest>,
     times: Times,
@@ -95,7 +104,9 @@ impl GroupStore {
             OutputBody::Data(data) => data.len(),
             OutputBody::Rejected { reason } => reason.len(),
         };
-        self.active.append_record(Stream::Outputs, id, body_bytes + MAX_HEADER_BYTES, |page| {
+        let capacity_bytes = body_bytes + MAX_HEADER_BYTES;
+        let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, workload.0);
+        self.active.append_record(Stream::Outputs, id, capacity_bytes, get_tails, |page| {
             encode_into(&(record.chain_check, record.body), page);
         });
     }
@@ -114,7 +125,7 @@ impl GroupStore {
         let id = RecordId {
             workload: workload.0,
             key: record.manifest.position.next_input_offset.0,
-            order: self.active.get_stream(Stream::Chunks).get_tail(workload.0).key_end,
+            order: self.get_tails(workload.0)[Stream::Chunks as usize].key_end,
         };
         self.append_bytes(Stream::Snapshots, id, &encode_stored(record));
     }
@@ -124,30 +135,26 @@ impl GroupStore {
         self.active.insert_blob(digest, content);
     }
 
-    /// The bits of `hash` must be uniformly distributed.
-    pub fn insert_key(&mut self, hash: u128, record: KeyRecord) {
-        self.active.keys.insert(hash, record);
+    /// Selects the format of later checkpoints. The first one in version 2 stores every workload,
+    /// so [`Self::put_workload`] must follow for each.
+    pub fn activate_version(&mut self, version: FormatVersion) {
+        if self.version == FormatVersion::V1 && version > self.version {
+            let rows = self.list_memtables().filter_map(|memtable| memtable.list_rows().pop());
+            let end = rows.map(|row| row.workload + 1).fold(self.flushed_tails.len(), u32::max);
+            (0..end).for_each(|workload| self.put_workload(WorkloadIndex(workload), |_| ()));
+        }
+        self.version = self.version.max(version);
     }
 
-    /// Returns the newest record of `hash` unless it is stamped before `not_before` or the key
-    /// expiry. Can read from disk. After an error, stop applying entries.
-    pub fn find_key(
-        &self,
-        hash: u128,
-        not_before: Timestamp,
-    ) -> Result<Option<KeyRecord>, StorageError> {
-        let not_before = not_before.max(self.times.key_expiry);
-        KeyRun::preload_buckets(&self.manifest.key_runs, hash);
-        let mut found =
-            self.list_memtables().rev().find_map(|memtable| memtable.keys.get(&hash).copied());
-        let mut runs =
-            self.manifest.key_runs.iter().rev().filter(|run| run.extent.last_time >= not_before);
-        while found.is_none()
-            && let Some(run) = runs.next()
-        {
-            found = run.find_key(hash)?;
-        }
-        Ok(found.filter(|record| record.timestamp >= not_before))
+    /// Makes the bytes that `write_state` appends to a buffer the workload's state in the next
+    /// checkpoint, and in later ones until it is put again. Version 1 does not store them.
+    pub fn put_workload(
+        &mut self,
+        workload: WorkloadIndex,
+        write_state: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, workload.0);
+        self.active.put_workload(workload.0, get_tails, write_state);
     }
 
     /// Call at apply, whenever the shard time changes. Each value is kept at its maximum so far.
@@ -179,6 +186,8 @@ impl GroupStore {
     #[inline]
     pub fn should_seal(&self) -> bool {
         self.active.get_size_bytes() >= self.seal_threshold_bytes
+            || (self.version >= FormatVersion::V2
+                && self.active.count_changed_workloads() >= MAX_CHANGED_WORKLOAD_COUNT)
     }
 
     /// Freezes what was appended so far. Jobs then make it durable together with `checkpoint`.
@@ -189,23 +198,11 @@ impl GroupStore {
             "checkpoint out of order: index={}, sealed_index={sealed_index}",
             checkpoint.index
         );
-        let tails = Arc::new(self.active.collect_tails());
-        let mut memtable = Memtable::new(
-            &self.directory.storage.memtable_pools,
-            &tails,
-            self.active.get_output_range().end,
-        );
-        // Avoids rehashing on the lane.
-        memtable.keys.reserve(self.active.keys.len());
-        std::mem::swap(&mut memtable, &mut self.active);
-        let (first_index, times) = (sealed_index + 1, self.times);
-        self.sealed.push_back(Arc::new(SealedMemtable {
-            memtable,
-            first_index,
-            checkpoint,
-            times,
-            tails,
-        }));
+        let successor = self.active.create_successor();
+        let memtable = std::mem::replace(&mut self.active, successor);
+        let (first_index, times, version) = (sealed_index + 1, self.times, self.version);
+        let sealed = SealedMemtable { memtable, first_index, checkpoint, times, version };
+        self.sealed.push_back(Arc::new(sealed));
         self.update_seal_threshold();
         self.scheduler.request_scheduling();
         self.scheduler.wake_lane();
@@ -229,8 +226,14 @@ impl GroupStore {
 
     #[inline]
     fn append_bytes(&mut self, stream: Stream, id: RecordId, payload: &[u8]) {
-        self.active
-            .append_record(stream, id, payload.len(), |page| page.extend_from_slice(payload));
+        let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, id.workload);
+        let write_payload = |page: &mut Vec<u8>| page.extend_from_slice(payload);
+        self.active.append_record(stream, id, payload.len(), get_tails, write_payload);
+    }
+
+    fn get_tails(&self, workload: u32) -> Tails {
+        let changed = self.active.find_tails(workload);
+        changed.unwrap_or_else(|| get_sealed_tails(&self.sealed, &self.flushed_tails, workload))
     }
 
     /// Oldest first.
@@ -246,7 +249,9 @@ impl GroupStore {
     /// segment, so that shards with equal load do not flush at the same time.
     fn update_seal_threshold(&mut self) {
         let quarter_bytes = self.directory.storage.config.seal_size_bytes / 4;
-        let min_bytes = if self.active.has_workloads() { 3 * quarter_bytes } else { quarter_bytes };
+        let has_records =
+            !self.manifest.segments.is_empty() || self.list_memtables().any(Memtable::has_records);
+        let min_bytes = if has_records { 3 * quarter_bytes } else { quarter_bytes };
         let hash = xxh3_64_with_seed(
             &self.get_sealed_index().0.to_le_bytes(),
             self.directory.group.0.into(),
@@ -267,6 +272,16 @@ impl GroupStore {
         self.corruption =
             self.manifest.list_files().find_map(|file| file.get_damage()).map(str::to_owned);
     }
+}
+
+/// Returns a workload's tails at the last seal.
+fn get_sealed_tails(
+    sealed: &VecDeque<Arc<SealedMemtable>>,
+    flushed_tails: &TailTable,
+    workload: u32,
+) -> Tails {
+    let changed = sealed.iter().rev().find_map(|sealed| sealed.memtable.find_tails(workload));
+    changed.unwrap_or_else(|| flushed_tails.get_tails(workload))
 }
 
 impl Drop for GroupStore {

@@ -1,6 +1,6 @@
 //! Opens, creates and removes a store's directory.
 //!
-//! Opening reads the manifest and lists the directory, and reads no segment. A directory gets its
+//! Opening reads the manifest and the workload table, and no segment. A directory gets its
 //! first manifest before any other file, so files without a manifest mean that it was lost.
 
 use std::{collections::BTreeSet, io, path::Path, sync::Arc};
@@ -9,23 +9,26 @@ use tailfold_protocol::{GroupId, Timestamp, machine::Executor};
 
 use super::{GroupStore, jobs::Scheduler, scrub::Scrubber};
 use crate::{
-    Checkpoint, Storage, StorageError,
+    Checkpoint, Storage, StorageError, WorkloadVisitor,
     file::{Directory, parse_file_id},
     manifest::{MANIFEST_NAME, Manifest},
     memtable::Memtable,
+    tail_table::TailTable,
 };
 
 impl GroupStore {
-    /// Opens or creates the store, and returns its latest durable checkpoint. Blocks.
+    /// Opens or creates the store, and returns its latest durable checkpoint, whose workloads it
+    /// passes to `visit_workload`. Blocks.
     ///
-    /// Returns `Corrupt`, and deletes nothing, if the manifest is damaged or missing. Another
-    /// missing file is reported by [`Self::get_corruption`].
+    /// Returns `Corrupt`, and deletes nothing, if the manifest or the workload table is damaged or
+    /// missing. Another missing file is reported by [`Self::get_corruption`].
     pub fn open(
         storage: &Storage,
         path: &Path,
         group: GroupId,
         executor: Arc<dyn Executor>,
         seed: u64,
+        visit_workload: &mut WorkloadVisitor<'_>,
     ) -> Result<(Self, Option<Checkpoint>), StorageError> {
         let (directory, mut file_names) = open_directory(storage, path, group)?;
         let has_manifest = file_names.contains(MANIFEST_NAME);
@@ -46,8 +49,9 @@ impl GroupStore {
         if let Some(identity) = &storage.archive_identity {
             identity.record_opened_store(&manifest);
         }
+        let tails = manifest.load_workloads(visit_workload)?;
         let checkpoint = manifest.checkpoint.clone();
-        Ok((Self::new(directory, manifest, executor, seed), checkpoint))
+        Ok((Self::new(directory, manifest, tails, executor, seed), checkpoint))
     }
 
     /// Opens the store as empty after [`Self::open`] returned `Corrupt`. Its old files stay until
@@ -60,7 +64,7 @@ impl GroupStore {
         seed: u64,
     ) -> Result<Self, StorageError> {
         let (directory, _) = open_directory(storage, path, group)?;
-        Ok(Self::new(directory, Manifest::default(), executor, seed))
+        Ok(Self::new(directory, Manifest::default(), TailTable::default(), executor, seed))
     }
 
     /// Deletes the files of a store that is not open. Blocks. A crash during the call leaves a
@@ -87,17 +91,16 @@ impl GroupStore {
     fn new(
         directory: Arc<Directory>,
         manifest: Manifest,
+        flushed_tails: TailTable,
         executor: Arc<dyn Executor>,
         seed: u64,
     ) -> Self {
         let manifest = Arc::new(manifest);
         let mut store = Self {
-            active: Memtable::new(
-                &directory.storage.memtable_pools,
-                &manifest.tails,
-                manifest.get_output_tail(),
-            ),
+            active: Memtable::new(&directory.storage.memtable_pools, manifest.get_output_tail()),
             directory,
+            flushed_tails,
+            version: manifest.version,
             seal_threshold_bytes: 0,
             sealed: Default::default(),
             times: manifest.times,

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use tailfold_protocol::{
-    InputOffset,
+    InputOffset, WorkloadIndex,
     machine::{Executor, JobClass},
 };
 
-use super::{GroupStore, flush::SealedMemtable};
+use super::{GroupStore, flush::SealedMemtable, get_sealed_tails};
 use crate::{
     MAX_READ_BYTES, Query, ReadResult, StorageError,
     file::FileReader,
     fs::WriteMode,
     history::{History, compute_order_after},
     manifest::Manifest,
-    record::{Bound, Stream, get_tail},
+    record::{Bound, Stream, Tails},
     segment::Access,
 };
 
@@ -33,6 +33,7 @@ enum Plan {
 struct DeferredRead {
     query: Query,
     manifest: Arc<Manifest>,
+    flushed_tails: Tails,
     sealed: Vec<Arc<SealedMemtable>>,
     /// The start of the active memtable's part of the result. For inputs it saves a takeover one
     /// round trip. For outputs it is the result if all earlier ones were trimmed.
@@ -49,53 +50,57 @@ impl GroupStore {
             }
         }
         let memtables: Vec<_> = self.list_memtables().collect();
-        let memory = History { segments: &[], memtables: &memtables, access: Access::LocalQuery };
+        let get_flushed_tails = |workload: WorkloadIndex| self.flushed_tails.get_tails(workload.0);
+        let flushed_tails = query.get_workload().map(get_flushed_tails).unwrap_or_default();
+        let memory = History {
+            segments: &[],
+            memtables: &memtables,
+            flushed_tails,
+            access: Access::LocalQuery,
+        };
         if !self.needs_files(query, &memory) {
             return ReadPlan(Plan::Complete(memory.execute_query(query, MAX_READ_BYTES)));
         }
         ReadPlan(Plan::Deferred(DeferredRead {
             query,
             manifest: self.manifest.clone(),
+            flushed_tails,
             sealed: self.sealed.iter().cloned().collect(),
             suffix: self.copy_suffix(query),
         }))
     }
 
     fn needs_files(&self, query: Query, memory: &History<'_>) -> bool {
-        let (workload, stream, bound) = match query {
-            Query::Inputs { workload, from, .. } => (workload, Stream::Inputs, Bound::Key(from.0)),
-            Query::Outputs { workload, from, .. } => {
-                (workload, Stream::Outputs, Bound::Key(from.0))
+        let (stream, bound) = match query {
+            Query::Inputs { from, .. } => (Stream::Inputs, Bound::Key(from.0)),
+            Query::Outputs { from, .. } => (Stream::Outputs, Bound::Key(from.0)),
+            Query::OutputsOfInputs { from, .. } | Query::OutputsOfInput { offset: from, .. } => {
+                (Stream::Outputs, Bound::Order(from.0))
             }
-            Query::OutputsOfInputs { workload, from, .. }
-            | Query::OutputsOfInput { workload, offset: from } => {
-                (workload, Stream::Outputs, Bound::Order(from.0))
-            }
-            Query::OffsetAtTime { workload, time } => {
-                (workload, Stream::Inputs, Bound::Order(compute_order_after(time)))
+            Query::OffsetAtTime { time, .. } => {
+                (Stream::Inputs, Bound::Order(compute_order_after(time)))
             }
             Query::SnapshotAtOrBefore { workload, offset } => {
                 let found = memory.find_snapshot_offset(workload.0, offset.0).ok().flatten();
-                (workload, Stream::Snapshots, Bound::Key(found.unwrap_or(0)))
+                (Stream::Snapshots, Bound::Key(found.unwrap_or(0)))
             }
-            Query::SnapshotAtOrAfter { workload, offset } => {
-                (workload, Stream::Snapshots, Bound::Key(offset.0))
-            }
-            Query::Chunk { workload, offset } => (workload, Stream::Chunks, Bound::Key(offset.0)),
+            Query::SnapshotAtOrAfter { offset, .. } => (Stream::Snapshots, Bound::Key(offset.0)),
+            Query::Chunk { offset, .. } => (Stream::Chunks, Bound::Key(offset.0)),
             Query::OutputsBySequence { from, .. } => {
                 return from.0 < self.manifest.get_output_tail();
             }
             Query::Blob { .. } => return true,
         };
-        bound.precedes(get_tail(&self.manifest.tails, workload.0, stream))
+        bound.precedes(memory.flushed_tails[stream as usize])
     }
 
     fn copy_suffix(&self, query: Query) -> Option<ReadResult> {
+        let flushed_tails =
+            get_sealed_tails(&self.sealed, &self.flushed_tails, query.get_workload()?.0);
         let suffix_query = match query {
             Query::Inputs { workload, from, limit } => {
-                let tails = self.sealed.back().map_or(&self.manifest.tails, |sealed| &sealed.tails);
-                let start = get_tail(tails, workload.0, Stream::Inputs).key_end;
-                let end = self.active.get_stream(Stream::Inputs).get_tail(workload.0).key_end;
+                let start = flushed_tails[Stream::Inputs as usize].key_end;
+                let end = self.get_tails(workload.0)[Stream::Inputs as usize].key_end;
                 (end - start <= MAX_SUFFIX_COUNT).then_some(())?;
                 let limit = u64::from(limit).checked_sub(start - from.0)? as u32;
                 Query::Inputs { workload, from: InputOffset(start), limit }
@@ -107,8 +112,12 @@ impl GroupStore {
             }
             _ => return None,
         };
-        let active =
-            History { segments: &[], memtables: &[&self.active], access: Access::LocalQuery };
+        let active = History {
+            segments: &[],
+            memtables: &[&self.active],
+            flushed_tails,
+            access: Access::LocalQuery,
+        };
         active.execute_query(suffix_query, MAX_SUFFIX_BYTES).ok()
     }
 }
@@ -126,11 +135,12 @@ impl ReadPlan {
         }
     }
 
-    /// Executes in a job. A read that needs the archive moves to `JobClass::Archive`, so that an
+    /// Executes in a job of `class`. A read that needs the archive moves to `JobClass::Archive`, so that an
     /// unreachable archive cannot delay the reads of a takeover.
     pub fn spawn(
         self,
         executor: &Arc<dyn Executor>,
+        class: JobClass,
         complete: impl FnOnce(Result<ReadResult, StorageError>) + Send + 'static,
     ) {
         let archive_executor = executor.clone();
@@ -144,7 +154,7 @@ impl ReadPlan {
                 result => complete(result),
             },
         };
-        executor.spawn(JobClass::Foreground, Box::new(job));
+        executor.spawn(class, Box::new(job));
     }
 }
 
@@ -157,7 +167,12 @@ impl DeferredRead {
             return Ok(ReadResult::Bytes(Some(content.into())));
         }
         let memtables: Vec<_> = self.sealed.iter().map(|sealed| &sealed.memtable).collect();
-        let history = History { segments: &self.manifest.segments, memtables: &memtables, access };
+        let history = History {
+            segments: &self.manifest.segments,
+            memtables: &memtables,
+            flushed_tails: self.flushed_tails,
+            access,
+        };
         let mut result = history.execute_query(self.query, MAX_READ_BYTES)?;
         match (&mut result, &self.suffix) {
             // A batch below the size limit ends at the last sealed input whenever a suffix exists.

@@ -1,4 +1,4 @@
-//! Chooses the segments and key runs to merge, trim or archive.
+//! Chooses the segments and runs to merge, trim or archive.
 //!
 //! The groups that are merged depend only on the sequence of flushed segments, and not on how far
 //! the merges lag behind it. All replicas therefore produce the same final segments.
@@ -12,6 +12,7 @@ use crate::{
     keys::KeyRun,
     manifest::Times,
     segment::{Segment, Stage},
+    workloads::WorkloadRun,
 };
 
 /// A segment or key run spans at most this fraction of its retention period, which bounds the
@@ -22,6 +23,7 @@ const MAX_MERGE_DELAY_MICROS: i64 = 120_000_000;
 const FINAL_SIZE_DIVISOR: u64 = 1024;
 const MAX_FINAL_SIZE_FACTOR: u64 = 8;
 const KEY_MERGE_FAN_IN: usize = 4;
+const WORKLOAD_MERGE_FAN_IN: usize = 4;
 const MAX_TRIMMED_SEGMENT_COUNT: usize = 32;
 
 fn compute_window_micros(shard_time: Timestamp, retention_start: Timestamp) -> i64 {
@@ -187,4 +189,17 @@ pub(super) fn select_key_merge<'a>(runs: &'a [KeyRun], times: &Times) -> Option<
         group.iter().all(|run| run.extent.level == first.level)
             && last.last_time.0 - first.first_time.0 <= window_micros
     })
+}
+
+/// Returns the newest workload runs, from the oldest one that has at most half as many rows as the
+/// later ones together.
+///
+/// A row is therefore rewritten only after twice as many changes as its run has rows, and the number of
+/// runs is logarithmic in the table's size.
+pub(super) fn select_workload_merge(runs: &[WorkloadRun]) -> Option<&[WorkloadRun]> {
+    let is_due = |group: &&[WorkloadRun]| {
+        let later_row_count: u64 = group[1..].iter().map(|run| run.row_count).sum();
+        group.len() >= WORKLOAD_MERGE_FAN_IN && 2 * group[0].row_count <= later_row_count
+    };
+    (0..runs.len()).map(|start| &runs[start..]).find(is_due)
 }

@@ -16,12 +16,13 @@ use tailfold_protocol::LogIndex;
 
 use super::GroupStore;
 use crate::{
-    Checkpoint, StorageError,
+    Checkpoint, StorageError, WorkloadVisitor,
     file::{FileReader, FileVerifier, FileWriter, PIECE_SIZE_BYTES, StoredFile},
     fs::WriteMode,
     manifest::Manifest,
     memtable::Memtable,
     segment::{Segment, Stage},
+    tail_table::TailTable,
 };
 
 /// Names the sender in errors about what it sent.
@@ -85,6 +86,18 @@ pub struct CheckpointImport {
     next_piece_index: u32,
 }
 
+/// A complete import whose workload table has been read.
+pub struct LoadedImport {
+    import: CheckpointImport,
+    tails: TailTable,
+}
+
+impl LoadedImport {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        self.import.get_checkpoint()
+    }
+}
+
 impl CheckpointImport {
     pub fn get_checkpoint(&self) -> &Checkpoint {
         get_checkpoint(&self.manifest)
@@ -120,6 +133,15 @@ impl CheckpointImport {
             return Err(StorageError::new_corrupt(Path::new(PEER_PATH), reason));
         }
         Ok(())
+    }
+
+    /// Passes the workloads of a complete import to `visit`. Blocks.
+    pub fn load_workloads(
+        self,
+        visit: &mut WorkloadVisitor<'_>,
+    ) -> Result<LoadedImport, StorageError> {
+        assert!(self.missing_files.is_empty(), "the import is complete");
+        Ok(LoadedImport { tails: self.manifest.load_workloads(visit)?, import: self })
     }
 
     fn into_manifest(mut self, local: &Manifest) -> Manifest {
@@ -180,14 +202,14 @@ impl GroupStore {
 
     /// Replaces all content with a complete import, which is durable once
     /// [`Self::get_durable_index`] reaches the returned checkpoint's index.
-    pub fn install_checkpoint(&mut self, import: CheckpointImport) -> Checkpoint {
-        let installed = import.into_manifest(&self.manifest);
+    pub fn install_checkpoint(&mut self, loaded: LoadedImport) -> Checkpoint {
+        let installed = loaded.import.into_manifest(&self.manifest);
+        let replaced_tails = std::mem::replace(&mut self.flushed_tails, loaded.tails);
+        self.drop_in_background(replaced_tails);
+        self.version = installed.version;
         self.sealed.clear();
-        self.active = Memtable::new(
-            &self.directory.storage.memtable_pools,
-            &installed.tails,
-            installed.get_output_tail(),
-        );
+        self.active =
+            Memtable::new(&self.directory.storage.memtable_pools, installed.get_output_tail());
         self.times = installed.times;
         self.edit_manifest(|manifest| *manifest = installed);
         self.update_seal_threshold();
@@ -213,6 +235,8 @@ impl GroupStore {
                 .key_runs
                 .iter()
                 .any(|run| is_split(run.extent.first_index, run.extent.last_index))
+            || (self.manifest.workload_runs.iter())
+                .any(|run| is_split(run.first_index, run.last_index))
         {
             return false;
         }
@@ -225,9 +249,11 @@ impl GroupStore {
         self.edit_manifest(|manifest| {
             manifest.segments.retain(|segment| segment.extent.last_index > index);
             manifest.key_runs.retain(|run| run.extent.last_index > index);
+            manifest.workload_runs.retain(|run| run.last_index > index);
             manifest.blobs.retain(|blob| peer.find_blob(&blob.digest).is_none());
             manifest.segments.splice(..0, peer.segments);
             manifest.key_runs.splice(..0, peer.key_runs);
+            manifest.workload_runs.splice(..0, peer.workload_runs);
             manifest.blobs.append(&mut peer.blobs);
             // The peer's segments can reference objects that this replica had trimmed.
             manifest.expired_objects = peer.expired_objects;

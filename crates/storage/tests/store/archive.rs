@@ -77,9 +77,11 @@ fn reads_the_archive_only_in_archive_jobs() {
         from: OutputOffset(0),
         limit: 1,
     });
-    plan.spawn(&(replica.executor.clone() as Arc<dyn Executor>), move |result| {
-        sender.send(result).unwrap()
-    });
+    plan.spawn(
+        &(replica.executor.clone() as Arc<dyn Executor>),
+        JobClass::Foreground,
+        move |result| sender.send(result).unwrap(),
+    );
     for expected_class in [JobClass::Foreground, JobClass::Archive] {
         let (class, job) = replica.executor.take_job().unwrap();
         assert_eq!(class, expected_class);

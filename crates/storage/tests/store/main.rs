@@ -5,6 +5,7 @@ mod check;
 mod faults;
 mod model;
 mod replica;
+mod workloads;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -38,6 +39,7 @@ fn create_history(horizon: Duration, entry_count: usize, mut replica: Replica) -
 fn run_random_schedule(seed: u64) {
     let horizon = if seed.is_multiple_of(3) { LONG_HORIZON } else { SHORT_HORIZON };
     let mut model = Model::new(seed, if seed.is_multiple_of(5) { 300 } else { 12 }, horizon);
+    model.activation_index = model.random.random_range(0..2500u64).saturating_sub(500);
     let archive = seed.is_multiple_of(2).then(Arc::<MemoryArchive>::default);
     let (mut replica, mut peer) = (Replica::new(archive.clone()), Replica::new(archive));
     for round in 0..30 {
@@ -102,8 +104,7 @@ fn writes_identical_segments_however_far_jobs_lag() {
     let (model, prompt) = create_history(LONG_HORIZON, 2000, Replica::new(None));
     let mut lagging = Replica::new(None);
     lagging.follow_log(&model);
-    let (import, _) = lagging.fetch_checkpoint(&prompt).unwrap();
-    lagging.store.install_checkpoint(import);
+    lagging.install_from(&prompt);
     let segment_files = lagging.list_files("segment");
     lagging.run_until_idle();
     assert_eq!(lagging.list_files("segment"), segment_files, "a segment differed and was replaced");

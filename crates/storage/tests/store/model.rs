@@ -1,6 +1,6 @@
 //! A random log of store operations, and the answers that a store must give after applying it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -9,6 +9,7 @@ use tailfold_protocol::{
     Timestamp, WorkloadIndex,
     records::{InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, SnapshotRecord},
+    version::FormatVersion,
 };
 use tailfold_storage::{Checkpoint, GroupStore, KeyRecord};
 
@@ -70,6 +71,8 @@ enum Operation {
 pub struct Model {
     pub random: SmallRng,
     pub horizon: Duration,
+    /// The entry from which checkpoints have format version 2.
+    pub activation_index: u64,
     pub time: Timestamp,
     pub workloads: Vec<Workload>,
     /// The workload and offset of each output sequence.
@@ -84,6 +87,7 @@ impl Model {
         Self {
             random: SmallRng::seed_from_u64(seed),
             horizon,
+            activation_index: 0,
             time: START_TIME,
             workloads: (0..workload_count).map(|_| Workload::default()).collect(),
             sequences: Vec::new(),
@@ -143,6 +147,9 @@ impl Model {
         );
         let get_workload = |index: usize| (WorkloadIndex(index as u32), &self.workloads[index]);
         let mut is_seal_entry = false;
+        if index >= self.activation_index {
+            store.activate_version(FormatVersion::V2);
+        }
         for operation in operations {
             match *operation {
                 Operation::Input(workload, offset) => {
@@ -172,9 +179,27 @@ impl Model {
                 Operation::Seal => is_seal_entry = true,
             }
         }
+        for (workload, state) in self.list_changed_states(index) {
+            store.put_workload(WorkloadIndex(workload), |buffer| buffer.extend(state));
+        }
         if is_seal_entry || store.should_seal() {
             store.seal(create_checkpoint(index));
         }
+    }
+
+    /// A workload's state is the offset of its last input since the activation.
+    fn list_changed_states(&self, index: u64) -> impl Iterator<Item = (u32, Vec<u8>)> {
+        self.entries[index as usize - 1].1.iter().filter_map(move |operation| match *operation {
+            Operation::Input(workload, offset) if index >= self.activation_index => {
+                Some((workload as u32, offset.to_string().into_bytes()))
+            }
+            _ => None,
+        })
+    }
+
+    /// Returns the workloads' states after the entry at `index`.
+    pub fn collect_states(&self, index: u64) -> BTreeMap<u32, Vec<u8>> {
+        (1..=index).flat_map(|index| self.list_changed_states(index)).collect()
     }
 
     /// Half of the results are compressible, and a few are larger than a block.

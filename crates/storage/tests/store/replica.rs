@@ -1,12 +1,13 @@
 //! A store on an in-memory disk that follows a [`Model`].
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use tailfold_protocol::{GroupId, MonotonicTime};
+use tailfold_protocol::{GroupId, MonotonicTime, WorkloadIndex, codec::DecodeError};
 pub use tailfold_storage::MemoryArchive;
 use tailfold_storage::{
     CheckpointImport, GroupStore, ManualExecutor, Query, ReadResult, Storage, StorageError,
@@ -28,11 +29,24 @@ pub fn create_config() -> StoreConfig {
     }
 }
 
+fn create_visitor(
+    workloads: &mut BTreeMap<u32, Vec<u8>>,
+) -> impl FnMut(WorkloadIndex, &[u8]) -> Result<(), DecodeError> {
+    |index, state| {
+        workloads.extend((!state.is_empty()).then(|| (index.0, state.to_vec())));
+        Ok(())
+    }
+}
+
 pub struct Replica {
     pub disk: Arc<MemoryFileSystem>,
     pub executor: Arc<ManualExecutor>,
     pub store: GroupStore,
     pub applied_index: u64,
+    /// The states in the checkpoint that was last opened or installed.
+    pub loaded_workloads: BTreeMap<u32, Vec<u8>>,
+    /// The index of that checkpoint.
+    loaded_index: u64,
     create_storage: Box<dyn Fn(Arc<MemoryFileSystem>) -> Storage>,
     now: MonotonicTime,
 }
@@ -50,14 +64,22 @@ impl Replica {
     ) -> Self {
         let (disk, executor) = (Arc::new(MemoryFileSystem::new()), ManualExecutor::new());
         let storage = create_storage(disk.clone());
-        let (store, _) =
-            GroupStore::open(&storage, Path::new(DIRECTORY), GroupId(7), executor.clone(), 0)
-                .unwrap();
+        let (store, _) = GroupStore::open(
+            &storage,
+            Path::new(DIRECTORY),
+            GroupId(7),
+            executor.clone(),
+            0,
+            &mut |_, _| Ok(()),
+        )
+        .unwrap();
         Self {
             disk,
             executor,
             store,
             applied_index: 0,
+            loaded_workloads: BTreeMap::new(),
+            loaded_index: 0,
             create_storage: Box::new(create_storage),
             now: MonotonicTime(0),
         }
@@ -66,18 +88,21 @@ impl Replica {
     /// Discards the memory and the queued jobs, and opens the store again.
     pub fn reopen(&mut self) -> Result<(), StorageError> {
         let (storage, executor) = ((self.create_storage)(self.disk.clone()), ManualExecutor::new());
+        let mut workloads = BTreeMap::new();
         let (store, checkpoint) = GroupStore::open(
             &storage,
             Path::new(DIRECTORY),
             GroupId(7),
             executor.clone(),
             self.now.0,
+            &mut create_visitor(&mut workloads),
         )?;
         self.applied_index = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.index.0);
         assert_eq!(
             checkpoint,
             (self.applied_index > 0).then(|| create_checkpoint(self.applied_index))
         );
+        (self.loaded_workloads, self.loaded_index) = (workloads, self.applied_index);
         (self.store, self.executor) = (store, executor);
         Ok(())
     }
@@ -97,6 +122,7 @@ impl Replica {
     }
 
     pub fn apply_log(&mut self, model: &Model) {
+        assert_eq!(self.loaded_workloads, model.collect_states(self.loaded_index));
         while self.applied_index < model.get_last_index() {
             self.applied_index += 1;
             model.apply_entry(&mut self.store, self.applied_index);
@@ -152,7 +178,10 @@ impl Replica {
     /// Returns the number of transferred bytes.
     pub fn install_from(&mut self, peer: &Self) -> usize {
         let (import, size_bytes) = self.fetch_checkpoint(peer).unwrap();
-        self.applied_index = self.store.install_checkpoint(import).index.0;
+        self.loaded_workloads.clear();
+        let loaded = import.load_workloads(&mut create_visitor(&mut self.loaded_workloads));
+        self.applied_index = self.store.install_checkpoint(loaded.unwrap()).index.0;
+        self.loaded_index = self.applied_index;
         size_bytes
     }
 }
