@@ -43,6 +43,10 @@ impl Network for Outbox {
 
     fn close(&mut self, _connection: ConnectionId) {}
 
+    fn is_established(&self, _connection: ConnectionId) -> bool {
+        true
+    }
+
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
         FormatVersion::LATEST
     }

@@ -16,6 +16,7 @@ use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{LocalCluster, LocalOptions, Signal};
 use tailfold_protocol::{
     AppId, NodeId, Role, archive::ArchiveConfig, cluster::NodeInfo, deployment::GuestLimits,
+    version::FormatVersion,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
@@ -138,6 +139,7 @@ impl ManagedCluster {
         };
         for &node in &nodes {
             let address_overrides = add_proxies(node)?;
+            local.set_binary(node, options.upgrade_from.clone())?;
             local.update_config(node, |config| {
                 config.address_overrides = address_overrides;
                 for tuning in &options.tuning {
@@ -248,6 +250,12 @@ impl ManagedCluster {
         self.start_nodes(&[node])
     }
 
+    /// Restarts `node` with `binary`, or with the cluster's own executable if that is `None`.
+    pub fn replace_binary(&self, node: NodeId, binary: Option<&Path>) -> anyhow::Result<()> {
+        self.local.lock().set_binary(node, binary.map(Path::to_owned))?;
+        self.restart_node(node)
+    }
+
     pub fn set_disk_fault(&self, node: NodeId, fault: DiskFault) -> anyhow::Result<()> {
         ensure!(self.requirements.has_disk_faults, "the cluster was started without disk faults");
         Ok(tailfold_transport::files::write_json(&self.get_disk_fault_path(node)?, &fault)?)
@@ -313,6 +321,9 @@ impl ClusterOptions {
         settings.lane_count = self.lanes.unwrap_or(settings.lane_count);
         settings.retention.audit_horizon =
             self.audit_horizon.unwrap_or(settings.retention.audit_horizon);
+        if self.upgrade_from.is_some() {
+            settings.format_version = FormatVersion::V1;
+        }
         settings.archive = self.archive_url.clone().map(|url| ArchiveConfig {
             url,
             endpoint: self.archive_endpoint.clone(),

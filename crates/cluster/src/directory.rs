@@ -18,6 +18,7 @@ use tailfold_protocol::{
     archive::ArchiveConfig,
     cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
+    version::FormatVersion,
 };
 use tailfold_transport::{
     NodeConfig,
@@ -46,12 +47,21 @@ pub struct ClusterSettings {
     pub replica_count: u8,
     pub retention: Retention,
     pub archive: Option<ArchiveConfig>,
+    /// An older version lets nodes of an older release run the cluster.
+    pub format_version: FormatVersion,
 }
 
 impl Default for ClusterSettings {
     fn default() -> Self {
         let (retention, archive) = Default::default();
-        Self { shard_count: 24, lane_count: 4, replica_count: 3, retention, archive }
+        Self {
+            shard_count: 24,
+            lane_count: 4,
+            replica_count: 3,
+            retention,
+            archive,
+            format_version: FormatVersion::LATEST,
+        }
     }
 }
 
@@ -257,6 +267,7 @@ fn build_cluster_map(
     };
     let lane_count = u32::from(lane_count).min(shard_count) as u16;
     let mut map = ClusterMap::new(lane_count, replica_count, retention);
+    map.active_version = settings.format_version;
     map.nodes = nodes.iter().map(describe_node).collect();
     assign_initial_placements(&mut map, shard_count);
     Ok(map)

@@ -180,6 +180,15 @@ impl LocalCluster {
         Ok(config.save()?)
     }
 
+    /// Sets the executable of the node's next start. `None` selects the cluster's.
+    pub fn set_binary(
+        &mut self,
+        node: NodeId,
+        binary: Option<PathBuf>,
+    ) -> Result<(), ClusterError> {
+        self.get_node_mut(node).map(|process| process.binary = binary)
+    }
+
     fn get_node(&self, node: NodeId) -> Result<&NodeProcess, ClusterError> {
         self.nodes.get(&node).ok_or(ClusterError::UnknownNode(node))
     }

@@ -38,16 +38,23 @@ pub(crate) struct NodeProcess {
     /// `None` once the exit has been observed, so a reused pid is never signalled.
     child: Option<Child>,
     pub(crate) last_pid: u32,
+    /// Replaces the cluster's executable for this node.
+    pub(crate) binary: Option<PathBuf>,
 }
 
 impl NodeProcess {
     pub(crate) fn new(config: NodeConfig) -> Self {
-        Self { config, child: None, last_pid: 0 }
+        Self { config, child: None, last_pid: 0, binary: None }
     }
 
     pub(crate) fn build_argv(&self, binary: &Path) -> [OsString; 4] {
         let role = self.config.id.role.as_str();
-        [binary.into(), role.into(), "--config".into(), self.config.get_path().into()]
+        [
+            self.binary.as_deref().unwrap_or(binary).into(),
+            role.into(),
+            "--config".into(),
+            self.config.get_path().into(),
+        ]
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {
@@ -72,6 +79,7 @@ impl NodeProcess {
         environment: impl Iterator<Item = (OsString, OsString)>,
     ) -> Result<(), ClusterError> {
         self.kill_process();
+        let binary = self.binary.as_deref().unwrap_or(binary);
         let log_path = self.get_log_path();
         let log = File::options().create(true).append(true).open(&log_path);
         let mut command = Command::new(binary);

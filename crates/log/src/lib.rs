@@ -7,6 +7,7 @@ mod consensus;
 mod controller;
 mod lane;
 pub mod metadata;
+mod node_versions;
 mod replica;
 mod request;
 mod server;

@@ -48,6 +48,10 @@ impl Network for RecordingNetwork {
         self.is_closed |= connection == CONNECTION;
     }
 
+    fn is_established(&self, _connection: ConnectionId) -> bool {
+        true
+    }
+
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
         FormatVersion::LATEST
     }

@@ -51,8 +51,11 @@ pub trait Network {
     /// Returns the bytes queued and not yet accepted by the kernel. Senders bound this value.
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
 
-    /// Returns the highest version that both ends of `connection` support. Before
-    /// [`Event::Connected`] and after the connection's end, returns [`FormatVersion::V1`].
+    /// Returns whether `connection` has completed its handshake and is still open.
+    fn is_established(&self, connection: ConnectionId) -> bool;
+
+    /// Returns the highest version that both ends of `connection` support, or
+    /// [`FormatVersion::V1`] if it is not established.
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion;
 }
 

@@ -7,13 +7,12 @@ use crate::{
     access::Token,
     agent::AgentMessage,
     cluster::ClusterMap,
+    codec::{EncodeError, scope::Scope},
     metadata::{MetadataRequest, MetadataResponse},
     replication::ReplicationMessage,
     shard::{ShardRequest, ShardResponse},
+    version::FormatVersion,
 };
-
-/// The version of the wire protocol, sent once at the start of each connection.
-pub const WIRE_VERSION: u16 = 1;
 
 /// The content of one frame.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +44,44 @@ pub enum Message {
     },
     /// Between log nodes.
     Replication(ReplicationMessage),
+}
+
+/// Why a message was not encoded for a peer with an older wire version.
+#[derive(Debug, PartialEq, Eq)]
+pub enum UnsupportedMessage {
+    /// The sender must answer its own request `id` with `error`.
+    Request { id: RequestId, error: Error },
+    /// The sender failed to check the wire version, and must close the connection.
+    Other(EncodeError),
+}
+
+impl Message {
+    /// Appends the encoding for a peer of `version` to `buffer`. A response that the peer could not
+    /// decode is replaced by an error that says so.
+    pub fn encode_for_peer(
+        &self,
+        version: FormatVersion,
+        buffer: &mut Vec<u8>,
+    ) -> Result<(), UnsupportedMessage> {
+        // A change without one of its fields would be another change.
+        let is_lossless = matches!(self, Self::Request { request: Request::Metadata(_), .. });
+        let Err(error) = Scope { version, is_lossless }.encode_into(self, buffer) else {
+            return Ok(());
+        };
+        match *self {
+            Self::Request { id, .. } => {
+                Err(UnsupportedMessage::Request { id, error: error.into_refusal(version) })
+            }
+            Self::Response { id, result: Ok(_) } => {
+                let result = Err(Error::InvalidRequest(format!(
+                    "the response contains {error}, which wire version {version} lacks; upgrade \
+                     this client"
+                )));
+                Self::Response { id, result }.encode_for_peer(version, buffer)
+            }
+            _ => Err(UnsupportedMessage::Other(error)),
+        }
+    }
 }
 
 /// A request to one group.

@@ -8,6 +8,7 @@ use crate::{
     access::Grant,
     cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::{Deployment, GuestLimits},
+    version::FormatVersion,
 };
 
 /// Each variant names the [`MetadataResponse`] that it returns.
@@ -70,6 +71,12 @@ pub enum Change {
     },
     /// Removes the tokens that have expired. The metadata leader proposes it.
     ExpireTokens,
+    /// From a log node that has seen every node of the map `map_version` support `version`. Refused
+    /// if the map has changed since.
+    ActivateVersion {
+        version: FormatVersion,
+        map_version: u64,
+    },
 }
 
 /// The result of a [`MetadataRequest`].

@@ -257,6 +257,8 @@ pub enum TransferMessage {
 pub struct LaneStatus {
     pub available_disk_bytes: u64,
     pub replicas: Vec<ReplicaStatus>,
+    #[serde(default, with = "crate::version::since_v2")]
+    pub versions: crate::version::VersionStatus,
 }
 
 /// One replica's view of its group, which can be out of date.

@@ -15,7 +15,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, codec::DecodeError};
+use crate::{Error, NodeId, codec::DecodeError};
 
 /// A version of the wire protocol and of the stored formats. The default is the version of data
 /// that states none.
@@ -66,6 +66,18 @@ impl fmt::Display for FormatVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         (*self as u8).fmt(formatter)
     }
+}
+
+/// What one lane of a log node knows about the versions of other nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VersionStatus {
+    /// The latest version that the log node supports.
+    pub supported_version: FormatVersion,
+    /// While `supported_version` is not active: the nodes that have no connection in it. Only the
+    /// metadata group's lane lists them.
+    pub pending_nodes: Vec<NodeId>,
+    /// The nodes that were recently refused because they lack the active version.
+    pub refused_nodes: Vec<NodeId>,
 }
 
 /// A serde `with` module for a field that version 2 added. Version 1 omits the field and decodes

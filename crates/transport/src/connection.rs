@@ -6,6 +6,7 @@
 //!   remainder waits until every other ready connection has had its turn.
 //! - Bytes reach the socket in order: `ciphertext` first, then `plaintext`.
 //! - No message is sent or delivered before the peer's certificate is verified.
+//! - Until the connection is established, `plaintext` is in the latest version.
 
 use std::{net::SocketAddr, os::fd::OwnedFd, time::Duration};
 
@@ -13,7 +14,9 @@ use rustix::{
     io::Errno,
     net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, sockopt},
 };
-use tailfold_protocol::{MonotonicTime, NodeId, machine::Target, message::Message};
+use tailfold_protocol::{
+    MonotonicTime, NodeId, machine::Target, message::Message, version::FormatVersion,
+};
 
 use crate::{
     credentials::Credentials,
@@ -56,6 +59,7 @@ pub(crate) struct Connection {
     pub(crate) is_flush_scheduled: bool,
     /// Whether the socket is in the deferrable epoll set instead of the main one.
     pub(crate) is_deferrable: bool,
+    wire_version: FormatVersion,
     tls: TlsSession,
     decoder: FrameDecoder,
     /// The start of an incomplete TLS record or handshake message.
@@ -100,6 +104,7 @@ impl Connection {
             awaits_writability: false,
             is_flush_scheduled: false,
             is_deferrable: false,
+            wire_version: FormatVersion::V1,
             tls,
             decoder: FrameDecoder::default(),
             partial_record: Vec::new(),
@@ -131,12 +136,33 @@ impl Connection {
         self.plaintext.len() - self.plaintext_start + self.ciphertext.len()
     }
 
-    pub(crate) fn queue_message(&mut self, message: &Message) -> Result<(), ConnectionError> {
+    /// Returns `None` until the connection is established.
+    pub(crate) fn get_wire_version(&self) -> Option<FormatVersion> {
+        self.get_peer().map(|_| self.wire_version)
+    }
+
+    /// Returns the refusal of a request that the peer's wire version lacks.
+    pub(crate) fn queue_message(
+        &mut self,
+        message: &Message,
+    ) -> Result<Option<Box<Message>>, ConnectionError> {
         let queued_bytes = self.get_queued_bytes();
         if queued_bytes > MAX_QUEUED_BYTES {
             return Err(ConnectionError::QueueFull { peer: self.get_peer(), queued_bytes });
         }
-        Ok(frame::encode_frame(message, &mut self.plaintext)?)
+        let version = self.get_wire_version().unwrap_or(FormatVersion::LATEST);
+        Ok(frame::encode_frame(version, message, &mut self.plaintext)?)
+    }
+
+    /// Encodes the messages that were queued during the handshake in an older wire version.
+    fn transcode_queue(&mut self, refusals: &mut Vec<Message>) -> Result<(), ConnectionError> {
+        let (frames, mut queued) = (std::mem::take(&mut self.plaintext), Vec::new());
+        FrameDecoder::default()
+            .decode_chunk(FormatVersion::LATEST, &frames, |message| queued.push(message))?;
+        for message in queued {
+            refusals.extend(self.queue_message(&message)?.map(|refusal| *refusal));
+        }
+        Ok(())
     }
 
     /// Checks an established connection against changed authorities.
@@ -163,14 +189,20 @@ impl Connection {
         };
         scratch[..start].copy_from_slice(&self.partial_record);
         let result = self.tls.process_records(&mut scratch[..end], &mut self.ciphertext, |chunk| {
-            Ok(self.decoder.decode_chunk(chunk, |message| messages.push(message))?)
+            Ok(self
+                .decoder
+                .decode_chunk(self.wire_version, chunk, |message| messages.push(message))?)
         });
-        if self.phase == Phase::Handshaking
-            && let Some(certificate) = self.tls.get_peer_certificate()
-        {
-            // The authorities can have changed since the handshake started.
-            credentials.verify_peer(certificate)?;
-            self.phase = Phase::Established(credentials.identify_peer(certificate)?);
+        if self.phase == Phase::Handshaking {
+            self.wire_version = self.tls.get_wire_version();
+            if let Some(certificate) = self.tls.get_peer_certificate() {
+                // The authorities can have changed since the handshake started.
+                credentials.verify_peer(certificate)?;
+                self.phase = Phase::Established(credentials.identify_peer(certificate)?);
+                if self.wire_version < FormatVersion::LATEST {
+                    self.transcode_queue(messages)?;
+                }
+            }
         }
         self.partial_record.clear();
         self.partial_record.extend_from_slice(&scratch[result?..end]);

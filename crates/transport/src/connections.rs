@@ -297,7 +297,11 @@ impl Network for Connections {
 
     fn send(&mut self, id: ConnectionId, message: &Message) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let result = connection.queue_message(message);
+        let result = connection.queue_message(message).map(|refusal| {
+            if let Some((message, peer)) = refusal.zip(connection.get_peer()) {
+                self.events.push_back(Event::Message { connection: id, peer, message: *message });
+            }
+        });
         if !connection.awaits_writability {
             schedule_flush(&mut self.scheduled_flushes, id, connection);
         }
@@ -323,9 +327,15 @@ impl Network for Connections {
         });
     }
 
+    fn is_established(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| connection.get_peer().is_some())
+    }
+
     fn get_wire_version(&self, id: ConnectionId) -> FormatVersion {
-        let peer = self.connections.get(&id).and_then(|connection| connection.get_peer());
-        peer.map_or(FormatVersion::V1, |_| FormatVersion::LATEST)
+        self.connections
+            .get(&id)
+            .and_then(|connection| connection.get_wire_version())
+            .unwrap_or_default()
     }
 
     fn get_queued_bytes(&self, id: ConnectionId) -> usize {

@@ -21,7 +21,7 @@ use rustls::{
 };
 use tailfold_protocol::NodeId;
 
-use crate::{TransportError, error::ConnectionError, files};
+use crate::{TransportError, error::ConnectionError, files, tls::list_protocol_names};
 
 pub const IDENTITY_FILE: &str = "identity.pem";
 pub const TRUSTED_AUTHORITIES_FILE: &str = "trusted-cas.pem";
@@ -86,6 +86,8 @@ impl Credentials {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(vec![certificate], key)?;
+        client_config.alpn_protocols = list_protocol_names();
+        server_config.alpn_protocols = list_protocol_names();
         // A resumed session would skip the verification against the current authorities.
         client_config.resumption = Resumption::disabled();
         server_config.send_tls13_tickets = 0;

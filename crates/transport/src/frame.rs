@@ -1,21 +1,24 @@
 //! The byte layout of a connection. All integers are little-endian.
 //!
 //! ```text
-//! preamble, in clear text:  "TFLD"  wire_version: u16  lane: u16
+//! preamble, in clear text:  "TFLD"  preamble_version: u16  lane: u16
 //! frames, inside TLS:       size_bytes: u32  message
 //! ```
 //!
-//! The preamble only routes the connection to an event loop. It grants nothing.
+//! The preamble only routes the connection to an event loop. It grants nothing. The TLS
+//! handshake negotiates the wire version: see `tls`.
 
 use tailfold_protocol::{
     LaneId,
-    codec::{self, DecodeError},
+    codec::{self, DecodeError, EncodeError},
     limits::MAX_FRAME_BYTES,
-    message::{Message, WIRE_VERSION},
+    message::{Message, UnsupportedMessage},
+    version::FormatVersion,
 };
 
 pub const PREAMBLE_BYTES: usize = 8;
 const MAGIC: [u8; 4] = *b"TFLD";
+const PREAMBLE_VERSION: u16 = 1;
 const HEADER_BYTES: usize = 4;
 /// A buffer that becomes empty releases its capacity above this size.
 pub(crate) const RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -25,18 +28,22 @@ pub(crate) const RETAINED_BUFFER_BYTES: usize = 4 << 20;
 pub enum FrameError {
     #[error("the peer does not use the Tailfold native protocol: preamble=\"{}\"", .0.escape_ascii())]
     WrongMagic([u8; PREAMBLE_BYTES]),
-    #[error("unsupported wire version: expected_version={WIRE_VERSION}, actual_version={0}")]
+    #[error(
+        "unsupported preamble version: expected_version={PREAMBLE_VERSION}, actual_version={0}"
+    )]
     UnsupportedVersion(u16),
     #[error("the frame is too large: size_bytes={0}, limit_bytes={MAX_FRAME_BYTES}")]
     TooLarge(usize),
     #[error("the frame is invalid: {0}")]
     Malformed(#[from] DecodeError),
+    #[error("cannot send {cause} in wire version {version}")]
+    Unsupported { cause: EncodeError, version: FormatVersion },
 }
 
 pub fn encode_preamble(lane: LaneId) -> [u8; PREAMBLE_BYTES] {
     let mut preamble = [0; PREAMBLE_BYTES];
     preamble[..4].copy_from_slice(&MAGIC);
-    preamble[4..6].copy_from_slice(&WIRE_VERSION.to_le_bytes());
+    preamble[4..6].copy_from_slice(&PREAMBLE_VERSION.to_le_bytes());
     preamble[6..].copy_from_slice(&lane.0.to_le_bytes());
     preamble
 }
@@ -46,23 +53,36 @@ pub fn decode_preamble(preamble: [u8; PREAMBLE_BYTES]) -> Result<LaneId, FrameEr
         return Err(FrameError::WrongMagic(preamble));
     }
     match u16::from_le_bytes([preamble[4], preamble[5]]) {
-        WIRE_VERSION => Ok(LaneId(u16::from_le_bytes([preamble[6], preamble[7]]))),
+        PREAMBLE_VERSION => Ok(LaneId(u16::from_le_bytes([preamble[6], preamble[7]]))),
         version => Err(FrameError::UnsupportedVersion(version)),
     }
 }
 
-/// Appends the frame of `message` to `buffer`, which is unchanged after an error.
-pub fn encode_frame(message: &Message, buffer: &mut Vec<u8>) -> Result<(), FrameError> {
+/// Appends the frame of `message` to `buffer`, which is unchanged after an error. For a request that
+/// `version` lacks, appends nothing and returns the response that refuses it.
+pub fn encode_frame(
+    version: FormatVersion,
+    message: &Message,
+    buffer: &mut Vec<u8>,
+) -> Result<Option<Box<Message>>, FrameError> {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
-    codec::encode_into(message, buffer);
+    if let Err(unsupported) = message.encode_for_peer(version, buffer) {
+        buffer.truncate(start);
+        return match unsupported {
+            UnsupportedMessage::Request { id, error } => {
+                Ok(Some(Box::new(Message::Response { id, result: Err(error) })))
+            }
+            UnsupportedMessage::Other(cause) => Err(FrameError::Unsupported { cause, version }),
+        };
+    }
     let size_bytes = buffer.len() - start - HEADER_BYTES;
     if size_bytes > MAX_FRAME_BYTES {
         buffer.truncate(start);
         return Err(FrameError::TooLarge(size_bytes));
     }
     buffer[start..start + HEADER_BYTES].copy_from_slice(&(size_bytes as u32).to_le_bytes());
-    Ok(())
+    Ok(None)
 }
 
 /// Splits a byte stream into messages. A frame that lies within one chunk is decoded in place.
@@ -76,13 +96,17 @@ impl FrameDecoder {
     /// Passes each message that `chunk` completes to `handle_message`. An error ends the stream.
     pub fn decode_chunk(
         &mut self,
+        version: FormatVersion,
         mut chunk: &[u8],
         mut handle_message: impl FnMut(Message),
     ) -> Result<(), FrameError> {
         while !self.partial_frame.is_empty() {
             let missing_bytes = get_frame_size(&self.partial_frame)? - self.partial_frame.len();
             if missing_bytes == 0 {
-                handle_message(codec::decode_value(&self.partial_frame[HEADER_BYTES..])?);
+                handle_message(codec::decode_value_in(
+                    version,
+                    &self.partial_frame[HEADER_BYTES..],
+                )?);
                 self.partial_frame.clear();
                 self.partial_frame.shrink_to(RETAINED_BUFFER_BYTES);
             } else if chunk.is_empty() {
@@ -94,7 +118,7 @@ impl FrameDecoder {
             }
         }
         while let Some((frame, remainder)) = chunk.split_at_checked(get_frame_size(chunk)?) {
-            handle_message(codec::decode_value(&frame[HEADER_BYTES..])?);
+            handle_message(codec::decode_value_in(version, &frame[HEADER_BYTES..])?);
             chunk = remainder;
         }
         self.partial_frame.extend_from_slice(chunk);

@@ -1,5 +1,8 @@
 //! One TLS session on the unbuffered API of rustls, so that the caller chooses the size of each
 //! read and write.
+//!
+//! ALPN negotiates the wire version: both ends list `tailfold/N` for each version that they support,
+//! and the server selects the highest common one. Release 0.1 lists none, which means version 1.
 
 use rustls::{
     client::UnbufferedClientConnection,
@@ -7,7 +10,7 @@ use rustls::{
     server::UnbufferedServerConnection,
     unbuffered::{ConnectionState, EncodeError, InsufficientSizeError, UnbufferedStatus},
 };
-use tailfold_protocol::NodeId;
+use tailfold_protocol::{NodeId, version::FormatVersion};
 
 use crate::{credentials::Credentials, error::ConnectionError};
 
@@ -15,6 +18,15 @@ use crate::{credentials::Credentials, error::ConnectionError};
 pub(crate) const MAX_PLAINTEXT_BYTES: usize = 256 << 10;
 /// Holds the records of `MAX_PLAINTEXT_BYTES` and a key update.
 pub(crate) const MAX_CIPHERTEXT_BYTES: usize = MAX_PLAINTEXT_BYTES + 1024;
+
+fn format_protocol_name(version: FormatVersion) -> Vec<u8> {
+    format!("tailfold/{version}").into_bytes()
+}
+
+/// Returns the ALPN protocol names, most preferred first.
+pub(crate) fn list_protocol_names() -> Vec<Vec<u8>> {
+    FormatVersion::SUPPORTED.into_iter().rev().map(format_protocol_name).collect()
+}
 
 pub(crate) enum TlsSession {
     Client(UnbufferedClientConnection),
@@ -49,6 +61,13 @@ impl TlsSession {
         with_session!(self, session => {
             session.peer_certificates().filter(|_| !session.is_handshaking())?.first()
         })
+    }
+
+    /// Returns the wire version. It is final once the peer's first handshake messages are processed.
+    pub(crate) fn get_wire_version(&self) -> FormatVersion {
+        let name = with_session!(self, session => session.alpn_protocol()).unwrap_or_default();
+        let mut versions = FormatVersion::SUPPORTED.into_iter();
+        versions.find(|version| format_protocol_name(*version) == name).unwrap_or_default()
     }
 
     /// Processes the complete records in `incoming` and returns the number of bytes consumed.

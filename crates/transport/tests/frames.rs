@@ -9,6 +9,7 @@ use tailfold_protocol::{
     message::{Message, Request},
     records::AppendBatch,
     shard::{Append, ShardRequest},
+    version::FormatVersion,
 };
 use tailfold_transport::frame::{
     FrameDecoder, FrameError, decode_preamble, encode_frame, encode_preamble,
@@ -45,7 +46,9 @@ fn generate_message() -> impl Strategy<Value = Message> {
 
 fn encode_stream(messages: &[Message]) -> Vec<u8> {
     let mut stream = Vec::new();
-    messages.iter().for_each(|message| encode_frame(message, &mut stream).unwrap());
+    for message in messages {
+        encode_frame(FormatVersion::LATEST, message, &mut stream).unwrap();
+    }
     stream
 }
 
@@ -54,7 +57,9 @@ fn decode_stream(stream: &[u8], chunk_bytes: usize) -> (Vec<Vec<u8>>, Result<(),
     let mut decoder = FrameDecoder::default();
     let mut messages = Vec::new();
     let result = stream.chunks(chunk_bytes).try_for_each(|chunk| {
-        decoder.decode_chunk(chunk, |message| messages.push(encode_value(&message)))
+        decoder.decode_chunk(FormatVersion::LATEST, chunk, |message| {
+            messages.push(encode_value(&message))
+        })
     });
     (messages, result)
 }

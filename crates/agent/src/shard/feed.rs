@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use tailfold_protocol::{
     WorkloadIndex,
     agent::{FeedBatch, FeedItem},
-    codec::DecodeError,
+    codec::{DecodeError, batch::measure_batch},
 };
 use tailfold_runtime::prefetch_value;
 
@@ -22,7 +22,8 @@ pub fn handle_feed(
     queues: &mut Queues,
     batch: &FeedBatch,
 ) -> Result<(), DecodeError> {
-    scope.port.report.acknowledged_bytes += batch.get_size_bytes() as u64;
+    let version = scope.network.get_wire_version(scope.port.main);
+    scope.port.report.acknowledged_bytes += measure_batch::<FeedBatch>(version, &batch.0) as u64;
     let mut items = batch.iter();
     let mut group = ArrayVec::<_, GROUP_SIZE>::new();
     loop {

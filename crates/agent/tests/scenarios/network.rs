@@ -80,6 +80,10 @@ impl Network for NodeNetwork<'_> {
         }
     }
 
+    fn is_established(&self, _connection: ConnectionId) -> bool {
+        true
+    }
+
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
         FormatVersion::LATEST
     }

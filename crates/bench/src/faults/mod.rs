@@ -1,6 +1,7 @@
 //! The faults that `tailfold bench` injects. Each one hits the hottest workload where it can.
 
 pub mod proxy;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -55,6 +56,8 @@ pub enum Fault {
     FreezeLogFollower,
     /// Delay each disk write of that follower by 100 ms
     SlowLogFollowerDisk,
+    /// Restart each node of `--upgrade-from` with this executable, and wait for the activation
+    RollingUpgrade,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,6 +69,7 @@ enum Action {
     FreezeRepeatedly([Duration; 2]),
     SlowDisk,
     BlockOutbound,
+    Upgrade,
 }
 
 impl Fault {
@@ -84,6 +88,7 @@ impl Fault {
             FlappingAgent => Action::FreezeRepeatedly(FLAPPING_CYCLE),
             SlowLogLeaderDisk | SlowLogFollowerDisk => Action::SlowDisk,
             OneWayPartition => Action::BlockOutbound,
+            RollingUpgrade => Action::Upgrade,
         })
     }
 
@@ -128,6 +133,7 @@ impl FaultPlan {
             KillAllAgentsButOne => agents[..agents.len() - 1].to_vec(),
             FreezeLogLeader | KillLogLeader | RestartLogNode | SlowLogLeaderDisk
             | OneWayPartition => vec![hottest.log_leader],
+            RollingUpgrade => upgrade::plan_upgrade_order(map),
             FreezeAgentAndLogLeader => vec![owner, hottest.log_leader],
             FreezeLogFollower | SlowLogFollowerDisk => {
                 let count_led = |node: &&NodeId| {
@@ -138,7 +144,8 @@ impl FaultPlan {
                 followers.min_by_key(count_led).into_iter().copied().collect()
             }
         };
-        let has_agent_left = agents.iter().any(|agent| !targets.contains(agent));
+        let has_agent_left =
+            action == Action::Upgrade || agents.iter().any(|agent| !targets.contains(agent));
         let has_majority_left =
             hottest.log_replicas.len() >= 3 || targets.iter().all(|node| node.role == Role::Agent);
         ensure!(
@@ -171,6 +178,7 @@ impl FaultPlan {
         let length = format!("{} s", duration.as_secs_f64());
         let description = match self.action {
             Action::Freeze => format!("freeze {names} for {length}"),
+            Action::Upgrade => format!("upgrade {} nodes", self.targets.len()),
             Action::Kill => format!("kill {names}"),
             Action::Drain => format!("drain {names}"),
             Action::Restart => format!("restart {names}"),
@@ -199,6 +207,10 @@ impl FaultPlan {
             Action::Drain => drop(
                 client.apply_change(Change::SetDraining { node, is_draining: true }, None).await?,
             ),
+            Action::Upgrade => {
+                upgrade::upgrade_nodes(cluster, client, &self.targets, duration, report_step)
+                    .await?
+            }
             Action::Restart => cluster.restart_node(node)?,
             Action::FreezeRepeatedly([frozen, running]) => {
                 let deadline = Instant::now() + duration;

@@ -278,7 +278,11 @@ mod tests {
                 unconfirmed_reason: None,
                 corruption: None,
             };
-            let lanes = vec![LaneStatus { available_disk_bytes: 0, replicas: vec![replica] }];
+            let lanes = vec![LaneStatus {
+                available_disk_bytes: 0,
+                replicas: vec![replica],
+                versions: Default::default(),
+            }];
             (create_node_id(index), Ok(LogNodeStatus { lanes }))
         });
         let cluster_map = ClusterMap::new(1, 3, Default::default()).into();

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use tailfold_gateway::status::{
-    AgentReport, ClusterReport, GatewayReport, NodeState, Problem, WorkloadReport,
+    AgentReport, ClusterReport, GatewayReport, NodeState, Problem, VersionReport, WorkloadReport,
     fetch_cluster_report, fetch_workload_report, format_list, list_workload_reports,
 };
 use tailfold_protocol::NodeId;
@@ -69,6 +69,7 @@ fn format_cluster(report: &ClusterReport) -> String {
         ("Shards", format!("{available_count} of {} available", report.shards.len())),
         ("Agents", format_agents(&report.agents)),
         ("Gateways", format_gateways(&report.gateways)),
+        ("Format", format_version(&report.format_version)),
         ("Workloads", totals.workload_count.to_string()),
         (
             "Inputs",
@@ -112,6 +113,18 @@ fn format_cluster(report: &ClusterReport) -> String {
             &format!("\nLagging workloads:\n{}", format_workload_table(&report.lagging_workloads));
     }
     text
+}
+
+fn format_version(report: &VersionReport) -> String {
+    let VersionReport { active, latest, pending_nodes, .. } = report;
+    match pending_nodes.as_slice() {
+        [] if active >= latest => format!("version {active}"),
+        [] => format!("version {active}; activating version {latest}"),
+        nodes => format!(
+            "version {active}; version {latest} waits for the upgrade of {}",
+            format_list(nodes)
+        ),
+    }
 }
 
 fn format_agents(agents: &[AgentReport]) -> String {

@@ -60,6 +60,10 @@ impl Network for ModelNetwork {
         self.links.remove(&connection);
     }
 
+    fn is_established(&self, _connection: ConnectionId) -> bool {
+        true
+    }
+
     fn get_wire_version(&self, _connection: ConnectionId) -> FormatVersion {
         FormatVersion::LATEST
     }

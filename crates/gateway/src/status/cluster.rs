@@ -12,7 +12,7 @@ use tailfold_protocol::{
 use utoipa::ToSchema;
 
 use super::{
-    GatewayReport, Problem, WorkloadReport,
+    GatewayReport, Problem, VersionReport, WorkloadReport,
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
     gateways::probe_gateways,
     throttles::{ThrottleReport, describe_throttles},
@@ -29,6 +29,7 @@ pub struct ClusterReport {
     pub problems: Vec<Problem>,
     /// Throttling protects other work, and does not make the cluster unhealthy.
     pub throttles: Vec<ThrottleReport>,
+    pub format_version: VersionReport,
     /// Sums over the shards that answered.
     pub totals: Counts,
     pub applications: Vec<ApplicationReport>,
@@ -158,11 +159,14 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
     let mut problems = diagnose_cluster(&status, time, &lagging_workloads);
     problems.extend(diagnose_agents(&status, &agents));
     problems.extend(gateways.iter().filter_map(diagnose_gateway));
+    let format_version = VersionReport::new(&status);
+    problems.extend(format_version.diagnose_refusals());
     let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
     Ok(ClusterReport {
         time: time.to_string(),
         is_healthy: problems.is_empty(),
         problems,
+        format_version,
         throttles: describe_throttles(map, answered_shards().flat_map(|shard| &shard.throttles)),
         totals,
         applications: list_application_reports(map),

@@ -5,6 +5,7 @@ mod diagnosis;
 mod gateways;
 mod series;
 mod throttles;
+mod versions;
 mod workload;
 
 pub use cluster::{
@@ -15,4 +16,5 @@ pub use diagnosis::{Problem, format_list};
 pub use gateways::GatewayReport;
 pub(crate) use series::render_cluster_metrics;
 pub use throttles::ThrottleReport;
+pub use versions::VersionReport;
 pub use workload::{WorkloadReport, fetch_workload_report, list_workload_reports};

@@ -40,7 +40,9 @@ use self::{
     exports::Exports, fetcher::Fetcher, hosting::Hosting, marks::MarkFile, node_duties::NodeDuties,
 };
 pub(crate) use self::{marks::Mark, peers::Peers, state::LaneState, write_queue::DurableWrite};
-use crate::{controller::Controller, replica::Replica, server::NodeError};
+use crate::{
+    controller::Controller, node_versions::NodeVersions, replica::Replica, server::NodeError,
+};
 
 /// The heartbeat interval, and the unit of every replication timeout. Ticks that a stalled process
 /// missed are skipped, so it does not blame its peers for its own pause.
@@ -60,6 +62,7 @@ pub struct Lane {
     exports: Exports,
     duties: NodeDuties,
     controller: Controller,
+    versions: NodeVersions,
     next_tick_at: MonotonicTime,
     tick_count: u64,
     is_stopped: bool,
@@ -78,6 +81,7 @@ impl Lane {
     ) -> Result<Option<MonotonicTime>, NodeError> {
         let now = self.state.now.monotonic;
         self.refresh_node_state(network);
+        self.close_refused_connections(network);
         self.complete_writes(network)?;
         self.collect_store_jobs()?;
         if now >= self.next_tick_at {
@@ -153,6 +157,7 @@ impl Lane {
         self.fetcher.start_fetches(lane, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.run_periodic_checks();
+            self.versions.remove_closed_connections(network);
         }
         if self.state.is_assigned(GroupId::METADATA) {
             self.tick_node_duties(network)?;
@@ -223,9 +228,11 @@ impl StateMachine for Lane {
         self.state.now = now;
         match event {
             _ if self.is_stopped => {}
-            Event::Connected { is_inbound: false, .. } => {}
-            Event::Connected { connection, peer, .. } => {
-                self.handle_inbound_connection(network, connection, peer);
+            Event::Connected { connection, peer, is_inbound } => {
+                self.versions.record_connection(&self.state.map, connection, peer, network);
+                if is_inbound {
+                    self.handle_inbound_connection(network, connection, peer);
+                }
             }
             Event::Message { connection, peer, message } => {
                 self.route_message(network, connection, peer, message);

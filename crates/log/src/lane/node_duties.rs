@@ -53,7 +53,10 @@ impl Lane {
         }
         let replica = self.replicas.get(&GroupId::METADATA);
         let is_leading = replica.is_some_and(|replica| replica.get_raft().can_propose());
-        if let Some(change) = self.controller.tick(lane, is_leading) {
+        let activation =
+            self.versions.probe_nodes(lane.now.monotonic, network, lane.get_node_id(), &lane.map);
+        let activation = activation.filter(|_| is_leading);
+        if let Some(change) = activation.or_else(|| self.controller.tick(lane, is_leading)) {
             let request =
                 MetadataRequest::Change { change_id: lane.random.random(), actor: None, change };
             let (id, group, request) =

@@ -39,6 +39,7 @@ impl Lane {
         connection: ConnectionId,
     ) {
         self.state.sessions.remove_connection(connection);
+        self.versions.record_disconnection(connection);
         self.exports.remove_export(connection);
         self.fetcher.handle_disconnection(connection);
         let peer = self.state.peers.handle_disconnection(connection);
@@ -56,6 +57,17 @@ impl Lane {
         self.handle_disconnection(network, session.connection);
     }
 
+    pub(super) fn close_refused_connections(&mut self, network: &mut dyn Network) {
+        for connection in self.versions.take_refused_connections(
+            self.state.now.monotonic,
+            network,
+            &self.state.map,
+        ) {
+            network.close(connection);
+            self.handle_disconnection(network, connection);
+        }
+    }
+
     pub(super) fn route_message(
         &mut self,
         network: &mut dyn Network,
@@ -63,6 +75,12 @@ impl Lane {
         peer: NodeId,
         message: Message,
     ) {
+        if let Some(error) = self.versions.find_refusal(&self.state.map, connection) {
+            if let Message::Request { id, .. } = message {
+                network.send(connection, &Message::Response { id, result: Err(error) });
+            }
+            return;
+        }
         let sessions = &mut self.state.sessions;
         let session = sessions.get_session(connection);
         let session = session.unwrap_or(Session { connection, peer, token_hash: None });
@@ -226,6 +244,7 @@ impl Lane {
     /// Describes this lane's replicas without consulting any peer.
     pub fn build_lane_status(&mut self) -> LaneStatus {
         LaneStatus {
+            versions: self.versions.build_status(),
             available_disk_bytes: self.state.node.get_available_bytes(),
             replicas: self
                 .replicas

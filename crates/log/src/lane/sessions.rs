@@ -129,6 +129,10 @@ impl Network for ServiceNetwork<'_> {
         self.network.close(connection);
     }
 
+    fn is_established(&self, connection: ConnectionId) -> bool {
+        self.network.is_established(connection)
+    }
+
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
         self.network.get_wire_version(connection)
     }

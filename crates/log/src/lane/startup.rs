@@ -59,6 +59,7 @@ impl Lane {
             exports: Default::default(),
             duties: Default::default(),
             controller: Default::default(),
+            versions: Default::default(),
             next_tick_at: Default::default(),
             tick_count: 0,
             is_stopped: false,

@@ -103,7 +103,12 @@ impl Metadata {
         let map = self.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
         let actor = authorize_request(map, &session, &request)?;
-        let version = map.active_version;
+        let version = match request {
+            MetadataRequest::Change { change: Change::ActivateVersion { version, .. }, .. } => {
+                version
+            }
+            _ => map.active_version,
+        };
         if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
             return Err(Error::Overloaded(
                 "the metadata group has too many requests waiting".into(),
@@ -236,6 +241,12 @@ fn authorize_request(
                 }
                 Change::ExpireTokens => {
                     return Err(Error::InvalidRequest("tokens expire without a request".into()));
+                }
+                Change::ActivateVersion { .. } if peer.role == Role::Log => {}
+                Change::ActivateVersion { .. } => {
+                    return Err(Error::PermissionDenied(
+                        "only log nodes activate a format version".into(),
+                    ));
                 }
                 Change::Deploy { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;

@@ -10,6 +10,7 @@ use tailfold_protocol::{
     limits::MAX_NAME_BYTES,
     metadata::Change,
     text::format_duration,
+    version::FormatVersion,
 };
 
 use super::tokens::{create_token, expire_tokens, revoke_token};
@@ -59,6 +60,9 @@ impl MetadataState {
             Change::CreateToken { token_hash, grant } => {
                 create_token(&mut map, *token_hash, grant, time)?
             }
+            Change::ActivateVersion { version, map_version } => {
+                activate_version(&mut map, *version, *map_version)?
+            }
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
             Change::ExpireTokens => expire_tokens(&mut map, time),
         };
@@ -98,6 +102,21 @@ impl MetadataState {
         }
         Ok(format!("deployed module {module_hash} to {name} as deployment {latest}"))
     }
+}
+
+fn activate_version(
+    map: &mut ClusterMap,
+    version: FormatVersion,
+    map_version: u64,
+) -> Result<String, Error> {
+    if map_version != map.version {
+        return Err(Error::Unavailable(format!(
+            "the cluster map has changed: expected_version={map_version}, actual_version={}",
+            map.version
+        )));
+    }
+    map.active_version = map.active_version.max(version);
+    Ok(format!("activated format version {version}, which all {} nodes support", map.nodes.len()))
 }
 
 fn register_node(map: &mut ClusterMap, node: NodeId, info: &NodeInfo) -> Result<String, Error> {

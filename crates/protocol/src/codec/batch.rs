@@ -33,6 +33,17 @@ fn transcode_items<B: Batch>(
     Ok(buffer)
 }
 
+/// Returns the size that the batch of `bytes` has for a peer of `version`. Flow control that both
+/// ends count must use it.
+#[inline]
+pub fn measure_batch<B: Batch>(version: FormatVersion, bytes: &[u8]) -> usize {
+    if version == FormatVersion::LATEST {
+        return bytes.len();
+    }
+    let transcoded = transcode_items::<B>(bytes, FormatVersion::LATEST, Scope::new(version));
+    transcoded.map_or(bytes.len(), |bytes| bytes.len())
+}
+
 #[doc(hidden)]
 pub fn serialize_batch<B: Batch, S: Serializer>(
     bytes: &[u8],

@@ -340,10 +340,13 @@ impl Network for LoopNetwork<'_> {
         }
     }
 
-    fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
+    fn is_established(&self, connection: ConnectionId) -> bool {
         let endpoint = self.network.endpoints.get(connection.0 as usize);
-        let is_open = endpoint.is_some_and(|endpoint| matches!(endpoint.state, State::Open));
-        if is_open { FormatVersion::LATEST } else { FormatVersion::V1 }
+        endpoint.is_some_and(|endpoint| endpoint.state == State::Open)
+    }
+
+    fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
+        if self.is_established(connection) { FormatVersion::LATEST } else { FormatVersion::V1 }
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {

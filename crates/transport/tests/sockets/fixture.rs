@@ -11,6 +11,7 @@ use tailfold_protocol::{
     access::Token,
     machine::{Event, Network, StateMachine, Target},
     message::Message,
+    version::FormatVersion,
 };
 use tailfold_transport::{
     Endpoint, EventLoop, LoopHandle, NodeConfig, authority::Authority,
@@ -54,6 +55,12 @@ impl Node {
         assert_eq!(self.lanes[0].expect_connected(), (outbound, server.id));
         let (inbound, peer) = server.lanes[usize::from(lane)].expect_connected();
         assert_eq!(peer, self.id);
+        for (lane, connection) in
+            [(&self.lanes[0], outbound), (&server.lanes[usize::from(lane)], inbound)]
+        {
+            let version = lane.execute(move |network| network.get_wire_version(connection));
+            assert_eq!(version, FormatVersion::LATEST);
+        }
         (outbound, inbound)
     }
 }

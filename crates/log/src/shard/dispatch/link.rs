@@ -5,8 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use tailfold_protocol::{
     AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
     agent::{AgentMessage, FeedBatch, FeedItem, Load},
+    codec::batch::measure_batch,
     deployment::Deployment,
     message::Message,
+    version::FormatVersion,
 };
 
 use super::health::{Health, Status};
@@ -34,7 +36,10 @@ pub(super) struct Channel {
     outbox: FeedBatch,
     urgency: Urgency,
     piggyback_deadline: Option<MonotonicTime>,
+    /// Counts each batch in the wire version at its sending, which is 1 during the handshake.
     sent_bytes: u64,
+    /// What an agent of the latest version counts beyond `sent_bytes`.
+    uncounted_bytes: u64,
     acknowledged_bytes: u64,
     /// The value of `sent_bytes` and the time after each batch that needs an answer.
     unanswered: VecDeque<(u64, MonotonicTime)>,
@@ -128,6 +133,14 @@ impl Channel {
         self.unanswered.front().map(|(_, sent_at)| *sent_at)
     }
 
+    /// Converts an agent's count of acknowledged bytes to the unit of `sent_bytes`.
+    pub fn convert_acknowledged_bytes(&self, version: FormatVersion, size_bytes: u64) -> u64 {
+        match version {
+            FormatVersion::V1 => size_bytes,
+            FormatVersion::V2 => size_bytes.saturating_sub(self.uncounted_bytes),
+        }
+    }
+
     pub fn acknowledge_bytes(&mut self, now: MonotonicTime, acknowledged_bytes: u64) {
         self.acknowledged_bytes =
             acknowledged_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
@@ -158,7 +171,11 @@ impl Channel {
 
     pub fn flush_outbox(&mut self, context: &mut Context<'_>, committed_time: Timestamp) {
         self.outbox.push(&FeedItem::CommittedThrough(committed_time));
-        self.sent_bytes += self.outbox.get_size_bytes() as u64;
+        let version =
+            self.connection.map(|connection| context.network.get_wire_version(connection));
+        let size_bytes = measure_batch::<FeedBatch>(version.unwrap_or_default(), &self.outbox.0);
+        self.sent_bytes += size_bytes as u64;
+        self.uncounted_bytes += (self.outbox.get_size_bytes() - size_bytes) as u64;
         if std::mem::take(&mut self.urgency) == Urgency::NeedsAnswer {
             self.unanswered.push_back((self.sent_bytes, context.now.monotonic));
         }

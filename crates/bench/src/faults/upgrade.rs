@@ -1,0 +1,68 @@
+//! A rolling upgrade under load, through the activation of the latest format version.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tailfold_client::Client;
+use tailfold_protocol::{NodeId, Role, cluster::ClusterMap, version::FormatVersion};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::cluster::ManagedCluster;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The part of the duration that remains for the activation.
+const ACTIVATION_SHARE: f64 = 0.2;
+
+/// Returns half of the agents, the log nodes, the other agents and the gateways, so that leaders of
+/// each release meet agents and followers of each release.
+pub(super) fn plan_upgrade_order(map: &ClusterMap) -> Vec<NodeId> {
+    let list_nodes = |role| map.list_nodes(role).map(|(node, _)| node).collect::<Vec<_>>();
+    let agents = list_nodes(Role::Agent);
+    let (first_agents, last_agents) = agents.split_at(agents.len() / 2);
+    [first_agents, &list_nodes(Role::Log), last_agents, &list_nodes(Role::Gateway)].concat()
+}
+
+/// Restarts `nodes` in order, evenly spread over `duration`. Fails unless the latest version
+/// becomes active within `duration`, and only after the last restart.
+pub(super) async fn upgrade_nodes(
+    cluster: &ManagedCluster,
+    client: &Client,
+    nodes: &[NodeId],
+    duration: Duration,
+    report_step: &dyn Fn(&str),
+) -> anyhow::Result<()> {
+    let interval = duration.mul_f64((1.0 - ACTIVATION_SHARE) / nodes.len() as f64);
+    let is_active = || client.get_cluster_map().active_version == FormatVersion::LATEST;
+    let upgrade = async {
+        let start = Instant::now();
+        for (index, &node) in (0..).zip(nodes) {
+            sleep_until(start + interval * index).await;
+            ensure!(!is_active(), "the version was activated before the upgrade of {node}");
+            report_step(&format!("upgrade {node}"));
+            cluster.replace_binary(node, None)?;
+            while node.role == Role::Log && !has_rejoined(client, node).await {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        report_step("wait for the activation");
+        while !is_active() {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    };
+    timeout(duration, upgrade)
+        .await
+        .context("the upgrade and the activation exceeded --fault-duration")?
+}
+
+/// Returns whether each replica of `node` votes and knows its leader.
+async fn has_rejoined(client: &Client, node: NodeId) -> bool {
+    let status = client.fetch_cluster_status().await;
+    status.log_nodes[&node].as_ref().is_ok_and(|answer| {
+        answer.lanes.iter().flat_map(|lane| &lane.replicas).all(|replica| {
+            replica.unconfirmed_reason.is_none()
+                && replica.leader.is_some()
+                && replica.voters.contains(&node)
+        })
+    })
+}
