@@ -62,7 +62,7 @@ impl ClusterAccess {
 
 /// Has no effect if the guest is already deployed.
 pub async fn deploy_guest(client: &Client, guest: Guest) -> anyhow::Result<AppId> {
-    deploy_module(client, guest.get_app_name(), guest.get_module()).await
+    deploy_module(client, guest.get_app_name(), guest.get_module(), GuestLimits::default()).await
 }
 
 /// Has no effect if `source` is the application's latest module.
@@ -70,8 +70,8 @@ pub async fn deploy_module(
     client: &Client,
     app_name: &str,
     source: &[u8],
+    limits: GuestLimits,
 ) -> anyhow::Result<AppId> {
-    let limits = GuestLimits::default();
     let module = block_in_place(|| {
         anyhow::Ok(Runtime::new(RuntimeConfig::default())?.prepare_module(source, &limits)?)
     })?;

@@ -3,7 +3,7 @@
 use std::{fs::File, io::Read, path::Path};
 
 use anyhow::Context;
-use tailfold_gateway::deploy::LimitOverrides;
+use tailfold_deploy::LimitOverrides;
 use tailfold_protocol::{Error, limits::MAX_MODULE_BYTES};
 
 #[derive(clap::Args)]

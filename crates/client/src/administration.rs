@@ -88,7 +88,8 @@ impl Client {
     }
 
     /// Deploys an instrumented module and waits until every shard has installed it, so that it
-    /// governs every input appended afterward.
+    /// governs every input appended afterward. The cluster refuses any other module. This is the
+    /// last step of `tailfold_deploy::deploy_source`, which first runs the dry run.
     pub async fn deploy_module(
         &self,
         app_name: &str,

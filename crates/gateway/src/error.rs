@@ -205,6 +205,9 @@ mod tests {
         let get_status = |error: ModuleError| ApiError::from(error).status;
         let host_failure = RuntimeError::Host("cannot allocate guest memory".into());
         assert_eq!(get_status(host_failure.into()), StatusCode::INTERNAL_SERVER_ERROR);
-        assert_eq!(get_status(ModuleError::MissingExport("apply")), StatusCode::BAD_REQUEST);
+        assert_eq!(
+            get_status(tailfold_runtime::ValidationError::MissingExport("apply").into()),
+            StatusCode::BAD_REQUEST
+        );
     }
 }

@@ -8,7 +8,6 @@ mod access;
 pub mod administration;
 mod coalescer;
 mod content_coding;
-pub mod deploy;
 mod error;
 mod exporter;
 mod extract;

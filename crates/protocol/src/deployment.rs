@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentId, Digest, InputOffset, Timestamp, codec::encode_stored};
+use crate::{
+    DeploymentId, Digest, InputOffset, Timestamp, codec::encode_stored, version::FormatVersion,
+};
 
 /// Deterministic resource limits. An input that exceeds one is rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,16 +16,35 @@ pub struct GuestLimits {
     /// The total size of one input's outputs.
     pub output_bytes_per_input: u32,
     pub output_count_per_input: u32,
+    /// Selects the sandbox rules that results depend on, such as the memory of a migration.
+    /// A deployment takes the cluster's active version.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub sandbox_version: FormatVersion,
+}
+
+impl GuestLimits {
+    /// The defaults of release 0.1. An endless loop exhausts them in milliseconds, which suits the
+    /// guests of fault tests.
+    pub const SMALL: Self = Self {
+        gas_per_input: 10_000_000,
+        memory_bytes: 256 << 20,
+        stack_size: 16 << 10,
+        output_bytes_per_input: 1 << 20,
+        output_count_per_input: 1024,
+        sandbox_version: FormatVersion::V1,
+    };
 }
 
 impl Default for GuestLimits {
     fn default() -> Self {
         Self {
-            gas_per_input: 10_000_000,
+            // Enough to rehash a hash table that fills the memory.
+            gas_per_input: 10_000_000_000,
             memory_bytes: 256 << 20,
-            stack_size: 16 << 10,
+            stack_size: 32 << 10,
             output_bytes_per_input: 1 << 20,
-            output_count_per_input: 1024,
+            output_count_per_input: 16 << 10,
+            sandbox_version: FormatVersion::default(),
         }
     }
 }

@@ -8,17 +8,20 @@ use std::{
     ops::{Deref, DerefMut, Range},
 };
 
+use tailfold_module::format::{HOST_MODULE, HostFunction};
+use tailfold_protocol::version::FormatVersion;
 use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, Trap};
 
-use crate::{
-    RuntimeError,
-    instrument::{HOST_MODULE, HostFunction},
-    undo::UndoLog,
-};
+use crate::{RuntimeError, undo::UndoLog};
 
 /// If the last record before an `unreachable` trap has this prefix, the rest is the reason.
 const ABORT_PREFIX: &[u8] = b"tailfold:abort:";
+/// The record before the reason can have this prefix and a longer message, which is never stored.
+const DETAIL_PREFIX: &[u8] = b"tailfold:detail:";
+/// From version 2, this reason means that the guest reached its own maximum memory.
+pub const OUT_OF_MEMORY_REASON: &str = "tailfold:out-of-memory";
 const MAX_ABORT_REASON_BYTES: usize = 1024;
+const ARGUMENT_CHUNK_BYTES: usize = 16 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// The transcript capacity that a thread keeps between calls.
 const RETAINED_TRANSCRIPT_BYTES: usize = 4 << 20;
@@ -31,6 +34,7 @@ pub struct Budget {
     pub memory_bytes: u64,
     pub output_bytes: u64,
     pub output_count: u32,
+    pub sandbox_version: FormatVersion,
 }
 
 /// A deterministic failure of a call. The chain hash covers its text, which must never change.
@@ -73,6 +77,8 @@ pub struct CallContext {
     /// A header of the caller's choice, the argument, then each output after its 32-bit length.
     pub transcript: Vec<u8>,
     pub argument_range: Range<usize>,
+    /// Present if each `read` copies the next chunk of the argument.
+    pub next_chunk_start: Option<usize>,
     pub output_count: u32,
     pub budget: Budget,
     pub undo_log: UndoLog,
@@ -93,19 +99,43 @@ impl CallContext {
 
     /// Returns the reason that the guest emitted before executing `unreachable`.
     pub fn find_abort_reason(&self) -> Option<String> {
-        let reason = self.list_outputs().last()?.strip_prefix(ABORT_PREFIX)?;
-        Some(String::from_utf8_lossy(&reason[..reason.len().min(MAX_ABORT_REASON_BYTES)]).into())
+        parse_message(self.list_outputs().last()?, ABORT_PREFIX)
+    }
+
+    /// Returns the message with input values that the guest emitted before its reason.
+    pub fn find_abort_detail(&self) -> Option<String> {
+        let index = self.output_count.checked_sub(2)?;
+        parse_message(self.list_outputs().nth(index as usize)?, DETAIL_PREFIX)
+    }
+
+    /// Returns the part of `transcript` that the next `read` copies.
+    #[inline]
+    pub fn get_readable_range(&self) -> Range<usize> {
+        match self.next_chunk_start {
+            None => self.argument_range.clone(),
+            Some(start) => start..self.argument_range.end.min(start + ARGUMENT_CHUNK_BYTES),
+        }
+    }
+
+    /// Handles an `output` that exceeds a limit. From version 2, a rejection needs no room.
+    #[cold]
+    fn refuse_output(&self, output: &[u8], fault: Fault) -> wasmtime::Result<()> {
+        match self.budget.sandbox_version {
+            FormatVersion::V1 => Err(fault.into()),
+            _ if output.starts_with(DETAIL_PREFIX) => Ok(()),
+            _ => Err(parse_message(output, ABORT_PREFIX).map_or(fault, Fault::Abort).into()),
+        }
     }
 
     #[inline]
     fn append_output(&mut self, output: &[u8]) -> wasmtime::Result<()> {
         if self.output_count >= self.budget.output_count {
-            return Err(Fault::OutputCount(self.budget.output_count).into());
+            return self.refuse_output(output, Fault::OutputCount(self.budget.output_count));
         }
         let framing_bytes = self.argument_range.end + self.output_count as usize * LENGTH_BYTES;
         if (self.transcript.len() - framing_bytes + output.len()) as u64 > self.budget.output_bytes
         {
-            return Err(Fault::OutputBytes(self.budget.output_bytes).into());
+            return self.refuse_output(output, Fault::OutputBytes(self.budget.output_bytes));
         }
         self.transcript.try_reserve(LENGTH_BYTES + output.len())?;
         self.transcript.extend_from_slice(&(output.len() as u32).to_le_bytes());
@@ -113,6 +143,11 @@ impl CallContext {
         self.output_count += 1;
         Ok(())
     }
+}
+
+fn parse_message(record: &[u8], prefix: &[u8]) -> Option<String> {
+    let message = record.strip_prefix(prefix)?;
+    Some(String::from_utf8_lossy(&message[..message.len().min(MAX_ABORT_REASON_BYTES)]).into())
 }
 
 thread_local! {
@@ -130,6 +165,7 @@ impl Call {
             None => Box::new(CallContext {
                 transcript: Vec::new(),
                 argument_range: 0..0,
+                next_chunk_start: None,
                 output_count: 0,
                 budget,
                 undo_log: UndoLog::new()?,
@@ -139,6 +175,7 @@ impl Call {
         context.transcript.extend_from_slice(header);
         context.transcript.extend_from_slice(argument);
         context.argument_range = header.len()..context.transcript.len();
+        context.next_chunk_start = None;
         context.output_count = 0;
         context.budget = budget;
         Ok(Self(Some(context)))
@@ -229,9 +266,11 @@ fn read_argument(
     cursor: u32,
 ) -> wasmtime::Result<u32> {
     let (memory, context) = split_caller(&mut caller)?;
-    let range = check_range(memory, pointer, context.argument_range.len())?;
+    let source = context.get_readable_range();
+    context.next_chunk_start = context.next_chunk_start.and(Some(source.end));
+    let range = check_range(memory, pointer, source.len())?;
     let cursor = context.undo_log.save_range(memory, range.clone(), cursor)?;
-    memory[range].copy_from_slice(&context.transcript[context.argument_range.clone()]);
+    memory[range].copy_from_slice(&context.transcript[source]);
     Ok(cursor)
 }
 

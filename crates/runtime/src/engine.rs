@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use tailfold_module::{ValidationError, check_limits, instrument_module, verify_deployment};
 use tailfold_protocol::{
     DeploymentId, Digest, Timestamp,
     deployment::{Deployment, GuestLimits},
@@ -21,10 +22,9 @@ use crate::{
     compile_cache::{self, CompileCache},
     data_image::DataImage,
     instance::{CompiledModule, Instance},
-    instrument::instrument_module,
     memory::SlabCreator,
     native_stack::GUEST_STACK_BYTES,
-    program::{check_limits, compute_input_budget},
+    program::compute_input_budget,
 };
 
 const MEMORY_CACHE_MODULE_COUNT: usize = 32;
@@ -99,11 +99,11 @@ fn create_engine() -> wasmtime::Result<Engine> {
     Engine::new(&config)
 }
 
-fn check_module_size(name: &'static str, module: &[u8]) -> Result<(), ModuleError> {
+fn check_module_size(name: &'static str, module: &[u8]) -> Result<(), ValidationError> {
     if module.len() <= MAX_MODULE_BYTES {
         return Ok(());
     }
-    Err(ModuleError::TooLarge { name, size_bytes: module.len(), limit_bytes: MAX_MODULE_BYTES })
+    Err(ValidationError::TooLarge { name, size_bytes: module.len(), limit_bytes: MAX_MODULE_BYTES })
 }
 
 impl Runtime {
@@ -124,12 +124,13 @@ impl Runtime {
         check_limits(limits)?;
         check_module_size("module", source)?;
         let binary = wat::parse_bytes(strip_byte_order_mark(source))
-            .map_err(|error| ModuleError::InvalidText(error.to_string()))?;
+            .map_err(|error| ValidationError::InvalidText(error.to_string()))?;
         let bytes = instrument_module(&binary)?;
         check_module_size("instrumented module", &bytes)?;
         // Instrumentation can push a function past the engine's limits on size and locals.
-        Module::validate(self.0.linker.engine(), &bytes)
-            .map_err(|error| ModuleError::Invalid(format!("after instrumentation: {error:#}")))?;
+        Module::validate(self.0.linker.engine(), &bytes).map_err(|error| {
+            ValidationError::Invalid(format!("after instrumentation: {error:#}"))
+        })?;
         let module_hash = Digest::from_content(&bytes);
         match Instance::new(
             &*self.compile_module(module_hash, &bytes)?,
@@ -154,7 +155,14 @@ impl Runtime {
         }
         check_limits(&deployment.limits)
             .map_err(|error| RuntimeError::StartFailed(error.to_string()))?;
-        Program::new(deployment.clone(), self.compile_module(actual, module)?)
+        let compiled = self.compile_module(actual, module);
+        compiled.and_then(|compiled| Program::new(deployment.clone(), compiled)).map_err(|error| {
+            // Version 1 of the metadata group stored modules without verifying them.
+            match verify_deployment(module, &deployment.limits) {
+                Ok(()) => error,
+                Err(cause) => RuntimeError::InvalidModule(cause.to_string()),
+            }
+        })
     }
 
     /// Prepares `source` and loads it as deployment `id`, for a local run. Blocks.

@@ -2,13 +2,16 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use tailfold_module::format::{
+    Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, MEMORY_EXPORT,
+};
+use tailfold_protocol::version::FormatVersion;
 use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc, Val};
 
 use crate::{
     PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
-    call::{Budget, Call, Fault, HostState},
+    call::{Budget, Call, Fault, HostState, OUT_OF_MEMORY_REASON},
     data_image::DataImage,
-    instrument::{Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, MEMORY_EXPORT},
     memory::{self, SharedSize},
     native_stack::run_on_guest_stack,
     prefetch::WorkingSet,
@@ -108,7 +111,7 @@ impl Instance {
     ) -> Result<CallResult, RuntimeError> {
         let Budget { gas, stack_size, .. } = call.budget;
         let cursor = call.undo_log.begin_call(self.memory_bytes);
-        let length = call.argument_range.len() as u32;
+        let length = call.get_readable_range().len() as u32;
         let arguments =
             (entry as u32, length, offset, timestamp_us, gas as i64, stack_size, cursor);
         self.store.data_mut().context = call.0.take();
@@ -150,6 +153,15 @@ impl Instance {
             call.find_abort_reason().map_or(fault, Fault::Abort)
         } else {
             fault
+        };
+        let fault = match fault {
+            Fault::Abort(reason)
+                if reason == OUT_OF_MEMORY_REASON
+                    && call.budget.sandbox_version >= FormatVersion::V2 =>
+            {
+                Fault::Memory(self.memory_bytes as u64)
+            }
+            fault => fault,
         };
         let gas_used = call.budget.gas.saturating_sub(remaining_gas.max(0) as u64);
         Ok(CallResult { gas_used, fault: Some(fault) })

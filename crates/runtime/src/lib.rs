@@ -17,8 +17,8 @@ mod data_image;
 mod engine;
 mod error;
 mod instance;
-mod instrument;
 mod memory;
+mod migration;
 mod native_stack;
 mod prefetch;
 mod program;
@@ -26,6 +26,9 @@ mod region;
 mod snapshot;
 mod undo;
 mod workload;
+
+pub use tailfold_module::ValidationError;
+use tailfold_module::WASM_PAGE_BYTES;
 
 pub use crate::{
     engine::{PreparedModule, Runtime, RuntimeConfig},
@@ -38,4 +41,3 @@ pub use crate::{
 
 /// The unit of undo images and snapshots. It is part of the snapshot format.
 const PAGE_BYTES: usize = 4096;
-const WASM_PAGE_BYTES: usize = 65536;

@@ -8,14 +8,10 @@ use std::{
     },
 };
 
+use tailfold_module::undo::ARENA_BYTES;
 use wasmtime::{LinearMemory, MemoryCreator, MemoryType};
 
-use crate::{
-    WASM_PAGE_BYTES,
-    data_image::DataImage,
-    region::Region,
-    undo::{ARENA_BYTES, Arena},
-};
+use crate::{WASM_PAGE_BYTES, data_image::DataImage, region::Region, undo::Arena};
 
 /// A guest memory's size, shared with its instance so that a rollback can lower it.
 pub type SharedSize = Arc<AtomicUsize>;

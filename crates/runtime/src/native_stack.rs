@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use corosensei::stack::DefaultStack;
 
 /// 8 KiB for each unit of the largest `stack_size`. A unit covers one local or 64 instructions.
-pub const GUEST_STACK_BYTES: usize = 256 << 20;
+pub const GUEST_STACK_BYTES: usize = tailfold_module::MAX_STACK_SIZE as usize * (8 << 10);
 /// Room for host functions below the deepest guest frame.
 const HOST_STACK_BYTES: usize = 1 << 20;
 

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use tailfold_protocol::{
-    deployment::{Deployment, GuestLimits},
-    limits::MAX_RECORD_BYTES,
-};
+use tailfold_module::MAX_STACK_SIZE;
+use tailfold_protocol::deployment::{Deployment, GuestLimits};
 
 use crate::{
-    ModuleError, PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
+    PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
     call::Budget,
     instance::{CompiledModule, Instance},
     region::is_zero_page,
@@ -16,31 +14,15 @@ use crate::{
 
 /// A query or a migration may read the whole state, so it gets this much gas for each byte of
 /// memory and argument, on top of `gas_per_input`. Migration verdicts depend on this value.
-const GAS_PER_STATE_BYTE: u64 = 500;
+const GAS_PER_STATE_BYTE: u64 = 2000;
+const V1_GAS_PER_STATE_BYTE: u64 = 500;
 const MAX_STATE_OUTPUT_COUNT: u32 = 1 << 24;
-/// Keeps the deepest guest stack within the engine's native stack limit.
-const MAX_STACK_SIZE: u64 = 32 << 10;
-
-pub fn check_limits(limits: &GuestLimits) -> Result<(), ModuleError> {
-    let ranges = [
-        ("gas_per_input", limits.gas_per_input, 1, 10_000_000_000),
-        ("memory_bytes", limits.memory_bytes, WASM_PAGE_BYTES as u64, 2 << 30),
-        ("stack_size", limits.stack_size.into(), 1, MAX_STACK_SIZE),
-        (
-            "output_bytes_per_input",
-            limits.output_bytes_per_input.into(),
-            1,
-            MAX_RECORD_BYTES as u64,
-        ),
-        ("output_count_per_input", limits.output_count_per_input.into(), 1, 1 << 16),
-    ];
-    for (name, value, minimum, maximum) in ranges {
-        if !(minimum..=maximum).contains(&value) {
-            return Err(ModuleError::InvalidLimit { name, value, minimum, maximum });
-        }
-    }
-    Ok(())
-}
+/// JSON repeats field names, so it can be much larger than the memory that it describes.
+const OUTPUT_BYTES_PER_MEMORY_BYTE: u64 = 16;
+/// The size of a state must be a positive 32-bit integer.
+const MAX_STATE_BYTES: u64 = i32::MAX as u64;
+/// The largest memory whose size is a 32-bit integer.
+pub const MAX_ADDRESSABLE_BYTES: u64 = (4 << 30) - WASM_PAGE_BYTES as u64;
 
 #[inline]
 pub fn compute_input_budget(limits: &GuestLimits) -> Budget {
@@ -50,13 +32,27 @@ pub fn compute_input_budget(limits: &GuestLimits) -> Budget {
         memory_bytes: limits.memory_bytes,
         output_bytes: limits.output_bytes_per_input.into(),
         output_count: limits.output_count_per_input,
+        sandbox_version: limits.sandbox_version,
     }
 }
 
-/// Returns the limits of a query or a migration that handles `state_bytes`.
+/// Returns the limits of a query or an export that handles `state_bytes`. The call is rolled back,
+/// so it may exceed `memory_bytes` by a buffer for its output, which grows by doubling.
 pub fn compute_state_budget(limits: &GuestLimits, state_bytes: usize) -> Budget {
+    let output_bytes = (OUTPUT_BYTES_PER_MEMORY_BYTE * state_bytes as u64).max(limits.memory_bytes);
     Budget {
         gas: limits.gas_per_input + GAS_PER_STATE_BYTE * state_bytes as u64,
+        stack_size: MAX_STACK_SIZE,
+        memory_bytes: (limits.memory_bytes + 4 * output_bytes).min(MAX_ADDRESSABLE_BYTES),
+        output_bytes: output_bytes.min(MAX_STATE_BYTES),
+        ..compute_v1_migration_budget(limits, state_bytes)
+    }
+}
+
+/// Returns the limits of both calls of a migration to a deployment of sandbox version 1.
+pub fn compute_v1_migration_budget(limits: &GuestLimits, state_bytes: usize) -> Budget {
+    Budget {
+        gas: limits.gas_per_input + V1_GAS_PER_STATE_BYTE * state_bytes as u64,
         output_bytes: limits.memory_bytes,
         output_count: MAX_STATE_OUTPUT_COUNT,
         ..compute_input_budget(limits)

@@ -5,9 +5,6 @@
 //! slot at no cost. A half-full slot is flushed into images of the written pages, so the log never
 //! exceeds the memory that the guest had before the call.
 //!
-//! An entry is the old bytes, padded to a multiple of 8, then a trailer with their address and
-//! length. The layout and the sizes below are part of the instrumented module's format.
-//!
 //! # Invariants
 //!
 //! - A slot belongs to one [`UndoLog`] at a time.
@@ -18,26 +15,15 @@ use std::{
     sync::{Mutex, OnceLock},
 };
 
+use tailfold_module::undo::{
+    ARENA_BYTES, FLUSH_THRESHOLD_BYTES, SLOT_BYTES, SLOT_COUNT, TRAILER_BYTES, compute_entry_bytes,
+    encode_trailer,
+};
+
 use crate::{PAGE_BYTES, RuntimeError, region::Region};
 
-pub const SLOT_BYTES: usize = 64 << 10;
-/// A power of two, so that instrumented code tests one bit of the cursor.
-pub const FLUSH_THRESHOLD_BYTES: usize = SLOT_BYTES / 2;
-/// The most threads of one process that can run guests.
-const SLOT_COUNT: usize = 2048;
-pub const ARENA_BYTES: usize = SLOT_COUNT * SLOT_BYTES;
-pub const TRAILER_BYTES: usize = 8;
-pub const MAX_STORE_ENTRY_BYTES: usize = compute_entry_bytes(16);
 /// The capacity for page images that a thread keeps between calls.
 const RETAINED_IMAGE_BYTES: usize = 1 << 20;
-
-pub const fn compute_entry_bytes(length: usize) -> usize {
-    length.next_multiple_of(8) + TRAILER_BYTES
-}
-
-pub const fn encode_trailer(address: usize, length: usize) -> u64 {
-    address as u64 | (length as u64) << 32
-}
 
 /// Removes the last entry, and returns its address range and its old bytes.
 fn pop_entry<'a>(entries: &mut &'a [u8]) -> Option<(Range<usize>, &'a [u8])> {

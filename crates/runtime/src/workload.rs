@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tailfold_module::format::Entry;
 use tailfold_protocol::{
     Digest,
     codec::encode_into,
@@ -17,11 +18,11 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    CapturedSnapshot, Program, QueryError, RuntimeError,
+    CapturedSnapshot, PAGE_BYTES, Program, QueryError, RuntimeError,
     call::{Call, Fault},
     chain,
     instance::Instance,
-    instrument::Entry,
+    migration::Migration,
     program::{compute_input_budget, compute_state_budget},
     snapshot::{Capture, restore_instance},
 };
@@ -60,6 +61,7 @@ pub struct Workload {
     position: Position,
     replay_cost: ReplayCost,
     capture: Option<Box<Capture>>,
+    fault_detail: Option<Box<str>>,
 }
 
 impl Workload {
@@ -81,7 +83,14 @@ impl Workload {
 
     fn from_instance(instance: Instance, program: &Program, position: Position) -> Self {
         let replay_cost = ReplayCost::default();
-        Self { instance, program: program.clone(), position, replay_cost, capture: None }
+        Self {
+            instance,
+            program: program.clone(),
+            position,
+            replay_cost,
+            capture: None,
+            fault_detail: None,
+        }
     }
 
     #[inline]
@@ -93,6 +102,12 @@ impl Workload {
     #[inline]
     pub fn get_program(&self) -> &Program {
         &self.program
+    }
+
+    /// Returns the full message of the last rejection or failed migration, if its reason omits a
+    /// part. It can contain input values, so it is never stored.
+    pub fn get_fault_detail(&self) -> Option<&str> {
+        self.fault_detail.as_deref()
     }
 
     /// Starts loading the memory that the next input probably touches.
@@ -121,6 +136,7 @@ impl Workload {
 
         let outcome = if let Some(fault) = result.fault {
             self.instance.roll_back(&mut call)?;
+            self.fault_detail = call.find_abort_detail().map(Into::into);
             let (reason, data_end) = (&fault.to_string(), call.argument_range.end);
             chain::record_rejection(&mut call.transcript, data_end, reason);
             encode_into(
@@ -171,10 +187,17 @@ impl Workload {
 
     /// Switches to `target`, or returns the deterministic reason why that is impossible.
     fn transfer_state(&mut self, target: &Program) -> Result<Result<(), String>, RuntimeError> {
-        let limits = &target.get_deployment().limits;
+        let migration = Migration {
+            source_limits: self.program.get_deployment().limits,
+            source_memory_bytes: self.get_memory_bytes(),
+            target,
+        };
+        self.fault_detail = None;
         if target.get_deployment().module_hash == self.program.get_deployment().module_hash {
-            if self.get_memory_bytes() as u64 > limits.memory_bytes {
-                return Ok(Err(Fault::Memory(limits.memory_bytes).to_string()));
+            if !migration.is_within_memory_limit() {
+                return Ok(Err(
+                    Fault::Memory(target.get_deployment().limits.memory_bytes).to_string()
+                ));
             }
         } else {
             if !self.program.get_module().has_entry(Entry::ExportState) {
@@ -183,27 +206,18 @@ impl Workload {
             if !target.get_module().has_entry(Entry::ImportState) {
                 return Ok(Err("the new module does not export `import_state`".into()));
             }
-            let budget = compute_state_budget(
-                &self.program.get_deployment().limits,
-                self.get_memory_bytes(),
-            );
+            let budget = migration.compute_export_budget();
             let state = match self.run_and_roll_back(Entry::ExportState, &[], budget)? {
                 Ok(state) => state,
                 Err(fault) => return Ok(Err(format!("export_state failed: {fault}"))),
             };
-            let mut instance = target.create_instance()?;
-            let budget = compute_state_budget(limits, instance.get_memory_bytes() + state.len());
-            let result = instance.run_call(
-                &mut Call::new(&[], &state, budget)?,
-                Entry::ImportState,
-                0,
-                0,
-            )?;
-            self.replay_cost.gas += result.gas_used;
-            if let Some(fault) = result.fault {
+            let import = migration.import_state(&state)?;
+            self.replay_cost.gas += import.result.gas_used;
+            if let Some(fault) = import.result.fault {
+                self.fault_detail = import.fault_detail.map(Into::into);
                 return Ok(Err(format!("import_state failed: {fault}")));
             }
-            self.instance = instance;
+            self.instance = import.instance;
         }
         self.program = target.clone();
         Ok(Ok(()))
@@ -258,6 +272,30 @@ impl Workload {
     /// Hashes the module, the memory and the globals. Equals a snapshot's `state_digest`.
     pub fn compute_state_digest(&mut self) -> Digest {
         self.copy_state().compute_state_digest()
+    }
+
+    /// Returns what the guest's `export_state` emits, or `None` if it is absent or fails.
+    pub fn export_state(&mut self) -> Result<Option<Vec<u8>>, RuntimeError> {
+        if !self.program.get_module().has_entry(Entry::ExportState) {
+            return Ok(None);
+        }
+        let budget =
+            compute_state_budget(&self.program.get_deployment().limits, self.get_memory_bytes());
+        Ok(self.run_and_roll_back(Entry::ExportState, &[], budget)?.ok())
+    }
+
+    /// Returns an independent workload with the same state and position.
+    pub fn try_clone(&mut self) -> Result<Self, RuntimeError> {
+        let (module, mut instance) = (self.program.get_module(), self.program.create_instance()?);
+        instance.grow_memory(self.get_memory_bytes() - instance.get_memory_bytes())?;
+        let pages = self.instance.get_memory().chunks(PAGE_BYTES);
+        for (target, source) in instance.get_memory_mut().chunks_mut(PAGE_BYTES).zip(pages) {
+            if target != source {
+                target.copy_from_slice(source);
+            }
+        }
+        instance.write_globals(module, &self.instance.read_globals(module))?;
+        Ok(Self::from_instance(instance, &self.program, self.position))
     }
 
     fn copy_state(&mut self) -> CapturedSnapshot {

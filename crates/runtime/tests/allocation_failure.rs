@@ -16,6 +16,8 @@ fn reports_a_failed_allocation_as_a_node_error() {
         InputRecord { offset: Default::default(), timestamp: Default::default(), data: b"" };
     let apply_input = || Workload::new(&program).unwrap().apply_input(&input, 0, &mut Vec::new());
 
+    // The first call maps the thread's guest stack.
+    assert!(!apply_input().unwrap().is_rejected);
     let original = getrlimit(Resource::As);
     setrlimit(Resource::As, Rlimit { current: Some(1 << 30), ..original }).unwrap();
     let result = apply_input();

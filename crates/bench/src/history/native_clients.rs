@@ -8,6 +8,7 @@ use tailfold_client::{AppendError, Client, Receipt, Start, SubscribeOptions, cor
 use tailfold_protocol::{
     Error, InputOffset, NodeId, OutputOffset,
     codec::DecodeError,
+    deployment::GuestLimits,
     message::{Request, Response},
     records::AppendRecord,
     shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
@@ -191,7 +192,10 @@ pub async fn deploy_upgrades(session: Session, client: Client, interval: Duratio
     while session.wait_for_turn(interval).await {
         session.record_deployment(version, false);
         let module = build_module(version);
-        if deploy_module(&client, &session.shared.app_name, module.as_bytes()).await.is_ok() {
+        if deploy_module(&client, &session.shared.app_name, module.as_bytes(), GuestLimits::SMALL)
+            .await
+            .is_ok()
+        {
             session.record_deployment(version, true);
             version += 1;
         }

@@ -16,7 +16,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_client::Client;
-use tailfold_protocol::{AppId, Role, Timestamp, text::parse_duration};
+use tailfold_protocol::{AppId, Role, Timestamp, deployment::GuestLimits, text::parse_duration};
 use tokio::{
     sync::SetOnce,
     task::JoinSet,
@@ -177,7 +177,8 @@ impl Recorder {
         })?;
         let app_name = format!("check-{:08x}", rand::random::<u32>());
         let shared = Arc::new(Shared {
-            app: deploy_module(&client, &app_name, build_module(1).as_bytes()).await?,
+            app: deploy_module(&client, &app_name, build_module(1).as_bytes(), GuestLimits::SMALL)
+                .await?,
             app_name,
             audit_horizon: client.get_cluster_map().retention.audit_horizon,
             keys: (0..options.workloads).map(|index| format!("{KEY_PREFIX}{index}")).collect(),

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use tailfold_audit::{Auditor, DryRunOptions, DryRunReport, Output};
-use tailfold_gateway::deploy::deploy_source;
+use tailfold_deploy::deploy_source;
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use crate::{

@@ -4,6 +4,7 @@ use axum::{Json, extract::Request};
 use bytes::Bytes;
 use serde::Deserialize;
 use tailfold_audit::{DeploymentReport, DryRunOptions, DryRunReport};
+use tailfold_deploy::{DeployReport, LimitOverrides, deploy_source};
 use tailfold_protocol::{
     access::{Action, Scope},
     limits::MAX_MODULE_BYTES,
@@ -12,7 +13,6 @@ use tailfold_protocol::{
 use super::openapi::Binary;
 use crate::{
     access::Caller,
-    deploy::{DeployReport, LimitOverrides, deploy_source},
     error::ApiError,
     extract::{AppPath, NoParameters, Path, Query, read_body},
     status::{ApplicationReport, list_application_reports},

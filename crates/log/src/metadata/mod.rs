@@ -120,8 +120,10 @@ impl Metadata {
             context.consensus.request_read_barrier(self.last_barrier_id);
             return Ok(());
         };
-        if let Change::Deploy { module, .. } = &change {
+        if let Change::Deploy { module, limits, .. } = &change {
             Error::check_size("the instrumented module", module.len(), MAX_MODULE_BYTES)?;
+            tailfold_module::verify_deployment(module, limits)
+                .map_err(|error| Error::InvalidRequest(error.to_string()))?;
         }
         let time = context.consensus.get_majority_time(context.now);
         let time = time.filter(|_| context.consensus.can_propose());

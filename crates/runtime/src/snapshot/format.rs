@@ -16,7 +16,10 @@ use tailfold_protocol::{
 };
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{PAGE_BYTES, Program, RuntimeError, WASM_PAGE_BYTES, instance::Instance};
+use crate::{
+    PAGE_BYTES, Program, RuntimeError, WASM_PAGE_BYTES, instance::Instance,
+    migration::compute_max_memory_bytes,
+};
 
 const FORMAT_VERSION: u8 = 1;
 /// Leaves room within `MAX_CHUNK_BYTES` for the largest header and for incompressible pages.
@@ -171,7 +174,8 @@ fn create_instance(program: &Program, header: &Header) -> Result<Instance, Runti
         return Err(RuntimeError::ModuleMismatch { expected, actual });
     }
     let mut instance = program.create_instance()?;
-    let valid_sizes = instance.get_memory_bytes() as u64..=deployment.limits.memory_bytes;
+    let valid_sizes =
+        instance.get_memory_bytes() as u64..=compute_max_memory_bytes(&deployment.limits);
     let memory_bytes = header.memory_bytes;
     if !valid_sizes.contains(&memory_bytes) || !memory_bytes.is_multiple_of(WASM_PAGE_BYTES as u64)
     {

@@ -13,7 +13,7 @@ use crate::*;
 /// Runs the counter in a new runtime, and returns the files of compiled code.
 fn run_with_cache(directory: &Path) -> Vec<PathBuf> {
     let runtime = Runtime::new(RuntimeConfig { cache_directory: Some(directory.into()) }).unwrap();
-    let program = runtime.load_source(COUNTER, DeploymentId(1), GuestLimits::default()).unwrap();
+    let program = runtime.load_source(COUNTER, DeploymentId(1), GuestLimits::SMALL).unwrap();
     assert!(apply_data(&mut Workload::new(&program).unwrap(), b"a").is_ok());
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|extension| extension == "cwasm")).collect()

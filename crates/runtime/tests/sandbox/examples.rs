@@ -67,7 +67,7 @@ fn sdk_state_survives_an_upgrade() {
         let mut upgraded = module.to_vec();
         let index = upgraded.windows(10).position(|text| text == b"no message").unwrap();
         upgraded[index] = b'N';
-        let verdict = workload.migrate_to(&load_deployment(upgraded, 2, GuestLimits::default()));
+        let verdict = workload.migrate_to(&load_deployment(upgraded, 2, GuestLimits::SMALL));
         assert_eq!(verdict.unwrap(), MigrationVerdict::Migrated);
         assert_eq!(
             String::from_utf8(workload.run_query(b"").unwrap()),
@@ -88,7 +88,7 @@ fn c_guest_counts_accepted_inputs() {
 
 #[test]
 fn holds_40000_instances() {
-    let program = load_deployment(COUNTER, 1, GuestLimits::default());
+    let program = load_deployment(COUNTER, 1, GuestLimits::SMALL);
     let mut workloads: Vec<_> = (0..40_000).map(|_| Workload::new(&program).unwrap()).collect();
     for workload in &mut workloads {
         assert_eq!(apply_data(workload, b"a").unwrap(), [br#"{"input_count":1,"byte_count":1}"#]);

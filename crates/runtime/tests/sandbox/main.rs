@@ -34,11 +34,15 @@ fn build_module(items: &str) -> String {
 }
 
 fn load_deployment(source: impl AsRef<[u8]>, id: u32, limits: GuestLimits) -> Program {
-    RUNTIME.load_source(source.as_ref(), DeploymentId(id), limits).unwrap()
+    let module = RUNTIME.prepare_module(source.as_ref(), &limits).unwrap();
+    tailfold_module::verify_deployment(&module.bytes, &limits).unwrap();
+    RUNTIME
+        .load_program(&module.create_deployment(DeploymentId(id), limits), &module.bytes)
+        .unwrap()
 }
 
 fn create_workload(source: impl AsRef<[u8]>) -> Workload {
-    Workload::new(&load_deployment(source, 1, GuestLimits::default())).unwrap()
+    Workload::new(&load_deployment(source, 1, GuestLimits::SMALL)).unwrap()
 }
 
 /// Returns the outputs of `data`, or the reason for its rejection.

@@ -26,7 +26,7 @@ fn moves_the_state_and_completes_a_capture_in_progress() {
     let mut workload = create_counter();
     let (position, digest) = (workload.get_position(), workload.compute_state_digest());
     workload.begin_snapshot();
-    let target = load_deployment(build_successor(""), 2, GuestLimits::default());
+    let target = load_deployment(build_successor(""), 2, GuestLimits::SMALL);
     assert_eq!(workload.migrate_to(&target).unwrap(), MigrationVerdict::Migrated);
     assert_ne!(workload.get_position().chain_hash, position.chain_hash);
     assert_eq!(apply_data(&mut workload, b""), Ok(vec![3u64.to_le_bytes().to_vec()]));
@@ -46,8 +46,7 @@ fn continues_on_the_old_module_after_a_failed_migration() {
     for (source, expected) in cases {
         let mut workload = create_counter();
         let digest = workload.compute_state_digest();
-        let verdict =
-            workload.migrate_to(&load_deployment(source, 2, GuestLimits::default())).unwrap();
+        let verdict = workload.migrate_to(&load_deployment(source, 2, GuestLimits::SMALL)).unwrap();
         assert!(
             matches!(&verdict, MigrationVerdict::Failed { reason } if reason.contains(expected)),
             "{verdict:?}"
@@ -68,7 +67,7 @@ fn continues_on_the_old_module_after_a_failed_migration() {
 fn applies_new_limits_to_the_same_module_without_export_state() {
     let source = build_successor("");
     let mut workload = create_workload(&source);
-    let limits = GuestLimits { output_bytes_per_input: 4, ..Default::default() };
+    let limits = GuestLimits { output_bytes_per_input: 4, ..GuestLimits::SMALL };
     assert_eq!(
         workload.migrate_to(&load_deployment(source, 2, limits)).unwrap(),
         MigrationVerdict::Migrated
@@ -100,12 +99,12 @@ fn chain_hash_covers_each_part_of_the_history() {
         compute_chain_hash(COUNTER, 0, b"b", None),
         compute_chain_hash(COUNTER, 0, b"", None),
         compute_chain_hash(LEDGER, 0, b"a", None),
-        compute_chain_hash(COUNTER, 0, b"a", Some(GuestLimits::default())),
+        compute_chain_hash(COUNTER, 0, b"a", Some(GuestLimits::SMALL)),
         compute_chain_hash(
             COUNTER,
             0,
             b"a",
-            Some(GuestLimits { stack_size: 999, ..Default::default() }),
+            Some(GuestLimits { stack_size: 999, ..GuestLimits::SMALL }),
         ),
     ]);
     assert_eq!(hashes.len(), 7);

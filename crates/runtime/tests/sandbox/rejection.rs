@@ -121,7 +121,7 @@ fn rolls_back_deep_recursion_through_functions_with_many_stores() {
 
 #[test]
 fn reaches_the_injected_stack_limit_before_the_native_one() {
-    let limits = GuestLimits { stack_size: 32 << 10, ..Default::default() };
+    let limits = GuestLimits { stack_size: 32 << 10, ..GuestLimits::SMALL };
     for local_count in [0, 10, 1000] {
         let loads: String = (0..local_count)
             .map(|index| format!("(local.set {index} (v128.load (i32.const {index})))"))

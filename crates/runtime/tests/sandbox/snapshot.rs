@@ -17,7 +17,7 @@ static WRITER: LazyLock<Program> = LazyLock::new(|| {
             (call $read (i32.const 0))
             (call $read (i32.load (i32.const 0))))"#,
     );
-    load_deployment(source, 1, GuestLimits::default())
+    load_deployment(source, 1, GuestLimits::SMALL)
 });
 
 fn write_random_bytes(workload: &mut Workload, address: u32, length: usize) {
@@ -74,7 +74,7 @@ fn restores_a_page_that_was_cleared() {
 #[test]
 fn refuses_a_snapshot_of_another_module_or_version() {
     let mut snapshot = create_dense_workload().capture_snapshot().encode();
-    let other = load_deployment(tailfold_example_modules::COUNTER, 1, GuestLimits::default());
+    let other = load_deployment(tailfold_example_modules::COUNTER, 1, GuestLimits::SMALL);
     let result = Workload::restore(&other, &snapshot.manifest, &snapshot.chunks);
     assert!(matches!(result, Err(RuntimeError::ModuleMismatch { .. })));
     assert!(Workload::restore(&WRITER, &snapshot.manifest, &snapshot.chunks[1..]).is_err());

@@ -8,7 +8,7 @@ use crate::*;
 const APPLY: &str = r#"(func (export "apply") (param i32 i64 i64))"#;
 
 fn get_refusal(source: impl AsRef<[u8]>) -> String {
-    RUNTIME.prepare_module(source.as_ref(), &GuestLimits::default()).unwrap_err().to_string()
+    RUNTIME.prepare_module(source.as_ref(), &GuestLimits::SMALL).unwrap_err().to_string()
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn checks_imports_exports_and_memory() {
 
 #[test]
 fn refuses_an_invalid_limit() {
-    let limits = GuestLimits { gas_per_input: u64::MAX, ..Default::default() };
+    let limits = GuestLimits { gas_per_input: u64::MAX, ..GuestLimits::SMALL };
     let refusal = RUNTIME.prepare_module(COUNTER, &limits).unwrap_err().to_string();
     assert!(refusal.contains("gas_per_input"), "{refusal}");
 }
@@ -82,8 +82,8 @@ fn accepts_text_with_a_bom_and_crlf() {
 
 #[test]
 fn refuses_a_module_with_another_hash() {
-    let prepared = RUNTIME.prepare_module(COUNTER, &GuestLimits::default()).unwrap();
-    let deployment = prepared.create_deployment(DeploymentId(1), GuestLimits::default());
+    let prepared = RUNTIME.prepare_module(COUNTER, &GuestLimits::SMALL).unwrap();
+    let deployment = prepared.create_deployment(DeploymentId(1), GuestLimits::SMALL);
     assert!(RUNTIME.load_program(&deployment, COUNTER).is_err());
 }
 
@@ -94,7 +94,7 @@ proptest! {
         for (index, byte) in edits {
             source[index] = byte;
         }
-        match RUNTIME.load_source(&source, DeploymentId(1), GuestLimits::default()) {
+        match RUNTIME.load_source(&source, DeploymentId(1), GuestLimits::SMALL) {
             Ok(program) => {
                 let mut workload = Workload::new(&program).unwrap();
                 let mut copy = restore_copy(&mut workload);

@@ -2,10 +2,15 @@
 
 use wasm_encoder::{BlockType, Function, InstructionSink};
 
-use super::{Counter, Entry, HostFunction, IndexMap, validate::GuestModule};
+use crate::{
+    format::{Counter, Entry, HostFunction, IndexMap, STACK_POINTER_INDEX},
+    validate::GuestModule,
+};
 
 /// A bulk write costs one unit of gas for each `1 << BULK_GAS_SHIFT` bytes.
 const BULK_GAS_SHIFT: i64 = 3;
+/// A leaf function can use 128 bytes below the stack pointer, after aligning it, without lowering it.
+const RED_ZONE_BYTES: i32 = 256;
 
 /// Traps if the condition on the stack is true.
 pub fn emit_trap_if(sink: &mut InstructionSink<'_>) {
@@ -28,6 +33,31 @@ pub fn emit_bulk_charge(
     emit_length(sink);
     sink.i64_extend_i32_u().i64_const(BULK_GAS_SHIFT).i64_shr_u().i64_sub().global_set(gas);
     emit_gas_check(sink, map);
+}
+
+/// Follows a write of the shadow stack pointer: records its lowest value, and reports an overflow
+/// as an exceeded stack limit.
+pub fn emit_stack_pointer_check(sink: &mut InstructionSink<'_>, map: IndexMap) {
+    let Some(lowest) = map.lowest_stack_pointer else { return };
+    sink.global_get(lowest).global_get(STACK_POINTER_INDEX).i32_gt_s().if_(BlockType::Empty);
+    sink.global_get(STACK_POINTER_INDEX).global_set(lowest);
+    sink.global_get(lowest).i32_const(RED_ZONE_BYTES).i32_lt_s().if_(BlockType::Empty);
+    sink.i32_const(-1).global_set(map.get_counter(Counter::Stack)).unreachable().end().end();
+}
+
+/// Zeroes the part of the shadow stack that the call used. Overwrites the locals `start` and `length`.
+fn emit_stack_erasure(sink: &mut InstructionSink<'_>, map: IndexMap, start: u32, length: u32) {
+    let Some(lowest) = map.lowest_stack_pointer else { return };
+    let cursor = map.get_counter(Counter::UndoCursor);
+    sink.global_get(STACK_POINTER_INDEX);
+    sink.global_get(lowest).i32_const(RED_ZONE_BYTES).i32_sub().local_tee(start);
+    sink.i32_sub().local_set(length);
+    emit_bulk_charge(sink, map, |sink| {
+        sink.local_get(length);
+    });
+    sink.local_get(start).local_get(length).global_get(cursor);
+    sink.call(HostFunction::SaveRange as u32).global_set(cursor);
+    sink.local_get(start).i32_const(0).local_get(length).memory_fill(0);
 }
 
 /// Builds the function that replaces a guest's import of `read` or `emit`.
@@ -75,12 +105,16 @@ pub fn build_dispatcher(guest: &GuestModule<'_>, map: IndexMap) -> Function {
     for (counter, parameter) in Counter::ALL.into_iter().zip([gas, stack, cursor, length]) {
         sink.local_get(parameter).global_set(map.get_counter(counter));
     }
+    if let Some(lowest) = map.lowest_stack_pointer {
+        sink.global_get(STACK_POINTER_INDEX).global_set(lowest);
+    }
     let arguments_by_entry = [
         (Entry::Apply, &[length, offset, timestamp][..]),
         (Entry::Query, &[length]),
         (Entry::ExportState, &[]),
         (Entry::ImportState, &[length]),
         (Entry::Start, &[]),
+        (Entry::ImportStateChunks, &[length, offset]),
     ];
     for (selected, arguments) in arguments_by_entry {
         let Some(guest_index) = guest.find_entry(selected) else { continue };
@@ -89,6 +123,7 @@ pub fn build_dispatcher(guest: &GuestModule<'_>, map: IndexMap) -> Function {
             sink.local_get(argument);
         }
         sink.call(map.map_function(guest_index));
+        emit_stack_erasure(sink, map, entry, length);
         end_entry(sink);
     }
     sink.unreachable().end();

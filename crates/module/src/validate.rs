@@ -7,10 +7,12 @@ use wasmparser::{
     types::TypesRef,
 };
 
-use super::{Entry, HostFunction, MEMORY_EXPORT};
-use crate::ModuleError;
+use crate::{
+    ValidationError,
+    format::{ERASE_STACK_EXPORT, Entry, HostFunction, MEMORY_EXPORT, STACK_POINTER_INDEX},
+};
 
-const ALLOWED_FEATURES: WasmFeatures =
+pub const ALLOWED_FEATURES: WasmFeatures =
     WasmFeatures::WASM2.union(WasmFeatures::EXTENDED_CONST).difference(WasmFeatures::GC_TYPES);
 const FORBIDDEN_FEATURES: [(WasmFeatures, &str); 11] = [
     (WasmFeatures::THREADS, "threads (shared memory and atomics)"),
@@ -34,11 +36,12 @@ type Signature = (&'static [ValType], &'static str);
 const NO_PARAMETERS: Signature = (&[], "(func)");
 const ONE_PARAMETER: Signature = (&[I32], "(func (param i32))");
 const EMIT_PARAMETERS: Signature = (&[I32, I32], "(func (param i32 i32))");
-const EXPORT_SIGNATURES: [(Entry, Signature); 4] = [
+const EXPORT_SIGNATURES: [(Entry, Signature); 5] = [
     (Entry::Apply, (&[I32, I64, I64], "(func (param i32 i64 i64))")),
     (Entry::Query, ONE_PARAMETER),
     (Entry::ExportState, NO_PARAMETERS),
     (Entry::ImportState, ONE_PARAMETER),
+    (Entry::ImportStateChunks, (&[I32, I64], "(func (param i32 i64))")),
 ];
 
 /// What the instrumenter needs from a valid module. All indices are the guest's.
@@ -47,13 +50,16 @@ pub struct GuestModule<'a> {
     /// Each import and its type index.
     pub imports: Vec<(HostFunction, u32)>,
     pub entries: Vec<(Entry, u32)>,
-    pub exported_functions: Vec<u32>,
+    pub exported_functions: Vec<(&'a str, u32)>,
+    /// The parameter count and the result count of each function.
+    pub arities: Vec<(usize, usize)>,
+    pub erases_stack: bool,
     pub global_count: u32,
     pub mutable_globals: Vec<(u32, ValType)>,
     pub functions: Vec<(FuncToValidate<ValidatorResources>, FunctionBody<'a>)>,
 }
 
-pub fn validate_module(binary: &[u8]) -> Result<GuestModule<'_>, ModuleError> {
+pub fn validate_module(binary: &[u8]) -> Result<GuestModule<'_>, ValidationError> {
     check_features(binary)?;
     let mut guest = GuestModule::default();
     let mut has_memory_export = false;
@@ -84,18 +90,18 @@ pub fn validate_module(binary: &[u8]) -> Result<GuestModule<'_>, ModuleError> {
         }
     }
     if guest.find_entry(Entry::Apply).is_none() {
-        return Err(ModuleError::MissingExport(Entry::Apply.get_name()));
+        return Err(ValidationError::MissingExport(Entry::Apply.get_name()));
     }
     if !has_memory_export {
-        return Err(ModuleError::MissingExport(MEMORY_EXPORT));
+        return Err(ValidationError::MissingExport(MEMORY_EXPORT));
     }
     Ok(guest)
 }
 
 /// Validates the module, and names a forbidden feature if the module is valid only with it.
-fn check_features(binary: &[u8]) -> Result<(), ModuleError> {
+fn check_features(binary: &[u8]) -> Result<(), ValidationError> {
     if Parser::is_component(binary) {
-        return Err(ModuleError::ForbiddenFeature("the component model".into()));
+        return Err(ValidationError::ForbiddenFeature("the component model".into()));
     }
     let validate = |features| Validator::new_with_features(features).validate_all(binary).map(drop);
     let Err(error) = validate(ALLOWED_FEATURES) else { return Ok(()) };
@@ -104,24 +110,24 @@ fn check_features(binary: &[u8]) -> Result<(), ModuleError> {
     for (feature, name) in FORBIDDEN_FEATURES {
         features.remove(feature);
         if validate(features).is_err() {
-            return Err(ModuleError::ForbiddenFeature(format!("{name}: {error}")));
+            return Err(ValidationError::ForbiddenFeature(format!("{name}: {error}")));
         }
     }
-    Err(ModuleError::ForbiddenFeature(error.to_string()))
+    Err(ValidationError::ForbiddenFeature(error.to_string()))
 }
 
-fn resolve_import(import: wasmparser::Import<'_>) -> Result<(HostFunction, u32), ModuleError> {
+fn resolve_import(import: wasmparser::Import<'_>) -> Result<(HostFunction, u32), ValidationError> {
     match (import.module, import.name, import.ty) {
         ("tailfold", "read", TypeRef::Func(type_index)) => Ok((HostFunction::Read, type_index)),
         ("tailfold", "emit", TypeRef::Func(type_index)) => Ok((HostFunction::Emit, type_index)),
         (module, name, _) => {
-            Err(ModuleError::ForbiddenImport { module: module.into(), name: name.into() })
+            Err(ValidationError::ForbiddenImport { module: module.into(), name: name.into() })
         }
     }
 }
 
 /// Refuses the instructions that change state outside linear memory and globals.
-pub fn check_operator(operator: &Operator<'_>) -> Result<(), ModuleError> {
+pub fn check_operator(operator: &Operator<'_>) -> Result<(), ValidationError> {
     let name = match operator {
         Operator::TableSet { .. } => "table.set",
         Operator::TableGrow { .. } => "table.grow",
@@ -132,38 +138,39 @@ pub fn check_operator(operator: &Operator<'_>) -> Result<(), ModuleError> {
         Operator::DataDrop { .. } => "data.drop",
         _ => return Ok(()),
     };
-    Err(ModuleError::ForbiddenFeature(format!(
+    Err(ValidationError::ForbiddenFeature(format!(
         "the instruction `{name}`, because a snapshot holds only linear memory and globals"
     )))
 }
 
-impl GuestModule<'_> {
+impl<'a> GuestModule<'a> {
     pub fn find_entry(&self, entry: Entry) -> Option<u32> {
         self.entries.iter().find(|(candidate, _)| *candidate == entry).map(|&(_, index)| index)
     }
 
-    fn add_export(&mut self, export: wasmparser::Export<'_>) -> Result<(), ModuleError> {
+    fn add_export(&mut self, export: wasmparser::Export<'a>) -> Result<(), ValidationError> {
         let is_function = export.kind == ExternalKind::Func;
         if is_function {
-            self.exported_functions.push(export.index);
+            self.exported_functions.push((export.name, export.index));
         }
+        self.erases_stack |= export.name == ERASE_STACK_EXPORT;
         match EXPORT_SIGNATURES.iter().find(|(entry, _)| entry.get_name() == export.name) {
             Some(&(entry, _)) if is_function => self.entries.push((entry, export.index)),
             Some(&(_, (_, expected))) => {
-                return Err(ModuleError::WrongType { name: export.name.into(), expected });
+                return Err(ValidationError::WrongType { name: export.name.into(), expected });
             }
             None => {}
         }
         Ok(())
     }
 
-    fn check_types(&mut self, types: TypesRef<'_>) -> Result<(), ModuleError> {
+    fn check_types(&mut self, types: TypesRef<'_>) -> Result<(), ValidationError> {
         let check_signature = |name: &str, index: u32, (parameters, expected): Signature| {
             let actual = types[types.core_function_at(index)].unwrap_func();
             if actual.params() == parameters && actual.results().is_empty() {
                 return Ok(());
             }
-            Err(ModuleError::WrongType { name: name.into(), expected })
+            Err(ValidationError::WrongType { name: name.into(), expected })
         };
         for (index, &(import, _)) in (0..).zip(&self.imports) {
             let signature =
@@ -176,18 +183,27 @@ impl GuestModule<'_> {
             }
         }
 
+        self.arities = (0..types.function_count())
+            .map(|index| types[types.core_function_at(index)].unwrap_func())
+            .map(|signature| (signature.params().len(), signature.results().len()))
+            .collect();
         self.global_count = types.global_count();
         self.mutable_globals = (0..self.global_count)
             .filter(|&index| types.global_at(index).mutable)
             .map(|index| (index, types.global_at(index).content_type))
             .collect();
         if self.mutable_globals.iter().any(|(_, value_type)| value_type.is_reference_type()) {
-            return Err(ModuleError::ForbiddenFeature(
+            return Err(ValidationError::ForbiddenFeature(
                 "a mutable global of a reference type".into(),
             ));
         }
+        if self.erases_stack && !self.mutable_globals.contains(&(STACK_POINTER_INDEX, I32)) {
+            return Err(ValidationError::Invalid(format!(
+                "`{ERASE_STACK_EXPORT}` requires global {STACK_POINTER_INDEX} to be the stack pointer, a mutable i32"
+            )));
+        }
         if self.mutable_globals.len() > MAX_MUTABLE_GLOBALS {
-            return Err(ModuleError::Invalid(format!(
+            return Err(ValidationError::Invalid(format!(
                 "too many mutable globals: count={}, limit={MAX_MUTABLE_GLOBALS}",
                 self.mutable_globals.len()
             )));
@@ -195,7 +211,7 @@ impl GuestModule<'_> {
         let element_count: u64 =
             (0..types.table_count()).map(|index| types.table_at(index).initial).sum();
         if element_count > MAX_TABLE_ELEMENTS {
-            return Err(ModuleError::Invalid(format!(
+            return Err(ValidationError::Invalid(format!(
                 "too many table elements: count={element_count}, limit={MAX_TABLE_ELEMENTS}"
             )));
         }

@@ -1,160 +1,44 @@
 //! Rewrites a guest module so that it meters itself and logs the bytes that it overwrites.
-//!
-//! The result is stored with its deployment and runs in every later replay, so the names and
-//! signatures in this file are a stored format, whose version is in [`HOST_MODULE`]. Limits are
-//! arguments of the dispatcher, not part of the module.
-//!
-//! The instrumented module has these index spaces:
-//!
-//! - Functions: the [`HostFunction`]s, a stub for each guest import, the guest's functions, and
-//!   the dispatcher.
-//! - Memories: the guest's, then the undo arena, which validated guest code cannot name.
-//! - Globals: the guest's, the [`Counter`]s, then a saved copy of each mutable guest global.
-
-mod function;
-mod generated;
-mod validate;
 
 use wasm_encoder::{
     BranchHints, CodeSection, ConstExpr, DataCountSection, DataSection, ElementSection, EntityType,
     ExportKind, ExportSection, FunctionSection, GlobalSection, GlobalType, ImportSection,
     MemorySection, MemoryType, Module, TableSection, TypeSection,
     ValType::{self, I32, I64},
-    reencode::{self, Reencode},
+    reencode::Reencode,
 };
 use wasmparser::{Parser, Payload};
 
-use self::validate::{GuestModule, validate_module};
-use crate::{ModuleError, undo};
-
-pub const HOST_MODULE: &str = "tailfold.v1";
-/// `(entry, length, offset, timestamp_us, gas, stack, undo_cursor) -> (gas, undo_cursor)`
-pub const DISPATCH_EXPORT: &str = "dispatch";
-pub const MEMORY_EXPORT: &str = "memory";
-/// Each mutable guest global is exported under this prefix, in index order.
-pub const GLOBAL_EXPORT_PREFIX: &str = "global.";
-
-const UNDO_MEMORY_INDEX: u32 = 1;
-
-/// What the dispatcher runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Entry {
-    Apply,
-    Query,
-    ExportState,
-    ImportState,
-    Start,
-    /// Resets the mutable globals to their values before the previous dispatch.
-    RestoreGlobals,
-}
-
-impl Entry {
-    /// Returns the name under which the instrumented module exports the entry, if it has it.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Apply => "apply",
-            Self::Query => "query",
-            Self::ExportState => "export_state",
-            Self::ImportState => "import_state",
-            Self::Start => "start",
-            Self::RestoreGlobals => "restore_globals",
-        }
-    }
-}
-
-/// The imports of an instrumented module, in index order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HostFunction {
-    /// `(pointer, undo_cursor) -> undo_cursor`
-    Read,
-    /// `(pointer, length)`
-    Emit,
-    /// `(pointer, length, undo_cursor) -> undo_cursor`, before a bulk write.
-    SaveRange,
-    /// `(undo_cursor) -> undo_cursor`, when the undo slot is half full.
-    FlushUndo,
-}
-
-impl HostFunction {
-    const ALL: [Self; 4] = [Self::Read, Self::Emit, Self::SaveRange, Self::FlushUndo];
-
-    pub fn get_name(self) -> &'static str {
-        ["read", "emit", "save_range", "flush_undo"][self as usize]
-    }
-
-    fn get_signature(self) -> (&'static [ValType], &'static [ValType]) {
-        match self {
-            Self::Read => (&[I32, I32], &[I32]),
-            Self::Emit => (&[I32, I32], &[]),
-            Self::SaveRange => (&[I32, I32, I32], &[I32]),
-            Self::FlushUndo => (&[I32], &[I32]),
-        }
-    }
-}
-
-/// The injected globals. The dispatcher sets all of them, so none is part of the state.
-#[derive(Clone, Copy, Debug)]
-pub enum Counter {
-    /// The remaining gas. Negative once exhausted.
-    Gas,
-    /// The remaining stack units. Negative once exhausted.
-    Stack,
-    /// The arena address of the next undo entry.
-    UndoCursor,
-    ArgumentLength,
-}
-
-impl Counter {
-    const ALL: [Self; 4] = [Self::Gas, Self::Stack, Self::UndoCursor, Self::ArgumentLength];
-
-    pub fn get_name(self) -> &'static str {
-        ["gas", "stack", "undo_cursor", "argument_length"][self as usize]
-    }
-}
-
-/// Maps the guest's indices to those of the instrumented module.
-#[derive(Clone, Copy)]
-struct IndexMap {
-    guest_global_count: u32,
-}
-
-impl IndexMap {
-    fn map_function(self, guest_index: u32) -> u32 {
-        guest_index + HostFunction::ALL.len() as u32
-    }
-
-    fn get_counter(self, counter: Counter) -> u32 {
-        self.guest_global_count + counter as u32
-    }
-
-    fn get_saved_global(self, mutable_index: usize) -> u32 {
-        self.guest_global_count + (Counter::ALL.len() + mutable_index) as u32
-    }
-}
-
-impl Reencode for IndexMap {
-    type Error = std::convert::Infallible;
-
-    fn function_index(&mut self, guest_index: u32) -> Result<u32, reencode::Error> {
-        Ok(self.map_function(guest_index))
-    }
-}
+use crate::{
+    ValidationError,
+    constructors::move_constructors_to_start,
+    format::{
+        Counter, DISPATCH_EXPORT, ERASE_STACK_EXPORT, GLOBAL_EXPORT_PREFIX, HOST_MODULE,
+        HostFunction, IndexMap, MEMORY_EXPORT,
+    },
+    function, generated, undo,
+    validate::{GuestModule, validate_module},
+};
 
 /// The sections that have guest content.
 #[derive(Default)]
-struct Sections {
-    types: TypeSection,
-    functions: FunctionSection,
-    tables: TableSection,
-    memories: MemorySection,
-    globals: GlobalSection,
-    elements: ElementSection,
-    data: DataSection,
+pub(crate) struct Sections {
+    pub types: TypeSection,
+    pub functions: FunctionSection,
+    pub tables: TableSection,
+    pub memories: MemorySection,
+    pub globals: GlobalSection,
+    pub elements: ElementSection,
+    pub data: DataSection,
 }
 
 impl Sections {
     /// Appends the guest's definitions. Custom sections are dropped.
-    fn copy_definitions(&mut self, binary: &[u8], mut map: IndexMap) -> Result<(), ModuleError> {
+    fn copy_definitions(
+        &mut self,
+        binary: &[u8],
+        mut map: IndexMap,
+    ) -> Result<(), ValidationError> {
         for payload in Parser::new(0).parse_all(binary) {
             match payload? {
                 Payload::TypeSection(reader) => map.parse_type_section(&mut self.types, reader)?,
@@ -180,6 +64,23 @@ impl Sections {
         Ok(())
     }
 
+    /// Writes the sections from the types to the exports.
+    pub fn write_definitions(
+        &self,
+        module: &mut Module,
+        imports: &ImportSection,
+        exports: &ExportSection,
+    ) {
+        module
+            .section(&self.types)
+            .section(imports)
+            .section(&self.functions)
+            .section(&self.tables)
+            .section(&self.memories)
+            .section(&self.globals)
+            .section(exports);
+    }
+
     fn add_type(&mut self, parameters: &[ValType], results: &[ValType]) -> u32 {
         self.types.ty().function(parameters.iter().copied(), results.iter().copied());
         self.types.len() - 1
@@ -199,9 +100,21 @@ impl Sections {
 }
 
 /// Validates a binary module and returns its instrumented form.
-pub fn instrument_module(binary: &[u8]) -> Result<Vec<u8>, ModuleError> {
-    let mut guest = validate_module(binary)?;
-    let mut map = IndexMap { guest_global_count: guest.global_count };
+pub fn instrument_module(binary: &[u8]) -> Result<Vec<u8>, ValidationError> {
+    let guest = validate_module(binary)?;
+    match move_constructors_to_start(binary, &guest)? {
+        Some(binary) => inject_counters(&binary, validate_module(&binary)?),
+        None => inject_counters(binary, guest),
+    }
+}
+
+pub(crate) fn inject_counters(
+    binary: &[u8],
+    mut guest: GuestModule<'_>,
+) -> Result<Vec<u8>, ValidationError> {
+    let mut map = IndexMap { guest_global_count: guest.global_count, lowest_stack_pointer: None };
+    map.lowest_stack_pointer =
+        guest.erases_stack.then(|| map.get_saved_global(guest.mutable_globals.len()));
     let mut sections = Sections::default();
     let mut code = CodeSection::new();
     for &(host_function, type_index) in &guest.imports {
@@ -242,19 +155,21 @@ pub fn instrument_module(binary: &[u8]) -> Result<Vec<u8>, ModuleError> {
     for &(_, value_type) in &guest.mutable_globals {
         sections.add_global(map.val_type(value_type)?);
     }
+    if guest.erases_stack {
+        sections.add_global(I32);
+    }
     // `ref.func` needs a declaration, which a guest export provided and is now dropped.
-    let exported: Vec<_> = guest.exported_functions.iter().map(|&i| map.map_function(i)).collect();
+    let exported: Vec<_> =
+        guest.exported_functions.iter().map(|&(_, index)| map.map_function(index)).collect();
     sections.elements.declared(wasm_encoder::Elements::Functions(exported.into()));
 
     let mut module = Module::new();
+    sections.write_definitions(
+        &mut module,
+        &imports,
+        &build_exports(&guest, map, dispatcher_index),
+    );
     module
-        .section(&sections.types)
-        .section(&imports)
-        .section(&sections.functions)
-        .section(&sections.tables)
-        .section(&sections.memories)
-        .section(&sections.globals)
-        .section(&build_exports(&guest, map, dispatcher_index))
         .section(&sections.elements)
         .section(&DataCountSection { count: sections.data.len() })
         .section(&branch_hints)
@@ -275,6 +190,9 @@ fn build_exports(guest: &GuestModule<'_>, map: IndexMap, dispatcher_index: u32) 
     }
     for &(index, _) in &guest.mutable_globals {
         exports.export(&format!("{GLOBAL_EXPORT_PREFIX}{index}"), ExportKind::Global, index);
+    }
+    if let Some(index) = map.lowest_stack_pointer {
+        exports.export(ERASE_STACK_EXPORT, ExportKind::Global, index);
     }
     exports
 }

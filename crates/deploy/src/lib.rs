@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_audit::AuditError;
 use tailfold_client::Client;
-use tailfold_protocol::{DeploymentId, Digest, Error, GroupId, deployment::GuestLimits};
+use tailfold_protocol::{
+    DeploymentId, Digest, Error, GroupId, deployment::GuestLimits, version::FormatVersion,
+};
 use tailfold_runtime::Runtime;
 
 /// An absent limit keeps its value from the application's latest deployment.
@@ -29,7 +31,10 @@ impl LimitOverrides {
             Err(Error::UnknownApplication(_)) => GuestLimits::default(),
             result => result?.last().map(|deployment| deployment.limits).unwrap_or_default(),
         };
-        Ok(self.apply_to(current))
+        Ok(GuestLimits {
+            sandbox_version: client.get_cluster_map().active_version,
+            ..self.apply_to(current)
+        })
     }
 
     pub fn apply_to(self, current: GuestLimits) -> GuestLimits {
@@ -43,6 +48,7 @@ impl LimitOverrides {
             output_count_per_input: self
                 .output_count_per_input
                 .unwrap_or(current.output_count_per_input),
+            sandbox_version: FormatVersion::LATEST,
         }
     }
 }

@@ -14,12 +14,13 @@
 use wasm_encoder::{BlockType, BranchHint, Function, MemArg, ValType, reencode::Reencode};
 use wasmparser::{FuncToValidate, FunctionBody, Operator, ValidatorResources};
 
-use super::{
-    Counter, HostFunction, IndexMap, UNDO_MEMORY_INDEX,
-    generated::{emit_bulk_charge, emit_gas_check},
+use crate::{
+    ValidationError,
+    format::{Counter, HostFunction, IndexMap, STACK_POINTER_INDEX, UNDO_MEMORY_INDEX},
+    generated::{emit_bulk_charge, emit_gas_check, emit_stack_pointer_check},
+    undo,
     validate::check_operator,
 };
-use crate::{ModuleError, undo};
 
 const FRAME_UNITS: u32 = 8;
 /// Accounts for intermediate values that the compiler keeps in the frame.
@@ -30,7 +31,7 @@ const MAX_UNCHECKED_STORES: usize =
 /// A longer function also checks gas after its calls, which bounds the work of unwinding.
 const MAX_UNCHECKED_OPERATORS: usize = 4096;
 /// The injected locals, in index order after the guest's.
-const SCRATCH_TYPES: [ValType; 9] = {
+pub const SCRATCH_TYPES: [ValType; 9] = {
     use ValType::*;
     [I32, I64, F32, F64, V128, I32, I32, I32, I32]
 };
@@ -50,6 +51,7 @@ enum Scratch {
 
 /// An instruction that writes `width_bytes` of a value to memory.
 struct Store {
+    memory_index: u32,
     offset: u64,
     width_bytes: u64,
     value: Scratch,
@@ -74,12 +76,21 @@ fn classify_store(operator: &Operator<'_>) -> Option<Store> {
         | V128Store64Lane { memarg, .. } => (memarg, Scratch::V128),
         _ => return None,
     };
-    Some(Store { offset: memarg.offset, width_bytes: 1 << memarg.max_align, value })
+    Some(Store {
+        memory_index: memarg.memory,
+        offset: memarg.offset,
+        width_bytes: 1 << memarg.max_align,
+        value,
+    })
 }
 
 fn is_bulk_write(operator: &Operator<'_>) -> bool {
     use Operator::*;
     matches!(operator, MemoryCopy { .. } | MemoryFill { .. } | MemoryInit { .. })
+}
+
+pub fn is_guest_memory_write(operator: &Operator<'_>) -> bool {
+    is_bulk_write(operator) || classify_store(operator).is_some_and(|store| store.memory_index == 0)
 }
 
 fn is_call(operator: &Operator<'_>) -> bool {
@@ -192,7 +203,7 @@ pub fn instrument_function(
     validator: FuncToValidate<ValidatorResources>,
     body: &FunctionBody<'_>,
     mut map: IndexMap,
-) -> Result<(Function, Vec<BranchHint>), ModuleError> {
+) -> Result<(Function, Vec<BranchHint>), ValidationError> {
     let mut validator = validator.into_validator(Default::default());
     validator.read_locals(&mut body.get_binary_reader())?;
     let mut operators = Vec::new();
@@ -252,6 +263,9 @@ pub fn instrument_function(
                 writer.function.instructions().local_get(remaining).global_set(stack);
             }
             writer.function.instruction(&map.instruction(operator.clone())?);
+            if matches!(operator, Operator::GlobalSet { global_index: STACK_POINTER_INDEX }) {
+                emit_stack_pointer_check(&mut writer.function.instructions(), map);
+            }
             if is_call(operator) && checks_control_points {
                 writer.emit_undo_check();
             }

@@ -1,0 +1,42 @@
+//! Why a module or its limits are refused.
+
+/// A fault that is found without running the module.
+#[derive(Debug, thiserror::Error)]
+pub enum ValidationError {
+    #[error("the {name} is too large: size_bytes={size_bytes}, limit_bytes={limit_bytes}")]
+    TooLarge { name: &'static str, size_bytes: usize, limit_bytes: usize },
+    #[error("the module is neither binary WebAssembly nor valid WebAssembly text: {0}")]
+    InvalidText(String),
+    #[error("invalid module: {0}")]
+    Invalid(String),
+    #[error(
+        "forbidden import `{module}.{name}`: a module may import only the functions \
+         `tailfold.read` and `tailfold.emit`; build for wasm32-unknown-unknown, without WASI"
+    )]
+    ForbiddenImport { module: String, name: String },
+    #[error("forbidden feature: {0}")]
+    ForbiddenFeature(String),
+    #[error("the module does not export `{0}`")]
+    MissingExport(&'static str),
+    #[error("`{name}` must be {expected}")]
+    WrongType { name: String, expected: &'static str },
+    #[error("invalid limit: {name}={value}, and the valid range is {minimum} to {maximum}")]
+    InvalidLimit { name: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error(
+        "the module is not instrumented; deploy it with `tailfold deploy`, `PUT /v1/apps/APP` or \
+         `tailfold_deploy::deploy_source`"
+    )]
+    NotInstrumented,
+}
+
+impl From<wasmparser::BinaryReaderError> for ValidationError {
+    fn from(error: wasmparser::BinaryReaderError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl From<wasm_encoder::reencode::Error> for ValidationError {
+    fn from(error: wasm_encoder::reencode::Error) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}

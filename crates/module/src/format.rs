@@ -1,0 +1,141 @@
+//! The names and indices of an instrumented module.
+//!
+//! An instrumented module is stored with its deployment and runs in every later replay, so the names and
+//! signatures in this file are a stored format, whose version is in [`HOST_MODULE`]. Limits are
+//! arguments of the dispatcher, not part of the module.
+//!
+//! The instrumented module has these index spaces:
+//!
+//! - Functions: the [`HostFunction`]s, a stub for each guest import, the guest's functions, and
+//!   the dispatcher.
+//! - Memories: the guest's, then the undo arena, which validated guest code cannot name.
+//! - Globals: the guest's, the [`Counter`]s, then a saved copy of each mutable guest global.
+//!   With stack erasure, the lowest stack pointer follows.
+
+use wasm_encoder::{
+    ValType::{self, I32},
+    reencode::{self, Reencode},
+};
+
+pub const HOST_MODULE: &str = "tailfold.v1";
+/// `(entry, length, offset, timestamp_us, gas, stack, undo_cursor) -> (gas, undo_cursor)`
+pub const DISPATCH_EXPORT: &str = "dispatch";
+pub const MEMORY_EXPORT: &str = "memory";
+/// Each mutable guest global is exported under this prefix, in index order.
+pub const GLOBAL_EXPORT_PREFIX: &str = "global.";
+
+/// A guest with this export has its shadow stack erased after each call.
+pub(crate) const ERASE_STACK_EXPORT: &str = "tailfold_erase_stack";
+/// The global that LLVM uses as the shadow stack pointer.
+pub(crate) const STACK_POINTER_INDEX: u32 = 0;
+pub(crate) const UNDO_MEMORY_INDEX: u32 = 1;
+
+/// What the dispatcher runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    Apply,
+    Query,
+    ExportState,
+    ImportState,
+    Start,
+    /// Resets the mutable globals to their values before the previous dispatch.
+    RestoreGlobals,
+    /// Like `ImportState`, but each `read` copies the next chunk of the state.
+    ImportStateChunks,
+}
+
+impl Entry {
+    /// Returns the name under which the instrumented module exports the entry, if it has it.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Apply => "apply",
+            Self::Query => "query",
+            Self::ExportState => "export_state",
+            Self::ImportState => "import_state",
+            Self::Start => "start",
+            Self::RestoreGlobals => "restore_globals",
+            Self::ImportStateChunks => "tailfold_import_chunks",
+        }
+    }
+}
+
+/// The imports of an instrumented module, in index order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HostFunction {
+    /// `(pointer, undo_cursor) -> undo_cursor`
+    Read,
+    /// `(pointer, length)`
+    Emit,
+    /// `(pointer, length, undo_cursor) -> undo_cursor`, before a bulk write.
+    SaveRange,
+    /// `(undo_cursor) -> undo_cursor`, when the undo slot is half full.
+    FlushUndo,
+}
+
+impl HostFunction {
+    pub(crate) const ALL: [Self; 4] = [Self::Read, Self::Emit, Self::SaveRange, Self::FlushUndo];
+
+    pub fn get_name(self) -> &'static str {
+        ["read", "emit", "save_range", "flush_undo"][self as usize]
+    }
+
+    pub(crate) fn get_signature(self) -> (&'static [ValType], &'static [ValType]) {
+        match self {
+            Self::Read => (&[I32, I32], &[I32]),
+            Self::Emit => (&[I32, I32], &[]),
+            Self::SaveRange => (&[I32, I32, I32], &[I32]),
+            Self::FlushUndo => (&[I32], &[I32]),
+        }
+    }
+}
+
+/// The injected globals. The dispatcher sets all of them, so none is part of the state.
+#[derive(Clone, Copy, Debug)]
+pub enum Counter {
+    /// The remaining gas. Negative once exhausted.
+    Gas,
+    /// The remaining stack units. Negative once exhausted.
+    Stack,
+    /// The arena address of the next undo entry.
+    UndoCursor,
+    ArgumentLength,
+}
+
+impl Counter {
+    pub(crate) const ALL: [Self; 4] =
+        [Self::Gas, Self::Stack, Self::UndoCursor, Self::ArgumentLength];
+
+    pub fn get_name(self) -> &'static str {
+        ["gas", "stack", "undo_cursor", "argument_length"][self as usize]
+    }
+}
+
+/// Maps the guest's indices to those of the instrumented module.
+#[derive(Clone, Copy)]
+pub(crate) struct IndexMap {
+    pub guest_global_count: u32,
+    /// The global that holds the lowest stack pointer of a call, if the guest asks for erasure.
+    pub lowest_stack_pointer: Option<u32>,
+}
+
+impl IndexMap {
+    pub(crate) fn map_function(self, guest_index: u32) -> u32 {
+        guest_index + HostFunction::ALL.len() as u32
+    }
+
+    pub(crate) fn get_counter(self, counter: Counter) -> u32 {
+        self.guest_global_count + counter as u32
+    }
+
+    pub(crate) fn get_saved_global(self, mutable_index: usize) -> u32 {
+        self.guest_global_count + (Counter::ALL.len() + mutable_index) as u32
+    }
+}
+
+impl Reencode for IndexMap {
+    type Error = std::convert::Infallible;
+
+    fn function_index(&mut self, guest_index: u32) -> Result<u32, reencode::Error> {
+        Ok(self.map_function(guest_index))
+    }
+}

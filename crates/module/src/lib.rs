@@ -1,0 +1,22 @@
+//! Validates and instruments guest modules. Nothing in this crate compiles or runs one.
+//!
+//! A deployer calls [`instrument_module`]. The metadata leader accepts the result only after
+//! [`verify_deployment`], so no client can install code that evades the limits.
+
+mod constructors;
+mod error;
+pub mod format;
+mod function;
+mod generated;
+mod instrument;
+mod limits;
+pub mod undo;
+mod validate;
+mod verify;
+
+pub use crate::{
+    error::ValidationError,
+    instrument::instrument_module,
+    limits::{MAX_STACK_SIZE, WASM_PAGE_BYTES, check_limits},
+    verify::verify_deployment,
+};
