@@ -93,7 +93,12 @@ fn start_agent(runtime: &Runtime, outbox: &mut Outbox, workload_count: u32) -> A
     }
     let executor = ManualExecutor::new();
     let mut agent = Agent::new(AgentConfig::default(), runtime.clone(), executor.clone(), 0);
-    let hello = AgentMessage::Hello { term: Term(1), address: String::new(), lane: LaneId(0) };
+    let hello = AgentMessage::Hello {
+        term: Term(1),
+        address: String::new(),
+        lane: LaneId(0),
+        override_count: 0,
+    };
     for message in [hello, AgentMessage::Deployments(vec![(AppId(0), deployment)])] {
         deliver_message(&mut agent, outbox, MAIN, wrap_message(message));
     }

@@ -80,7 +80,7 @@ impl Agent {
         &mut self,
         now: MonotonicTime,
         network: &mut dyn Network,
-        term: Term,
+        (term, override_count): (Term, u32),
         port: Port,
     ) {
         let shard = self.shards.get_mut(&port.shard);
@@ -91,10 +91,12 @@ impl Agent {
         }
         match shard {
             Some(shard) => {
-                shard.detach_leader(&mut Environment { now, host: &mut self.host, network });
+                let environment = &mut Environment { now, host: &mut self.host, network };
+                shard.detach_leader(environment);
+                shard.set_override_count(environment, override_count);
                 (shard.term, shard.port, shard.has_leader) = (term, port, true);
             }
-            None => drop(self.shards.insert(port.shard, Shard::new(term, port))),
+            None => drop(self.shards.insert(port.shard, Shard::new(term, override_count, port))),
         }
     }
 
@@ -105,13 +107,15 @@ impl Agent {
         (connection, node): (ConnectionId, NodeId),
         message: Message,
     ) {
-        if let Message::Agent { shard, message: AgentMessage::Hello { term, address, lane } } =
-            message
+        if let Message::Agent {
+            shard,
+            message: AgentMessage::Hello { term, address, lane, override_count },
+        } = message
         {
             return self.attach_leader(
                 now,
                 network,
-                term,
+                (term, override_count),
                 Port::new(shard, connection, Target { node, address, lane }),
             );
         }

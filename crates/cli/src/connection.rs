@@ -38,7 +38,16 @@ impl ClusterArguments {
     }
 
     pub async fn connect_client(&self) -> anyhow::Result<Client> {
-        Client::connect(self.load_client_config()?).await.context("cannot connect to the cluster")
+        self.connect_configured_client(|_| ()).await
+    }
+
+    pub async fn connect_configured_client(
+        &self,
+        configure: impl FnOnce(&mut ClientConfig),
+    ) -> anyhow::Result<Client> {
+        let mut config = self.load_client_config()?;
+        configure(&mut config);
+        Client::connect(config).await.context("cannot connect to the cluster")
     }
 
     /// Returns the token that overrides the cluster directory's, if any.

@@ -50,6 +50,9 @@ fn get_hint(error: &Error) -> Option<&'static str> {
         Error::Trimmed { .. } | Error::BeforeHorizon { .. } => {
             "`tailfold retention` shows the horizon"
         }
+        Error::HistoryLost { .. } | Error::OutputLost { .. } => {
+            "see \"After a rewind\" in docs/operations.md"
+        }
         Error::DiskFull { .. } => "follow \"Full disk\" in docs/operations.md",
         _ => return None,
     })

@@ -99,6 +99,7 @@ impl Client {
         actor: Option<String>,
     ) -> Result<(AppId, Deployment), Error> {
         Error::check_size("the module", module.len(), MAX_MODULE_BYTES)?;
+        let module_hash = Digest::from_content(&module);
         let change = Change::Deploy { app: app_name.to_owned(), module, source_hash, limits };
         let map = self.apply_change(change, actor).await?;
         let app = map.find_application(app_name)?;
@@ -109,6 +110,13 @@ impl Client {
                  available, but not all have yet: {error}"
             ))
         })?;
+        if deployment.module_hash != module_hash {
+            return Err(Error::OutcomeUnknown(format!(
+                "the shards have module {} as deployment {id} of {app_name:?}, from a concurrent \
+                 deployment or one that preceded a recovery of the metadata group",
+                deployment.module_hash
+            )));
+        }
         Ok((app, deployment))
     }
 

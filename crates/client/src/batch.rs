@@ -32,6 +32,9 @@ impl Receipt {
                 Ok(Self { offset, timestamp, is_duplicate: true })
             }
             AppendOutcome::KeyConflict { offset } => Err(AppendError::KeyConflict { offset }),
+            AppendOutcome::Skipped => Err(AppendError::NotSaved(Error::InvalidRequest(
+                "an earlier record of this client had an idempotency key conflict".into(),
+            ))),
         }
     }
 }

@@ -26,6 +26,9 @@ pub struct ClientConfig {
     pub thread_count: usize,
     /// The longest time for which appends under load are held to form larger batches.
     pub max_flush_interval: Duration,
+    /// After a key conflict, the shard saves no later record of this client's producer session. For
+    /// a client with one input whose idempotency keys are line numbers.
+    pub stops_at_key_conflict: bool,
 }
 
 impl ClientConfig {
@@ -49,6 +52,7 @@ impl ClientConfig {
             max_buffered_bytes: 128 << 20,
             thread_count: 1,
             max_flush_interval: crate::core::DEFAULT_MAX_FLUSH_INTERVAL,
+            stops_at_key_conflict: false,
         })
     }
 }

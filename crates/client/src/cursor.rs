@@ -6,40 +6,72 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::{AppId, Error, GroupId, OutputSequence, codec};
+use tailfold_protocol::{
+    AppId, Error, GroupId, OutputSequence, codec,
+    history::{HistoryId, OutputPosition},
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const FORMAT_VERSION: u8 = 1;
+/// Has only sequences. It is written while no position has a history, so that gateways of release
+/// 0.1 accept it during an upgrade.
+const FORMAT_WITHOUT_HISTORY: u8 = 1;
+const FORMAT_WITH_HISTORY: u8 = 2;
 
-/// The next output of each subscribed shard. It is valid for one cluster, application and key
+/// The position in each subscribed shard. It is valid for one cluster, application and key
 /// prefix: with another prefix, it would skip the earlier outputs of the added workloads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     scope: u32,
-    pub(crate) positions: BTreeMap<GroupId, OutputSequence>,
+    positions: BTreeMap<GroupId, OutputSequence>,
+    /// The branch of each element of `positions` that has one.
+    #[serde(default)]
+    histories: BTreeMap<GroupId, HistoryId>,
 }
 
 impl Cursor {
     pub(crate) fn new(cluster_id: &str, app: AppId, key_prefix: &str) -> Self {
         let app_hash = xxh3_64_with_seed(cluster_id.as_bytes(), app.0.into());
         let scope = xxh3_64_with_seed(key_prefix.as_bytes(), app_hash) as u32;
-        Self { scope, positions: BTreeMap::new() }
+        Self { scope, positions: BTreeMap::new(), histories: BTreeMap::new() }
     }
 
     pub(crate) fn has_same_scope(&self, other: &Self) -> bool {
         self.scope == other.scope
     }
 
-    /// Moves the position in `shard`. To resume after one output of a batch, pass that output's
-    /// `sequence + 1` to a copy of the cursor from before the batch.
-    pub fn set_position(&mut self, shard: GroupId, next_sequence: OutputSequence) {
-        self.positions.insert(shard, next_sequence);
+    pub fn get_position(&self, shard: GroupId) -> Option<OutputPosition> {
+        let history = self.histories.get(&shard).copied();
+        Some(OutputPosition { sequence: *self.positions.get(&shard)?, history })
+    }
+
+    /// Moves the position in `shard`. To resume after one output of a batch, pass
+    /// `batch.get_position(output.sequence + 1)` to a copy of the cursor from before the batch.
+    pub fn set_position(&mut self, shard: GroupId, position: OutputPosition) {
+        let OutputPosition { sequence, history } = position;
+        self.positions.insert(shard, sequence);
+        match history {
+            Some(history) => self.histories.insert(shard, history),
+            None => self.histories.remove(&shard),
+        };
     }
 
     /// Returns whether this cursor is at or after `other` in every shard of `other`.
     pub fn has_reached(&self, other: &Self) -> bool {
         (other.positions.iter())
             .all(|(shard, position)| self.positions.get(shard) >= Some(position))
+    }
+
+    fn decode_text(text: &str) -> Option<Self> {
+        let bytes = URL_SAFE_NO_PAD.decode(text.trim()).ok()?;
+        let (content, checksum) = bytes.split_last_chunk()?;
+        match content.split_first().filter(|_| compute_checksum(content) == *checksum)? {
+            (&FORMAT_WITHOUT_HISTORY, fields) => {
+                let (scope, positions) = codec::decode_value(fields).ok()?;
+                Some(Self { scope, positions, histories: BTreeMap::new() })
+            }
+            (&FORMAT_WITH_HISTORY, fields) => codec::decode_value(fields).ok(),
+            _ => None,
+        }
     }
 }
 
@@ -49,8 +81,11 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = vec![FORMAT_VERSION];
-        codec::encode_into(self, &mut bytes);
+        let mut bytes = if self.histories.is_empty() {
+            codec::encode_value(&(FORMAT_WITHOUT_HISTORY, self.scope, &self.positions))
+        } else {
+            codec::encode_value(&(FORMAT_WITH_HISTORY, self))
+        };
         bytes.extend(compute_checksum(&bytes));
         formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -60,13 +95,7 @@ impl FromStr for Cursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let decode_cursor = || {
-            let bytes = URL_SAFE_NO_PAD.decode(text.trim()).ok()?;
-            let (content, checksum) = bytes.split_last_chunk()?;
-            let fields = content.strip_prefix(&[FORMAT_VERSION])?;
-            (compute_checksum(content) == *checksum).then(|| codec::decode_value(fields).ok())?
-        };
-        decode_cursor().ok_or_else(|| {
+        Self::decode_text(text).ok_or_else(|| {
             Error::InvalidRequest(
                 "invalid cursor: pass one that a subscription returned, unchanged".into(),
             )
@@ -81,14 +110,17 @@ mod tests {
     fn create_cursor(positions: [u64; 3]) -> Cursor {
         let mut cursor = Cursor::new("cluster", AppId(1), "");
         for (shard, position) in (0..).zip(positions) {
-            cursor.set_position(GroupId(shard), OutputSequence(position));
+            cursor.set_position(GroupId(shard), OutputSequence(position).into());
         }
         cursor
     }
 
     #[test]
     fn parses_its_text_and_refuses_any_truncation_or_changed_character() {
-        let cursor = create_cursor([0, 300, u64::MAX]);
+        let mut cursor = create_cursor([0, 300, u64::MAX]);
+        assert_eq!(cursor.to_string().parse().as_ref(), Ok(&cursor));
+        let history = Some(HistoryId::default().create_successor(Default::default(), u32::MAX));
+        cursor.set_position(GroupId(1), OutputPosition { sequence: OutputSequence(7), history });
         let text = cursor.to_string();
         assert_eq!(text.parse(), Ok(cursor));
         for index in 0..text.len() {

@@ -1,6 +1,13 @@
 //! A thread that runs one [`ClientCore`] and executes the commands of other threads on it.
 
-use std::{sync::mpsc, task::Waker};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    task::Waker,
+};
 
 use tailfold_protocol::{
     MonotonicTime, Now,
@@ -17,6 +24,7 @@ pub(crate) struct Driver {
     commands: mpsc::Sender<Command>,
     waker: Waker,
     handle: LoopHandle,
+    route_change_count: Arc<AtomicU64>,
 }
 
 impl Driver {
@@ -28,14 +36,21 @@ impl Driver {
         let event_loop = endpoint.create_event_loop()?;
         let handle = event_loop.get_handle();
         let (sender, commands) = mpsc::channel();
+        let route_change_count = Arc::<AtomicU64>::default();
+        let mut driven = DrivenCore {
+            core,
+            commands,
+            map_cache,
+            route_change_count: route_change_count.clone(),
+        };
         let run_loop = move || {
-            if let Err(error) = event_loop.run(&mut DrivenCore { core, commands, map_cache }) {
+            if let Err(error) = event_loop.run(&mut driven) {
                 tracing::error!(%error, "the client's event loop failed");
             }
         };
         let thread = std::thread::Builder::new().name("client".into()).spawn(run_loop);
         thread.map_err(TransportError::map_system("starting the client's thread"))?;
-        Ok(Self { commands: sender, waker: handle.get_waker(), handle })
+        Ok(Self { commands: sender, waker: handle.get_waker(), handle, route_change_count })
     }
 
     /// Queues `command` without waking the thread. If the thread has stopped, the command is
@@ -45,6 +60,11 @@ impl Driver {
         command: impl FnOnce(&mut ClientCore, Now) + Send + 'static,
     ) {
         let _ = self.commands.send(Box::new(command));
+    }
+
+    /// See [`ClientCore::count_route_changes`].
+    pub(crate) fn count_route_changes(&self) -> u64 {
+        self.route_change_count.load(Ordering::Acquire)
     }
 
     pub(crate) fn wake_thread(&self) {
@@ -67,6 +87,7 @@ struct DrivenCore {
     core: ClientCore,
     commands: mpsc::Receiver<Command>,
     map_cache: MapCache,
+    route_change_count: Arc<AtomicU64>,
 }
 
 /// The commands that one `poll` executes, so that fast submitters do not starve the sockets.
@@ -84,6 +105,7 @@ impl StateMachine for DrivenCore {
             self.map_cache.publish_map(map);
         }
         let deadline = self.core.poll(now, network);
+        self.route_change_count.store(self.core.count_route_changes(), Ordering::Release);
         if command_count == MAX_COMMANDS_PER_POLL { Some(now.monotonic) } else { deadline }
     }
 

@@ -38,6 +38,7 @@ pub mod core;
 mod cursor;
 mod driver;
 mod error;
+mod follower;
 mod key_lookup;
 mod live_query;
 mod map_cache;
@@ -52,9 +53,9 @@ pub use client::Client;
 pub use config::{ADMIN_CLIENT_DIRECTORY, ClientConfig};
 pub use cursor::Cursor;
 pub use error::{AppendError, ConnectError};
+pub use follower::OutputFollower;
 pub use live_query::{LiveState, QueryError};
 pub use producer::{PendingAppend, Producer};
-pub use reads::OutputFollower;
 pub use subscription::{Start, SubscribeOptions, Subscription};
 
 pub use self::core::OutputChunk;

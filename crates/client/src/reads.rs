@@ -7,12 +7,12 @@ use tailfold_protocol::{
     AppId, DeploymentId, Error, GroupId, InputOffset, OutputOffset, Timestamp, WorkloadIndex,
     deployment::Deployment,
     records::{InputBatch, OutputBatch},
-    shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
+    shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
+    version::FormatVersion,
 };
 
-use crate::Client;
+use crate::{Client, OutputFollower};
 
-const FOLLOW_WAIT: Duration = Duration::from_secs(10);
 const WORKLOADS_PER_PAGE: u32 = 2048;
 
 impl Client {
@@ -25,6 +25,49 @@ impl Client {
     ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
         let workload = WorkloadRef::Key { app, key: key.to_owned() };
         self.request_shard(self.locate_shard(app, key), ShardRequest::Read { workload, query })
+    }
+
+    /// Like [`Self::read_workload`], but refuses `Inputs` and `Outputs` from before the audit horizon
+    /// with [`Error::Trimmed`], also while they are still stored.
+    pub fn read_within_horizon(
+        &self,
+        app: AppId,
+        key: &str,
+        query: WorkloadQuery,
+    ) -> impl Future<Output = Result<ShardResponse, Error>> + use<> {
+        let start = match query {
+            WorkloadQuery::Inputs { from, .. } => Some((LogKind::Inputs, from.0)),
+            WorkloadQuery::Outputs { from, .. } => Some((LogKind::Outputs, from.0)),
+            _ => None,
+        };
+        let check = start.map(|(log, from)| (from, self.find_first_unexpired(app, key, log, from)));
+        let response = self.read_workload(app, key, query);
+        async move {
+            if let Some((requested, first)) = check {
+                let first = first.await?;
+                if first > requested {
+                    return Err(Error::Trimmed { requested, first });
+                }
+            }
+            response.await
+        }
+    }
+
+    /// Returns the first offset of `log`, at or after `from`, that is inside the audit horizon.
+    /// Sends the request at once. Returns `from` until format version 2 is active.
+    pub fn find_first_unexpired(
+        &self,
+        app: AppId,
+        key: &str,
+        log: LogKind,
+        from: u64,
+    ) -> impl Future<Output = Result<u64, Error>> + use<> {
+        let response = (self.get_cluster_map().active_version >= FormatVersion::V2)
+            .then(|| self.read_workload(app, key, WorkloadQuery::FirstUnexpired { log, from }));
+        async move {
+            let Some(response) = response else { return Ok(from) };
+            expect_variant!(response.await?, ShardResponse::UnexpiredOffset)
+        }
     }
 
     /// Returns `None` for a workload without inputs.
@@ -45,7 +88,8 @@ impl Client {
         from: InputOffset,
         limit: u32,
     ) -> Result<InputBatch, Error> {
-        let response = self.read_workload(app, key, WorkloadQuery::Inputs { from, limit }).await?;
+        let response =
+            self.read_within_horizon(app, key, WorkloadQuery::Inputs { from, limit }).await?;
         expect_variant!(response, ShardResponse::Inputs)
     }
 
@@ -59,11 +103,11 @@ impl Client {
         wait: Duration,
     ) -> Result<OutputBatch, Error> {
         let query = WorkloadQuery::Outputs { from, limit, wait };
-        expect_variant!(self.read_workload(app, key, query).await?, ShardResponse::Outputs)
+        expect_variant!(self.read_within_horizon(app, key, query).await?, ShardResponse::Outputs)
     }
 
-    /// Returns at most `limit` outputs, from the first retained one whose input offset is at least
-    /// `from`.
+    /// Returns at most `limit` outputs, from the first one inside the audit horizon whose input
+    /// offset is at least `from`.
     pub async fn read_outputs_of_inputs(
         &self,
         app: AppId,
@@ -72,6 +116,16 @@ impl Client {
         limit: u32,
     ) -> Result<OutputBatch, Error> {
         let query = WorkloadQuery::OutputsOfInputs { from, limit };
+        let response = self.read_workload(app, key, query).await?;
+        let outputs = expect_variant!(response, ShardResponse::Outputs)?;
+        let Some(first) = outputs.iter().next().transpose()? else { return Ok(outputs) };
+        let from = OutputOffset(
+            self.find_first_unexpired(app, key, LogKind::Outputs, first.offset.0).await?,
+        );
+        if from == first.offset {
+            return Ok(outputs);
+        }
+        let query = WorkloadQuery::Outputs { from, limit, wait: Duration::ZERO };
         expect_variant!(self.read_workload(app, key, query).await?, ShardResponse::Outputs)
     }
 
@@ -89,7 +143,7 @@ impl Client {
 
     /// Returns a reader that waits for each output from `from` on.
     pub fn follow_outputs(&self, app: AppId, key: &str, from: OutputOffset) -> OutputFollower {
-        OutputFollower { client: self.clone(), app, key: key.to_owned(), next_offset: from }
+        OutputFollower::new(self.clone(), app, key, from)
     }
 
     /// Returns the deployments that `shard` has installed, oldest first.
@@ -134,28 +188,5 @@ impl Client {
             }
         }
         Ok(workloads)
-    }
-}
-
-/// Reads one workload's outputs as they commit.
-pub struct OutputFollower {
-    client: Client,
-    app: AppId,
-    key: String,
-    next_offset: OutputOffset,
-}
-
-impl OutputFollower {
-    /// Waits for at least one output. A cancelled or failed call loses none.
-    pub async fn next_batch(&mut self) -> Result<OutputBatch, Error> {
-        loop {
-            let Self { client, app, key, next_offset } = self;
-            let outputs =
-                client.read_outputs(*app, key, *next_offset, u32::MAX, FOLLOW_WAIT).await?;
-            if let Some(last) = outputs.iter().last().transpose()? {
-                *next_offset = last.offset + 1;
-                return Ok(outputs);
-            }
-        }
     }
 }

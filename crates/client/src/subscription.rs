@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, atomic::Ordering},
 };
 
-use tailfold_protocol::{AppId, Error, GroupId, OutputSequence, shard::SubscriptionStart};
+use tailfold_protocol::{AppId, Error, GroupId, history::OutputPosition, shard::SubscriptionStart};
 use tokio::sync::Notify;
 
 use crate::{
@@ -55,7 +55,9 @@ struct Inbox {
 struct InboxState {
     chunks: VecDeque<OutputChunk>,
     /// The position before each shard's first chunk.
-    start_positions: BTreeMap<GroupId, OutputSequence>,
+    start_positions: BTreeMap<GroupId, OutputPosition>,
+    /// Where to resume in each shard that has refused the subscription's position.
+    resume_positions: BTreeMap<GroupId, OutputPosition>,
     error: Option<Error>,
 }
 
@@ -68,6 +70,10 @@ impl Inbox {
         let mut state = self.lock_state();
         match result {
             Ok(chunk) => state.push_chunk(chunk),
+            Err(Error::PositionLost { shard, resume, .. }) => {
+                state.start_positions.entry(shard).or_insert(resume);
+                state.resume_positions.insert(shard, resume);
+            }
             Err(error) => drop(state.error.get_or_insert(error)),
         }
         drop(state);
@@ -89,20 +95,36 @@ impl Inbox {
 
 impl InboxState {
     /// Reports an error first: the other shards could otherwise hide it indefinitely.
-    fn pop_result(&mut self) -> Option<Result<OutputChunk, Error>> {
-        self.error.clone().map(Err).or_else(|| self.chunks.pop_front().map(Ok))
+    fn pop_result(&mut self, cursor: &Cursor) -> Option<Result<OutputChunk, Error>> {
+        let error = self.error.clone().or_else(|| self.describe_lost_history(cursor));
+        error.map(Err).or_else(|| self.chunks.pop_front().map(Ok))
+    }
+
+    /// Returns `None` until the subscriber has the chunks that precede the refused positions, so
+    /// that resuming skips none of them.
+    fn describe_lost_history(&self, cursor: &Cursor) -> Option<Error> {
+        let is_refused = |chunk: &OutputChunk| self.resume_positions.contains_key(&chunk.shard);
+        if self.resume_positions.is_empty() || self.chunks.iter().any(is_refused) {
+            return None;
+        }
+        let mut cursor = cursor.clone();
+        for (&shard, &resume) in &self.resume_positions {
+            cursor.set_position(shard, resume);
+        }
+        let shards = self.resume_positions.keys().copied().collect();
+        Some(Error::HistoryLost { shards, resume_cursor: cursor.to_string() })
     }
 
     fn push_chunk(&mut self, chunk: OutputChunk) {
         self.start_positions.entry(chunk.shard).or_insert_with(|| {
             let first = chunk.outputs.iter().next().and_then(Result::ok);
-            first.map_or(chunk.next_sequence, |output| output.sequence)
+            chunk.get_position(first.map_or(chunk.next_sequence, |output| output.sequence))
         });
         // An empty chunk uses no credit, so it must use no memory either.
         if chunk.outputs.is_empty()
             && let Some(previous) = self.chunks.iter_mut().rfind(|other| other.shard == chunk.shard)
         {
-            previous.next_sequence = chunk.next_sequence;
+            (previous.next_sequence, previous.history) = (chunk.next_sequence, chunk.history);
         } else {
             self.chunks.push_back(chunk);
         }
@@ -155,8 +177,11 @@ impl Client {
             None => (state.start_positions.len() == shard_count)
                 .then(|| Ok(state.start_positions.clone())),
         });
-        subscription.cursor.positions = start_positions.await?;
-        Ok(subscription)
+        for (shard, position) in start_positions.await? {
+            subscription.cursor.set_position(shard, position);
+        }
+        let refusal = subscription.inbox.lock_state().describe_lost_history(&subscription.cursor);
+        refusal.map_or(Ok(subscription), Err)
     }
 }
 
@@ -170,14 +195,11 @@ impl Subscription {
                     "the cursor belongs to another application, key prefix or cluster".into(),
                 ))
             }
-            Start::Cursor(cursor) => (cursor
-                .positions
-                .get(&shard)
-                .copied()
-                .map(SubscriptionStart::At))
-            .ok_or_else(|| {
-                Error::InvalidRequest(format!("the cursor has no position in shard {shard}"))
-            }),
+            Start::Cursor(cursor) => {
+                cursor.get_position(shard).map(SubscriptionStart::from).ok_or_else(|| {
+                    Error::InvalidRequest(format!("the cursor has no position in shard {shard}"))
+                })
+            }
         }
     }
 
@@ -204,20 +226,21 @@ impl Subscription {
     }
 
     /// Waits for the next batch, which can be empty and only advance the cursor. A cancelled call
-    /// loses nothing. After an error, subscribe again from [`Self::get_cursor`].
+    /// loses nothing. After an error, subscribe again from [`Self::get_cursor`], or from the cursor in
+    /// [`Error::HistoryLost`].
     pub async fn next_batch(&mut self) -> Result<OutputChunk, Error> {
-        let chunk = self.inbox.wait_for_value(InboxState::pop_result).await?;
+        let chunk = self.inbox.wait_for_value(|state| state.pop_result(&self.cursor)).await?;
         Ok(self.consume_chunk(chunk))
     }
 
     /// Returns the next batch if one has been received.
     pub fn try_next_batch(&mut self) -> Result<Option<OutputChunk>, Error> {
-        let chunk = self.inbox.lock_state().pop_result().transpose()?;
+        let chunk = self.inbox.lock_state().pop_result(&self.cursor).transpose()?;
         Ok(chunk.map(|chunk| self.consume_chunk(chunk)))
     }
 
     fn consume_chunk(&mut self, chunk: OutputChunk) -> OutputChunk {
-        self.cursor.set_position(chunk.shard, chunk.next_sequence);
+        self.cursor.set_position(chunk.shard, chunk.get_position(chunk.next_sequence));
         let stream = self.streams.get_mut(&chunk.shard).expect("only open streams have a sink");
         stream.consumed_bytes += chunk.outputs.get_size_bytes() as u32;
         if stream.consumed_bytes > self.window_bytes / 4 {

@@ -56,11 +56,22 @@ struct ErrorDetail {
     /// Present if the request was an append.
     #[serde(skip_serializing_if = "Option::is_none")]
     outcome: Option<Outcome>,
+    /// With `history_lost` from a subscription: the cursor from which no retained output is skipped.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resume_cursor: Option<String>,
 }
 
 impl ApiError {
     pub(crate) fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
-        Self { status, error: ErrorDetail { code, message: message.to_string(), outcome: None } }
+        Self {
+            status,
+            error: ErrorDetail {
+                code,
+                message: message.to_string(),
+                outcome: None,
+                resume_cursor: None,
+            },
+        }
     }
 
     pub(crate) fn new_invalid(message: impl ToString) -> Self {
@@ -104,6 +115,9 @@ impl From<Error> for ApiError {
             Error::Trimmed { .. } | Error::BeforeHorizon { .. } => {
                 (StatusCode::GONE, "before_horizon")
             }
+            Error::PositionLost { .. } | Error::HistoryLost { .. } | Error::OutputLost { .. } => {
+                (StatusCode::CONFLICT, "history_lost")
+            }
             Error::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Error::InFuture { .. } => (StatusCode::RANGE_NOT_SATISFIABLE, "out_of_range"),
             Error::VersionNotActive { .. } => (StatusCode::CONFLICT, "version_not_active"),
@@ -117,7 +131,11 @@ impl From<Error> for ApiError {
             | Error::SequenceReused { .. } => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Error::OutcomeUnknown(_) => (StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown"),
         };
-        Self::new(status, code, error)
+        let mut response = Self::new(status, code, &error);
+        if let Error::HistoryLost { resume_cursor, .. } = error {
+            response.error.resume_cursor = Some(resume_cursor);
+        }
+        response
     }
 }
 
@@ -136,7 +154,10 @@ impl From<AppendError> for ApiError {
                 (StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", Outcome::Unknown)
             }
         };
-        Self { status, error: ErrorDetail { code, message, outcome: Some(outcome) } }
+        Self {
+            status,
+            error: ErrorDetail { code, message, outcome: Some(outcome), resume_cursor: None },
+        }
     }
 }
 

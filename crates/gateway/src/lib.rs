@@ -12,6 +12,7 @@ mod error;
 mod exporter;
 mod extract;
 mod https;
+mod idempotency_key;
 pub mod lines;
 mod node;
 mod recorder;

@@ -16,7 +16,9 @@ use tokio::{
 use crate::{
     GatewayError,
     coalescer::Coalescer,
-    exporter, https, routes,
+    exporter, https,
+    idempotency_key::SpellingResolver,
+    routes,
     server::{ShutdownSignal, serve_router},
     status::{ClusterReport, fetch_cluster_report},
 };
@@ -43,6 +45,7 @@ pub(crate) struct Gateway {
     pub runtime: Runtime,
     pub auditor: Auditor,
     pub shutdown: ShutdownSignal,
+    pub key_spellings: SpellingResolver,
     pub map_refresh: Coalescer<()>,
     pub readiness_probe: Coalescer<bool>,
     report_refresh: Coalescer<Result<Arc<ClusterReport>, Error>>,
@@ -86,6 +89,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         auditor: Auditor::new(runtime.clone()),
         runtime,
         shutdown: shutdown.clone(),
+        key_spellings: SpellingResolver::default(),
         map_refresh: Coalescer::default(),
         readiness_probe: Coalescer::default(),
         report_refresh: Coalescer::default(),

@@ -27,6 +27,9 @@ pub trait Consensus {
     fn get_leader(&self) -> Option<NodeId>;
     fn list_voters(&self) -> Vec<NodeId>;
 
+    /// Returns how often an operator has overridden the group, which can have lost entries.
+    fn get_override_count(&self) -> u32;
+
     /// Returns whether a proposal would be accepted. False during a leadership transfer and while
     /// too many entries are unapplied.
     fn can_propose(&self) -> bool;

@@ -31,7 +31,14 @@ pub const LEASE_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::fro
 pub enum AgentMessage {
     /// From the leader, first on its connection. Ends every earlier assignment in the shard.
     /// `address` and `lane` are the target of the agent's bulk connection.
-    Hello { term: Term, address: String, lane: LaneId },
+    Hello {
+        term: Term,
+        address: String,
+        lane: LaneId,
+        /// Changes with each known rewind, after which an instance can hold lost inputs.
+        #[serde(default, with = "crate::version::since_v2")]
+        override_count: u32,
+    },
     /// From the leader: deployments that it has not yet sent on this connection, oldest first.
     Deployments(Vec<(AppId, Deployment)>),
     /// From the leader. An agent reports at once after a batch with an input or an assignment.

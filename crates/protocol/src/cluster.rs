@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role,
+    AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role, Timestamp,
     access::{Action, Grant, Scope},
     machine::Target,
     version::{FormatVersion, since_v2},
@@ -17,7 +17,8 @@ use crate::{
 /// The nodes, placements, applications and token hashes of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// 1 for the map that `init` writes; increases with each change.
+    /// 1 for the map that `init` writes; increases with each change. From format version 2 on it
+    /// follows the clock, so that a rewound metadata group reuses no version.
     pub version: u64,
     /// The number of shard lanes on each log node. The metadata group has one more.
     pub lane_count: u16,
@@ -37,6 +38,12 @@ pub struct ClusterMap {
     /// The version in which groups store, and whose features they accept. Every node supports it.
     #[serde(default, with = "since_v2")]
     pub active_version: FormatVersion,
+    /// When `active_version` rose above version 1. `None` if the cluster never had that version.
+    #[serde(default, with = "since_v2")]
+    pub left_v1_at: Option<Timestamp>,
+    /// The time of each group's latest recovery from a lost majority.
+    #[serde(default, with = "since_v2")]
+    pub recoveries: BTreeMap<GroupId, Timestamp>,
 }
 
 /// For how long history and idempotency keys are kept.
@@ -95,6 +102,8 @@ impl ClusterMap {
             applications: Vec::new(),
             tokens: BTreeMap::new(),
             active_version: FormatVersion::LATEST,
+            left_v1_at: None,
+            recoveries: BTreeMap::new(),
         }
     }
 

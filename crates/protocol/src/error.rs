@@ -3,8 +3,9 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    GroupId, NodeId, Timestamp,
+    GroupId, NodeId, OutputOffset, OutputSequence, Timestamp,
     codec::{DecodeError, scope::Scope},
+    history::OutputPosition,
     version::FormatVersion,
 };
 
@@ -59,6 +60,25 @@ pub enum Error {
     /// Unlike `Overloaded`, a retry does not help until an operator acts.
     #[error("quota exceeded: {0}")]
     QuotaExceeded(String),
+    /// One shard's refusal of a subscription. `resume` skips no output that the shard retains.
+    #[error(
+        "shard {shard} was rewound, and its history no longer contains output sequence \
+         {requested}; resume from sequence {}", resume.sequence
+    )]
+    PositionLost { shard: GroupId, requested: OutputSequence, resume: OutputPosition },
+    /// A client's summary of `PositionLost`. `resume_cursor` is the text of a cursor.
+    #[error(
+        "the cursor follows outputs that a recovery or a restore has removed from {} of the \
+         shards; reconcile what you derived from them, and resume from cursor {resume_cursor}",
+        shards.len()
+    )]
+    HistoryLost { shards: Vec<GroupId>, resume_cursor: String },
+    /// An output that a follower of one workload has returned is no longer in the log.
+    #[error(
+        "a recovery or a restore has removed or replaced output {offset}; read the workload's \
+         outputs again and compare them with those that you have"
+    )]
+    OutputLost { offset: OutputOffset },
 }
 
 impl Serialize for Error {
@@ -98,7 +118,10 @@ impl Error {
             | Self::BeforeHorizon { .. }
             | Self::InFuture { .. } => None,
             Self::QuotaExceeded(_) => Some(Self::InvalidRequest(self.to_string())),
-            Self::VersionNotActive { .. } => Some(Self::InvalidRequest(self.to_string())),
+            Self::PositionLost { .. }
+            | Self::HistoryLost { .. }
+            | Self::OutputLost { .. }
+            | Self::VersionNotActive { .. } => Some(Self::InvalidRequest(self.to_string())),
         }
     }
 

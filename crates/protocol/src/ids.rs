@@ -63,7 +63,8 @@ define_integer_id!(
     ChunkOffset(u64)
 );
 define_integer_id!(
-    /// The commit position of an output among all outputs of its shard. Dense from 0.
+    /// The commit position of an output among all outputs of its shard. Dense from 0 in the shard
+    /// and its store. In requests and responses it jumps ahead at each known rewind.
     OutputSequence(u64)
 );
 define_integer_id!(

@@ -7,6 +7,7 @@ pub mod cluster;
 pub mod codec;
 pub mod deployment;
 pub mod error;
+pub mod history;
 pub mod ids;
 pub mod input_digest;
 pub mod limits;

@@ -32,6 +32,7 @@ pub enum Message {
     /// A lane's announcement to its clients, on connection and when it starts to lead a group.
     Leaders(Vec<(GroupId, Term, NodeId)>),
     /// Asks any lane for the cluster map, now and whenever its version exceeds `known_version`.
+    /// A lane with an older map sends it back to a gateway, which answers once.
     WatchClusterMap {
         known_version: u64,
     },

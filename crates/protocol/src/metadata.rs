@@ -77,6 +77,18 @@ pub enum Change {
         version: FormatVersion,
         map_version: u64,
     },
+    /// From a shard's leader: the shard started an epoch at `time`.
+    RecordRecovery {
+        shard: GroupId,
+        time: Timestamp,
+    },
+    /// From a shard's leader: returns a deployment that a rewind of the metadata group has lost.
+    /// Has no effect unless it is the application's next one.
+    RestoreDeployment {
+        app: AppId,
+        deployment: Box<Deployment>,
+        module: Bytes,
+    },
 }
 
 /// The result of a [`MetadataRequest`].

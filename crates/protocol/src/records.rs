@@ -56,6 +56,8 @@ pub enum AppendOutcome {
     Duplicate { offset: InputOffset, timestamp: Timestamp },
     /// Not saved: the record at `offset` has the same idempotency key and another payload.
     KeyConflict { offset: InputOffset },
+    /// Not saved: the session stops at a conflict, and an earlier record had one.
+    Skipped,
 }
 
 /// Returns the hash by which a shard compares the payloads of two uses of an idempotency key.

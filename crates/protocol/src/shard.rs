@@ -10,6 +10,7 @@ use crate::{
     ProducerId, RequestId, Timestamp, WorkloadIndex,
     cluster::Retention,
     deployment::{Boundary, Deployment},
+    history::{HistoryId, OutputPosition},
     records::{
         AppendBatch, AppendOutcome, InputBatch, KeyQueryBatch, KeyStatus, KeyedOutputBatch,
         OutputBatch,
@@ -55,6 +56,9 @@ pub struct Append {
     /// The producer has the results of all lower sequences, so the shard discards them.
     pub first_unacknowledged_sequence: u64,
     pub records: AppendBatch,
+    /// After the session's first `KeyConflict`, every record is `Skipped`.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub stops_at_conflict: bool,
 }
 
 /// The result of an [`Append`].
@@ -77,6 +81,7 @@ pub enum WorkloadRef {
 }
 
 /// Reads return at least one record if one exists, and at most `limit` records or about 1 MiB.
+/// They include stored records from before the audit horizon, which replays need.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WorkloadQuery {
     /// Returns `Workload`.
@@ -101,6 +106,16 @@ pub enum WorkloadQuery {
     OutputsOfInput { offset: InputOffset, timestamp: Timestamp, wait: Duration },
     /// Returns `LiveState`, after every input that was saved before the request.
     LiveState { argument: Bytes },
+    /// Returns `UnexpiredOffset`: the first offset of `log`, at or after `from`, that is inside the
+    /// audit horizon. An output's age counts from its commit.
+    FirstUnexpired { log: LogKind, from: u64 },
+}
+
+/// One of a workload's two logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogKind {
+    Inputs,
+    Outputs,
 }
 
 /// The first output of a subscription to one shard.
@@ -111,6 +126,15 @@ pub enum SubscriptionStart {
     /// The next output to commit.
     Latest,
     At(OutputSequence),
+    /// Needs format version 2. Refused with `PositionLost` if a rewind has removed the position.
+    Resume(OutputPosition),
+}
+
+impl From<OutputPosition> for SubscriptionStart {
+    /// A shard names a history only once format version 2 is active.
+    fn from(position: OutputPosition) -> Self {
+        position.history.map_or(Self::At(position.sequence), |_| Self::Resume(position))
+    }
 }
 
 /// The result of a [`ShardRequest`].
@@ -127,10 +151,12 @@ pub enum ShardResponse {
     Deployments(Vec<Deployment>),
     Workloads(Vec<WorkloadInfo>),
     Status(Box<ShardStatus>),
-    /// `next_sequence` resumes after `outputs`.
+    /// `next_sequence` and `history` are the [`OutputPosition`] after `outputs`.
     Subscription {
         outputs: KeyedOutputBatch,
         next_sequence: OutputSequence,
+        #[serde(default, with = "crate::version::since_v2")]
+        history: Option<HistoryId>,
     },
     Keys(Vec<KeyStatus>),
     NotProcessed,
@@ -138,6 +164,7 @@ pub enum ShardResponse {
         offset: InputOffset,
         outcome: crate::live_query::QueryOutcome,
     },
+    UnexpiredOffset(u64),
 }
 
 /// A workload's committed position and the nodes that serve it.

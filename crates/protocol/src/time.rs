@@ -16,6 +16,11 @@ impl Timestamp {
         Duration::from_micros(self.0.saturating_sub(earlier.0).max(0) as u64)
     }
 
+    /// Returns 0 for a time before 1970. The result is below 2^53 until the year 2255.
+    pub fn get_unsigned_micros(self) -> u64 {
+        self.0.max(0).cast_unsigned()
+    }
+
     pub fn saturating_add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add_unsigned(to_micros(duration)))
     }

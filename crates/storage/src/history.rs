@@ -8,7 +8,7 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
+    Expiry, MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
     SequencedOutputBatch, StorageError,
     memtable::Memtable,
     record::{Bound, Record, Stream, Tail, Tails, Visitor},
@@ -96,6 +96,9 @@ impl History<'_> {
                 Ok(ReadResult::Bytes(content))
             }
             Query::OutputsBySequence { from, limit } => self.read_sequences(from.0, limit),
+            Query::FirstUnexpired { workload, from, expiry } => {
+                self.find_first_unexpired(workload.0, from, expiry).map(ReadResult::UnexpiredOffset)
+            }
             Query::Blob { .. } => unreachable!("blobs are not part of the history"),
         }
     }
@@ -136,6 +139,45 @@ impl History<'_> {
             })?;
         }
         Ok(found)
+    }
+
+    /// Reads records only if `from` is not past the source that contains the horizon.
+    fn find_first_unexpired(
+        &self,
+        workload: u32,
+        from: u64,
+        expiry: Expiry,
+    ) -> Result<u64, StorageError> {
+        let (stream, index, min_order, min_sequence) = match expiry {
+            Expiry::InputsThrough(time) => {
+                let order = compute_order_after(time);
+                let index = self.find_source(0, workload, Stream::Inputs, Bound::Order(order))?;
+                (Stream::Inputs, index, order, 0)
+            }
+            Expiry::OutputsBelow(OutputSequence(0)) => return Ok(from),
+            Expiry::OutputsBelow(OutputSequence(sequence)) => {
+                let segment_ends = self.segments.iter().map(|segment| segment.extent.sequence_end);
+                let memtable_ends = self.memtables.iter().map(|table| table.get_output_range().end);
+                let index =
+                    segment_ends.chain(memtable_ends).take_while(|end| *end <= sequence).count();
+                (Stream::Outputs, index, 0, sequence)
+            }
+        };
+        let end_index = self.count_sources().min(index + 1);
+        let mut first = self.read_tail_before(end_index, workload, stream)?.key_end;
+        if from < first && index < end_index {
+            // A segment has an index of the times. A memtable's scan costs as much as it covers.
+            let is_indexed = stream == Stream::Inputs && index < self.segments.len();
+            let bound = if is_indexed { Bound::Order(min_order) } else { Bound::Key(from) };
+            self.scan_source(index, workload, stream, bound, 1, &mut |record| {
+                let is_expired = record.id.order < min_order || record.sequence < min_sequence;
+                if !is_expired {
+                    first = record.id.key;
+                }
+                is_expired
+            })?;
+        }
+        Ok(first.max(from))
     }
 
     fn read_snapshot(

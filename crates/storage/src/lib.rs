@@ -34,7 +34,7 @@ pub use manifest::Checkpoint;
 pub use manual_executor::ManualExecutor;
 pub use node::Storage;
 pub use query::{
-    MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
+    Expiry, MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
     SequencedOutputBatch,
 };
 pub use store::{

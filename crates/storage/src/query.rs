@@ -40,6 +40,15 @@ pub enum Query {
     Blob { digest: Digest },
     /// Returns `SequencedOutputs`: the outputs of all workloads in sequence order, without gaps.
     OutputsBySequence { from: OutputSequence, limit: u32 },
+    /// Returns `UnexpiredOffset`: the first offset at or after `from` that `expiry` does not cover.
+    FirstUnexpired { workload: WorkloadIndex, from: u64, expiry: Expiry },
+}
+
+/// The records of one log that are before the audit horizon, whether or not they are trimmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expiry {
+    InputsThrough(Timestamp),
+    OutputsBelow(OutputSequence),
 }
 
 impl Query {
@@ -52,6 +61,7 @@ impl Query {
             | Self::OffsetAtTime { workload, .. }
             | Self::SnapshotAtOrBefore { workload, .. }
             | Self::SnapshotAtOrAfter { workload, .. }
+            | Self::FirstUnexpired { workload, .. }
             | Self::Chunk { workload, .. } => Some(workload),
             Self::Blob { .. } | Self::OutputsBySequence { .. } => None,
         }
@@ -67,6 +77,7 @@ pub enum ReadResult {
     Snapshot(Option<SnapshotRecord>),
     Bytes(Option<Bytes>),
     SequencedOutputs(SequencedOutputBatch),
+    UnexpiredOffset(u64),
 }
 
 /// An output with its position among all outputs of the shard.

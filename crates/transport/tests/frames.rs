@@ -38,7 +38,13 @@ fn generate_message() -> impl Strategy<Value = Message> {
         }),
         (any::<u64>(), vec(any::<u8>(), 0..600)).prop_map(move |(sequence, bytes)| {
             let (producer, records) = (ProducerId(1), AppendBatch(bytes));
-            let append = Append { producer, sequence, first_unacknowledged_sequence: 0, records };
+            let append = Append {
+                producer,
+                sequence,
+                first_unacknowledged_sequence: 0,
+                records,
+                stops_at_conflict: false,
+            };
             build_request(sequence, ShardRequest::Append(append))
         }),
     ]

@@ -14,13 +14,21 @@ class TailfoldError(Exception):
 
     `code` is the gateway's error code, or "connection_failed". For an append, `outcome` is
     "not_saved" or "unknown". After "unknown", a retry is safe only with the same idempotency key.
+    After "history_lost", a subscription from `resume_cursor` skips no output of the new history.
     """
 
-    def __init__(self, code: str, message: str, outcome: Outcome | None = None) -> None:
+    def __init__(
+        self,
+        code: str,
+        message: str,
+        outcome: Outcome | None = None,
+        resume_cursor: str | None = None,
+    ) -> None:
         super().__init__(code, message, outcome)
         self.code = code
         self.message = message
         self.outcome = outcome
+        self.resume_cursor = resume_cursor
 
     def __str__(self) -> str:
         suffix = f" (outcome={self.outcome})" if self.outcome else ""
@@ -48,4 +56,6 @@ class BatchError(TailfoldError):
 
 def parse_error(body: dict[str, Any]) -> TailfoldError:
     error = body["error"]
-    return TailfoldError(error["code"], error["message"], error.get("outcome"))
+    return TailfoldError(
+        error["code"], error["message"], error.get("outcome"), error.get("resume_cursor")
+    )

@@ -39,6 +39,7 @@ pub struct Environment<'a> {
 
 pub struct Shard {
     pub term: Term,
+    override_count: u32,
     /// Whether `port.main` is open. Without a leader, no workload is assigned.
     pub has_leader: bool,
     pub port: Port,
@@ -51,9 +52,20 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn new(term: Term, port: Port) -> Self {
+    pub fn new(term: Term, override_count: u32, port: Port) -> Self {
         let (slots, queues, fetcher, uploader, usage, catalog) = Default::default();
-        Self { term, has_leader: true, port, slots, queues, fetcher, uploader, usage, catalog }
+        Self {
+            term,
+            override_count,
+            has_leader: true,
+            port,
+            slots,
+            queues,
+            fetcher,
+            uploader,
+            usage,
+            catalog,
+        }
     }
 
     fn enter_scope<'a>(
@@ -75,6 +87,14 @@ impl Shard {
             scope.fetcher.reset_requests(None);
             scope.uploader.restart_uploads();
             slots.iter_mut().for_each(|slot| slot.detach_leader(&mut scope));
+        }
+    }
+
+    /// Discards every instance if the shard was rewound, because it can have folded lost inputs.
+    pub fn set_override_count(&mut self, environment: &mut Environment<'_>, override_count: u32) {
+        if std::mem::replace(&mut self.override_count, override_count) != override_count {
+            let (mut scope, slots, _) = self.enter_scope(environment);
+            slots.iter_mut().for_each(|slot| slot.evict(&mut scope));
         }
     }
 

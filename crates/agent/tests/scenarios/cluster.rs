@@ -256,6 +256,7 @@ impl Cluster {
 
     fn send_batch(&mut self, index: usize) {
         self.send_request(ShardRequest::Append(Append {
+            stops_at_conflict: false,
             producer: self.producer,
             sequence: self.sequence + index as u64,
             first_unacknowledged_sequence: self.sequence,
@@ -371,7 +372,7 @@ impl Cluster {
 
     fn handle_response(&mut self, result: Result<Response, Error>) {
         match result {
-            Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence })) => {
+            Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence, .. })) => {
                 outputs.iter().for_each(|output| {
                     self.model.check_output(self.now.monotonic, &output.unwrap())
                 });

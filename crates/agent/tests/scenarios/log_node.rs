@@ -44,6 +44,10 @@ impl Consensus for SingleReplica {
         vec![LOG]
     }
 
+    fn get_override_count(&self) -> u32 {
+        0
+    }
+
     fn can_propose(&self) -> bool {
         true
     }

@@ -2,11 +2,11 @@
 
 use std::{collections::VecDeque, ops::Range, pin::Pin, time::Duration};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset,
-    shard::{ShardResponse, WorkloadQuery},
+    shard::{LogKind, ShardResponse, WorkloadQuery},
 };
 
 use crate::{
@@ -21,7 +21,6 @@ use crate::{
 const PREFETCH_PAGE_COUNT: usize = 4;
 /// Below the size at which a log node ends a page, so that most requests are answered whole.
 const TARGET_PAGE_BYTES: u64 = 768 << 10;
-const FOLLOW_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -80,30 +79,31 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         tail
     });
-    reader.print_records(start..end, tail).await
+    let mut printer = arguments.printer.create_printer();
+    reader.print_records(&mut printer, start..end.min(tail)).await?;
+    reader.follow_outputs(&mut printer, start.max(tail)..end).await
 }
 
 impl LogReader<'_> {
-    /// Prints `offsets`, and waits for those from `tail` on.
-    async fn print_records(&self, offsets: Range<u64>, tail: u64) -> anyhow::Result<()> {
+    /// Prints `offsets`, which precede the tail.
+    async fn print_records(
+        &self,
+        printer: &mut RecordPrinter,
+        offsets: Range<u64>,
+    ) -> anyhow::Result<()> {
         let total_count =
             (!self.arguments.follow).then(|| offsets.end.saturating_sub(offsets.start));
         let progress =
             RecordPrinter::is_redirected().then(|| create_count_bar("Reading", total_count));
-        let mut printer = self.arguments.printer.create_printer();
         let (mut pages, mut unrequested, mut page_record_count) = (VecDeque::new(), offsets, 64);
         loop {
             while pages.len() < PREFETCH_PAGE_COUNT && !unrequested.is_empty() {
-                let page_end = if unrequested.start < tail {
-                    unrequested.end.min(unrequested.start + page_record_count)
-                } else {
-                    unrequested.end
-                };
+                let page_end = unrequested.end.min(unrequested.start + page_record_count);
                 pages.push_back(self.request_page(unrequested.start..page_end));
                 unrequested.start = page_end;
             }
             let Some(PendingPage { offsets, response }) = pages.pop_front() else { return Ok(()) };
-            let (record_count, size_bytes) = write_page(&mut printer, response.await?)?;
+            let (record_count, size_bytes) = write_page(printer, response.await?)?;
             printer.flush_lines()?;
             if offsets.start + record_count < offsets.end {
                 pages.push_front(self.request_page(offsets.start + record_count..offsets.end));
@@ -113,31 +113,51 @@ impl LogReader<'_> {
         }
     }
 
-    /// At the tail of the outputs, the response waits for a new one.
+    /// Prints the outputs at `offsets` as they commit.
+    async fn follow_outputs(
+        &self,
+        printer: &mut RecordPrinter,
+        mut offsets: Range<u64>,
+    ) -> anyhow::Result<()> {
+        let from = OutputOffset(offsets.start);
+        let mut follower = self.client.follow_outputs(self.app, &self.arguments.key, from);
+        while !offsets.is_empty() {
+            for (output, _) in follower.next_batch().await?.iter().zip(&mut offsets) {
+                printer.write_output(&output?);
+            }
+            printer.flush_lines()?;
+        }
+        Ok(())
+    }
+
     fn request_page(&self, offsets: Range<u64>) -> PendingPage {
         let from = offsets.start;
         let limit = (offsets.end - offsets.start).try_into().unwrap_or(u32::MAX);
         let query = if self.arguments.inputs {
             WorkloadQuery::Inputs { from: InputOffset(from), limit }
         } else {
-            WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait: FOLLOW_WAIT }
+            WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait: Duration::ZERO }
         };
         let response = self.client.read_workload(self.app, &self.arguments.key, query);
         PendingPage { offsets, response: Box::pin(response) }
     }
 
+    /// Returns an offset inside the audit horizon.
     async fn find_start(&self, tail: u64) -> anyhow::Result<u64> {
-        match &self.arguments.from {
-            None if tail == 0 => Ok(0),
-            None => match self.request_page(0..1).response.await {
+        let log = if self.arguments.inputs { LogKind::Inputs } else { LogKind::Outputs };
+        let find_first =
+            |from| self.client.find_first_unexpired(self.app, &self.arguments.key, log, from);
+        let Some(text) = &self.arguments.from else {
+            let start = find_first(0).await?;
+            return match self.request_page(start..start + 1).response.await {
                 Err(Error::Trimmed { first, .. }) => Ok(first),
-                result => Ok(result.map(|_| 0)?),
-            },
-            Some(text) => match text.parse() {
-                Ok(offset) => Ok(offset),
-                Err(_) => self.find_offset_at_time(text, tail).await,
-            },
-        }
+                result => Ok(result.map(|_| start)?),
+            };
+        };
+        let Ok(requested) = text.parse() else { return self.find_offset_at_time(text, tail).await };
+        let first = find_first(requested).await?;
+        ensure!(first == requested, Error::Trimmed { requested, first });
+        Ok(first)
     }
 
     /// If no input stamped at or after `time` has an output yet, waits for one with `--follow`, and

@@ -94,7 +94,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 printer.write_keyed_output(&output);
                 remaining_count -= 1;
             }
-            cursor.set_position(batch.shard, next_sequence);
+            cursor.set_position(batch.shard, batch.get_position(next_sequence));
             size_bytes += batch.outputs.get_size_bytes();
             if size_bytes < CHUNK_BYTES && remaining_count > 0 {
                 next_batch = subscription.try_next_batch()?;

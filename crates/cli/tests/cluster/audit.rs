@@ -14,6 +14,7 @@ use tailfold_protocol::{
     deployment::GuestLimits,
     records::{AppendRecord, InputRecord},
     shard::WorkloadInfo,
+    shard::WorkloadQuery,
 };
 use tailfold_runtime::{Program, Runtime, RuntimeConfig, Workload};
 
@@ -244,7 +245,14 @@ async fn states_inside_the_horizon_match_while_history_is_trimmed() -> Result<()
             Ok(_) | Err(AuditError::OffsetBeforeHorizon { .. }) => {}
             Err(error) => panic!("{error}"),
         }
-        let result = merchant.client.read_inputs(merchant.app, KEY, InputOffset(60), 1).await;
+        let result = merchant
+            .client
+            .read_workload(
+                merchant.app,
+                KEY,
+                WorkloadQuery::Inputs { from: InputOffset(60), limit: 1 },
+            )
+            .await;
         matches!(result, Err(Error::Trimmed { .. }))
     })
     .await?;

@@ -11,13 +11,10 @@ use crate::{
     support::{run_json_command, wait_until},
 };
 
-/// Deletes the marks of the stopped `node`, as a reboot of its host does.
-fn delete_marks(scenario: &Scenario<'_>, node: NodeId) -> anyhow::Result<()> {
-    let user_id = std::os::unix::fs::MetadataExt::uid(&scenario.cluster.get_path().metadata()?);
-    let cluster_id = scenario.cluster.get_access().client_config.node.cluster_id;
-    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    let path = format!("/dev/shm/tailfold-{user_id}/{cluster_id}-{node}-{}", boot_id.trim());
-    fs::remove_dir_all(&path).context(path)
+fn delete_marks(scenario: &Scenario<'_>, id: NodeId) -> anyhow::Result<()> {
+    let mut config = scenario.cluster.get_access().client_config.node;
+    config.id = id;
+    crate::support::delete_marks(&config)
 }
 
 async fn run_override(scenario: &Scenario<'_>, command: &str, node: NodeId) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use tailfold_cluster::Signal;
-use tailfold_protocol::{Error, InputOffset, NodeId, Role};
+use tailfold_protocol::{Error, InputOffset, NodeId, Role, shard::WorkloadQuery};
 
 use crate::{
     disk_faults::{SMALL_SEGMENTS, replace_disk},
@@ -79,7 +79,11 @@ async fn run_random_faults(seed: u64, round_count: u32) -> anyhow::Result<()> {
         }
         let (recorder, key) = (scenario.recorder, &scenario.recorder.list_keys()[0]);
         wait_until("the first input is trimmed", async || {
-            let read = recorder.client.read_inputs(recorder.get_app(), key, InputOffset(0), 1);
+            let read = recorder.client.read_workload(
+                recorder.get_app(),
+                key,
+                WorkloadQuery::Inputs { from: InputOffset(0), limit: 1 },
+            );
             matches!(read.await, Err(Error::Trimmed { .. }))
         })
         .await?;

@@ -123,7 +123,14 @@ impl Fixture {
 
     async fn wait_until_trimmed(&self, key: &str) -> Result<()> {
         wait_until("the first input is trimmed", async || {
-            let result = self.client.read_inputs(self.app, key, InputOffset(0), 1).await;
+            let result = self
+                .client
+                .read_workload(
+                    self.app,
+                    key,
+                    WorkloadQuery::Inputs { from: InputOffset(0), limit: 1 },
+                )
+                .await;
             matches!(result, Err(Error::Trimmed { .. }))
         })
         .await

@@ -64,3 +64,11 @@ pub async fn wait_until(
         .await
         .with_context(|| format!("timed out waiting until {description}"))
 }
+
+/// Deletes the marks of a stopped log node, as a reboot of its host does.
+pub fn delete_marks(config: &tailfold_transport::NodeConfig) -> anyhow::Result<()> {
+    let user_id = std::os::unix::fs::MetadataExt::uid(&config.directory.metadata()?);
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let name = format!("{}-{}-{}", config.cluster_id, config.id, boot_id.trim());
+    Ok(std::fs::remove_dir_all(format!("/dev/shm/tailfold-{user_id}/{name}"))?)
+}

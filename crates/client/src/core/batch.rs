@@ -102,6 +102,7 @@ impl Batch {
             sequence: 0,
             first_unacknowledged_sequence: 0,
             records,
+            stops_at_conflict: false,
         };
         Some(Self {
             deadline: batch_deadline?,

@@ -46,6 +46,8 @@ pub struct CoreConfig {
     /// How long an append or a subscription is retried before it fails.
     pub timeout: Duration,
     pub max_flush_interval: Duration,
+    /// See [`crate::ClientConfig::stops_at_key_conflict`].
+    pub stops_at_key_conflict: bool,
 }
 
 impl Default for CoreConfig {
@@ -54,6 +56,7 @@ impl Default for CoreConfig {
             token: None,
             timeout: DEFAULT_TIMEOUT,
             max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+            stops_at_key_conflict: false,
         }
     }
 }
@@ -67,6 +70,8 @@ pub struct ClientCore {
     subscriptions: Subscriptions,
     send_interval: SendInterval,
     request_count: u64,
+    route_change_count: u64,
+    stops_at_key_conflict: bool,
     is_stopping: bool,
 }
 
@@ -80,12 +85,19 @@ impl ClientCore {
             subscriptions: Subscriptions::new(config.timeout),
             send_interval: SendInterval::new(config.max_flush_interval),
             request_count: 0,
+            route_change_count: 0,
+            stops_at_key_conflict: config.stops_at_key_conflict,
             is_stopping: false,
         }
     }
 
     pub fn get_cluster_map(&self) -> &Arc<ClusterMap> {
         self.router.get_cluster_map()
+    }
+
+    /// Returns a count that increases before a request is sent to another leader or connection.
+    pub fn count_route_changes(&self) -> u64 {
+        self.route_change_count
     }
 
     /// Returns the map if a node has sent a newer one since the last call.
@@ -108,7 +120,10 @@ impl ClientCore {
     /// Appends records that all belong to `shard`, after those submitted earlier. The caller
     /// bounds the size of its unfinished appends.
     pub fn submit_append(&mut self, now: Now, shard: GroupId, append: ShardAppend) {
-        let producer = self.producers.entry(shard).or_insert_with(|| ShardProducer::new(shard));
+        let producer = self
+            .producers
+            .entry(shard)
+            .or_insert_with(|| ShardProducer::new(shard, self.stops_at_key_conflict));
         producer.submit_append(append, now.monotonic + self.timeout);
     }
 
@@ -168,6 +183,7 @@ impl StateMachine for ClientCore {
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
         let has_route_changed = self.router.take_route_change();
+        self.route_change_count += u64::from(has_route_changed);
         let context = &mut Context {
             now,
             network,

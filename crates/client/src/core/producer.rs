@@ -44,6 +44,7 @@ enum Session {
 
 pub(super) struct ShardProducer {
     shard: GroupId,
+    stops_at_conflict: bool,
     session: Session,
     queue: AppendQueue,
     batches: VecDeque<Batch>,
@@ -60,9 +61,10 @@ pub(super) struct ShardProducer {
 }
 
 impl ShardProducer {
-    pub(super) fn new(shard: GroupId) -> Self {
+    pub(super) fn new(shard: GroupId, stops_at_conflict: bool) -> Self {
         Self {
             shard,
+            stops_at_conflict,
             session: Session::Closed,
             queue: VecDeque::new(),
             batches: VecDeque::new(),
@@ -249,7 +251,7 @@ impl ShardProducer {
             }
             let batch = &mut self.batches[self.sent_count];
             let append = batch.get_append();
-            append.producer = producer;
+            (append.producer, append.stops_at_conflict) = (producer, self.stops_at_conflict);
             append.sequence = first_sequence + self.sent_count as u64;
             append.first_unacknowledged_sequence = first_sequence;
             batch.may_be_saved = batch.is_outcome_unknown();

@@ -242,6 +242,9 @@ impl Router {
                 match message {
                     Message::Leaders(leaders) => self.handle_leaders(peer, leaders),
                     Message::ClusterMap(map) => self.update_cluster_map(map),
+                    Message::WatchClusterMap { .. } if self.is_map_received => {
+                        network.send(connection, &Message::ClusterMap(self.cluster_map.clone()));
+                    }
                     _ => {}
                 }
             }

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, OutputSequence, RequestId,
+    history::{HistoryId, OutputPosition},
     message::{Request, Response},
     records::KeyedOutputBatch,
     shard::{ShardRequest, ShardResponse, SubscriptionStart},
@@ -33,6 +34,15 @@ pub struct OutputChunk {
     pub shard: GroupId,
     pub outputs: KeyedOutputBatch,
     pub next_sequence: OutputSequence,
+    pub history: Option<HistoryId>,
+}
+
+impl OutputChunk {
+    /// Returns the position before this chunk's output at `sequence`, or after the chunk for
+    /// `next_sequence`.
+    pub fn get_position(&self, sequence: OutputSequence) -> OutputPosition {
+        OutputPosition { sequence, history: self.history }
+    }
 }
 
 /// Receives the chunks in order. An error ends the subscription.
@@ -160,9 +170,13 @@ impl Subscriptions {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         let shard = stream.subscription.shard;
         let error = match result {
-            Ok(Response::Shard(ShardResponse::Subscription { outputs, next_sequence })) => {
+            Ok(Response::Shard(ShardResponse::Subscription {
+                outputs,
+                next_sequence,
+                history,
+            })) => {
                 stream.credit_bytes -= outputs.get_size_bytes() as i64;
-                let start = SubscriptionStart::At(next_sequence);
+                let start = OutputPosition { sequence: next_sequence, history }.into();
                 if std::mem::replace(&mut stream.subscription.start, start) != start {
                     stream.read_deadline = None;
                 }
@@ -176,6 +190,7 @@ impl Subscriptions {
                     shard,
                     outputs,
                     next_sequence,
+                    history,
                 }));
             }
             Ok(_) => describe_wrong_response("Subscription"),

@@ -238,6 +238,7 @@ impl Model {
                 Ok(ShardResponse::Subscription {
                     outputs: KeyedOutputBatch::default(),
                     next_sequence,
+                    history: None,
                 })
             }
             ShardRequest::OpenProducer => {
@@ -304,7 +305,10 @@ impl Model {
                 *sequence += 1;
                 *credit_bytes -= outputs.get_size_bytes() as i64;
                 let next_sequence = OutputSequence(*sequence);
-                responses.push((*id, Ok(ShardResponse::Subscription { outputs, next_sequence })));
+                responses.push((
+                    *id,
+                    Ok(ShardResponse::Subscription { outputs, next_sequence, history: None }),
+                ));
             }
         }
         responses.into_iter().for_each(|(id, result)| self.send_response(connection, id, result));

@@ -22,6 +22,7 @@ use crate::{
     access::Caller,
     error::ApiError,
     extract::{AppPath, Path, Query, WorkloadPath, read_body},
+    idempotency_key::IdempotencyKey,
     lines::{AppendLine, Encoding, LineDecoder, LineEncoder},
 };
 
@@ -67,7 +68,7 @@ impl AppendParameters {
     params(
         WorkloadPath,
         AppendParameters,
-        ("Idempotency-Key" = Option<String>, Header, description = "A retry with the same key is saved once."),
+        ("Idempotency-Key" = Option<String>, Header, description = "A retry with the same key is saved once. Surrounding quotes are not part of the key."),
     ),
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses(
@@ -88,7 +89,13 @@ pub(super) async fn append_input(
         let scope = Scope::Workloads { app: &path.app, key_prefix: &path.key };
         let call = (parameters.authorize_wait(&caller, scope)?, parameters.encoding);
         let app = caller.authorize_workload(Action::Append, &path).await?;
-        let idempotency_key = parse_idempotency_key(&request)?;
+        let idempotency_key = match IdempotencyKey::from_headers(request.headers())? {
+            Some(key) => {
+                let gateway = &caller.gateway;
+                gateway.key_spellings.resolve_key(&gateway.client, app, &path.key, key).await?
+            }
+            None => Vec::new(),
+        };
         let body = read_body(request, "the record", MAX_RECORD_BYTES).await?;
         Ok((caller, app, path.key, idempotency_key, body, call))
     };
@@ -109,16 +116,6 @@ pub(super) async fn append_input(
     encoder.write_call_result(None, &receipt, outputs.as_ref())?;
     let headers = [(CONTENT_TYPE, HeaderValue::from_static("application/json"))];
     Ok((status, headers, encoder.take_lines()).into_response())
-}
-
-/// Returns an empty key if the header is absent.
-fn parse_idempotency_key(request: &Request) -> Result<Vec<u8>, ApiError> {
-    let mut values = request.headers().get_all("idempotency-key").into_iter();
-    match (values.next(), values.next()) {
-        (None, _) => Ok(Vec::new()),
-        (Some(value), None) if !value.is_empty() => Ok(value.as_bytes().to_vec()),
-        _ => Err(ApiError::new_invalid("the Idempotency-Key header is empty or repeated")),
-    }
 }
 
 /// Append many records

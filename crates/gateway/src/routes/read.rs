@@ -159,6 +159,7 @@ pub(super) struct SubscribeParameters {
     get, path = "/v1/apps/{app}/outputs", tag = "records", params(AppPath, SubscribeParameters),
     responses(
         (status = 200, body = Object, content_type = "application/x-ndjson", description = "JSON Lines"),
+        (status = 409, body = ApiError, description = "A rewind has removed outputs before the cursor; see `resume_cursor`"),
         (status = 410, body = ApiError, description = "The cursor is before the audit horizon"),
     )
 )]

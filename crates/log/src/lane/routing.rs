@@ -106,6 +106,9 @@ impl Lane {
                 sessions.watch_map(network, connection, known_version, &self.state.map);
             }
             (Message::ClusterMap(map), Role::Log) => self.state.node.publish_map(&map),
+            (Message::ClusterMap(map), _) if sessions.take_map_request(connection) => {
+                self.state.node.publish_map(&map);
+            }
             _ => self.close_connection(network, session, "its role does not permit the message"),
         }
     }

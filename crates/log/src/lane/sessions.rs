@@ -18,6 +18,8 @@ struct Connection {
     owner: Option<GroupId>,
     /// The version of the map that a watching peer has.
     watched_version: Option<u64>,
+    /// The peer is a gateway that was asked for its newer map.
+    is_map_requested: bool,
 }
 
 #[derive(Default)]
@@ -33,7 +35,10 @@ impl Sessions {
         owner: Option<GroupId>,
     ) {
         let session = Session { connection, peer, token_hash: None };
-        self.connections.insert(connection, Connection { session, owner, watched_version: None });
+        self.connections.insert(
+            connection,
+            Connection { session, owner, watched_version: None, is_map_requested: false },
+        );
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -64,7 +69,22 @@ impl Sessions {
         if let Some(entry) = self.connections.get_mut(&connection) {
             entry.watched_version = Some(known_version);
             entry.send_map(network, map);
+            // After a rewind, only a gateway may still know a revocation.
+            if known_version > map.version
+                && map.active_version >= FormatVersion::V2
+                && entry.session.peer.role == Role::Gateway
+                && entry.session.find_grant(map).is_ok()
+            {
+                entry.is_map_requested = true;
+                network.send(connection, &Message::WatchClusterMap { known_version: map.version });
+            }
         }
+    }
+
+    /// Returns whether the peer was asked for its map since the last call.
+    pub fn take_map_request(&mut self, connection: ConnectionId) -> bool {
+        let entry = self.connections.get_mut(&connection);
+        entry.is_some_and(|entry| std::mem::take(&mut entry.is_map_requested))
     }
 
     pub fn publish_map(&mut self, network: &mut dyn Network, map: &Arc<ClusterMap>) {

@@ -3,6 +3,7 @@
 //! It is on neither the data path nor the takeover path. It has a lane of its own, so it reads
 //! modules and the administration log from its store synchronously.
 
+mod recovery;
 mod state;
 mod tokens;
 
@@ -21,10 +22,11 @@ use tailfold_protocol::{
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     records::InputRecord,
+    version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
 
-use self::state::MetadataState;
+use self::{recovery::Recovery, state::MetadataState};
 use crate::{
     request::Requester,
     service::{Context, Service, Session},
@@ -49,6 +51,11 @@ enum Command {
         time: Timestamp,
         change: Change,
     },
+    Recover {
+        actor: String,
+        time: Timestamp,
+        recovery: Recovery,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -67,6 +74,7 @@ pub struct Metadata {
     has_proposed_initialization: bool,
     /// No expiry is proposed earlier, so that one proposal has time to commit.
     next_expiry_proposal_at: MonotonicTime,
+    has_unapplied_recovery: bool,
     proposed: VecDeque<(LogIndex, Session, Requester)>,
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
     last_barrier_id: u64,
@@ -84,6 +92,7 @@ impl Metadata {
             initial_map,
             has_proposed_initialization: false,
             next_expiry_proposal_at: MonotonicTime(0),
+            has_unapplied_recovery: false,
             proposed: VecDeque::new(),
             reads: VecDeque::new(),
             last_barrier_id: 0,
@@ -125,10 +134,9 @@ impl Metadata {
             tailfold_module::verify_deployment(module, limits)
                 .map_err(|error| Error::InvalidRequest(error.to_string()))?;
         }
-        let time = context.consensus.get_majority_time(context.now);
-        let time = time.filter(|_| context.consensus.can_propose());
-        let time =
-            time.ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
+        self.propose_recovery(context);
+        let time = get_proposal_time(context)
+            .ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
         let command = Command::Change { change_id, actor, time, change };
         let entry =
             encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
@@ -155,6 +163,37 @@ impl Metadata {
         Some(now + EXPIRY_CHECK_INTERVAL)
     }
 
+    /// Proposes a recovery if the group was rewound. Returns whether it must be tried again.
+    fn propose_recovery(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(metadata) = &self.state.metadata else { return false };
+        let (override_count, map) = (context.consensus.get_override_count(), context.cluster_map);
+        let is_rewound =
+            override_count != metadata.override_count || map.version > metadata.map.version;
+        if !is_rewound || self.has_unapplied_recovery || map.active_version < FormatVersion::V2 {
+            return false;
+        }
+        let Some(time) = get_proposal_time(context) else { return true };
+        let recovery = Recovery { override_count, map: map.clone() };
+        let command = Command::Recover { actor: context.node.to_string(), time, recovery };
+        context.consensus.propose_entry(encode_stored(&command).into());
+        self.has_unapplied_recovery = true;
+        false
+    }
+
+    fn advance_time(&mut self, context: &mut Context<'_>, time: Timestamp) {
+        self.state.time = self.state.time.max(time);
+        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
+        // The horizon stays at the start of time, so that nothing is trimmed.
+        self.store.set_times(self.state.time, Timestamp(0), Timestamp(0));
+    }
+
+    fn append_admin_record(&mut self, actor: &str, description: &str) {
+        let (offset, data) = (self.state.admin_log_tail, encode_value(&(actor, description)));
+        let record = InputRecord { offset, timestamp: self.state.time, data: &data };
+        self.store.append_input(ADMIN_LOG, &record);
+        self.state.admin_log_tail = offset + 1;
+    }
+
     fn apply_change(&mut self, change_id: u128, actor: &str, change: Change) -> Result<(), Error> {
         let state = &mut self.state;
         if let Some((_, result)) = state.recent_results.iter().find(|(id, _)| *id == change_id) {
@@ -163,16 +202,13 @@ impl Metadata {
         let metadata = state.metadata.as_mut().expect("a change follows the initialization");
         let result = metadata.apply_change(&change, state.time).map(|description| {
             let Some(description) = description else { return };
-            if let Change::Deploy { module, .. } = change {
+            if let Change::Deploy { module, .. } | Change::RestoreDeployment { module, .. } = change
+            {
                 self.store.put_blob(Digest::from_content(&module), module);
             }
-            let (offset, data) = (state.admin_log_tail, encode_value(&(actor, description)));
-            self.store.append_input(
-                ADMIN_LOG,
-                &InputRecord { offset, timestamp: state.time, data: &data },
-            );
-            state.admin_log_tail = offset + 1;
+            self.append_admin_record(actor, &description);
         });
+        let state = &mut self.state;
         if state.recent_results.len() == REMEMBERED_CHANGE_COUNT {
             state.recent_results.pop_front();
         }
@@ -222,6 +258,11 @@ impl Metadata {
     }
 }
 
+/// Returns `None` while the leader cannot propose.
+fn get_proposal_time(context: &Context<'_>) -> Option<Timestamp> {
+    context.consensus.get_majority_time(context.now).filter(|_| context.consensus.can_propose())
+}
+
 /// Returns the name that the administration log records for the request.
 fn authorize_request(
     map: &ClusterMap,
@@ -250,6 +291,13 @@ fn authorize_request(
                         "only log nodes activate a format version".into(),
                     ));
                 }
+                Change::RecordRecovery { .. } | Change::RestoreDeployment { .. } => {
+                    if peer.role != Role::Log {
+                        return Err(Error::PermissionDenied(
+                            "only log nodes recover a group".into(),
+                        ));
+                    }
+                }
                 Change::Deploy { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;
                 }
@@ -272,11 +320,16 @@ impl Service for Metadata {
             Command::Initialize(map) => {
                 self.state.metadata.get_or_insert_with(|| MetadataState::new(map));
             }
+            Command::Recover { actor, time, recovery } => {
+                self.advance_time(context, time);
+                self.has_unapplied_recovery = false;
+                let metadata = self.state.metadata.as_mut().expect("it follows the initialization");
+                if let Some(description) = metadata.apply_recovery(recovery, self.state.time) {
+                    self.append_admin_record(&actor, &description);
+                }
+            }
             Command::Change { change_id, actor, time, change } => {
-                self.state.time = self.state.time.max(time);
-                context.consensus.record_committed_time(context.now.monotonic, self.state.time);
-                // The horizon stays at the start of time, so that nothing is trimmed.
-                self.store.set_times(self.state.time, Timestamp(0), Timestamp(0));
+                self.advance_time(context, time);
                 let result = self.apply_change(change_id, &actor, change);
                 let waiter =
                     self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
@@ -321,7 +374,7 @@ impl Service for Metadata {
 
     fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
         context.consensus.record_committed_time(context.now.monotonic, self.state.time);
-        self.has_proposed_initialization = false;
+        (self.has_proposed_initialization, self.has_unapplied_recovery) = (false, false);
         for (.., requester) in self.proposed.drain(..) {
             let error = context.build_lost_leadership_error();
             requester.send_error(context, error);
@@ -343,6 +396,9 @@ impl Service for Metadata {
 
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         context.consensus.get_leading_term()?;
+        if self.propose_recovery(context) {
+            return Some(context.now.monotonic + RETRY_INTERVAL);
+        }
         if self.state.metadata.is_some() || self.has_proposed_initialization {
             return self.expire_tokens(context);
         } else if !context.consensus.can_propose() {

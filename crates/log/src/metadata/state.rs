@@ -15,6 +15,8 @@ use tailfold_protocol::{
 
 use super::tokens::{create_token, expire_tokens, revoke_token};
 
+use super::recovery::record_shard_recovery;
+
 const MIN_RETENTION: Duration = Duration::from_secs(1);
 const MAX_ADDRESS_BYTES: usize = 300;
 
@@ -22,12 +24,15 @@ const MAX_ADDRESS_BYTES: usize = 300;
 pub struct MetadataState {
     pub map: Arc<ClusterMap>,
     /// By application id, then by deployment id minus 1.
-    deployments: Vec<Vec<Deployment>>,
+    pub(super) deployments: Vec<Vec<Deployment>>,
+    /// The group's count of overrides at the last recovery.
+    #[serde(default, with = "tailfold_protocol::version::since_v2")]
+    pub(super) override_count: u32,
 }
 
 impl MetadataState {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        Self { map, deployments: Vec::new() }
+        Self { map, deployments: Vec::new(), override_count: 0 }
     }
 
     pub fn get_deployment(&self, app: AppId, id: DeploymentId) -> Option<&Deployment> {
@@ -65,13 +70,30 @@ impl MetadataState {
             }
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
             Change::ExpireTokens => expire_tokens(&mut map, time),
+            Change::RecordRecovery { shard, time } => {
+                record_shard_recovery(&mut map, *shard, *time)
+            }
+            Change::RestoreDeployment { app, deployment, .. } => {
+                self.restore_deployment(&mut map, *app, deployment)
+            }
         };
         if map == *self.map {
             return Ok(None);
         }
-        map.version += 1;
-        self.map = Arc::new(map);
+        self.replace_map(map, time);
         Ok(Some(description))
+    }
+
+    /// Gives `map` a version above any that a rewind has lost, so that no node ignores it.
+    pub(super) fn replace_map(&mut self, mut map: ClusterMap, time: Timestamp) {
+        map.version += 1;
+        if map.active_version >= FormatVersion::V2 {
+            map.version = map.version.max(time.get_unsigned_micros());
+            if self.map.active_version == FormatVersion::V1 {
+                map.left_v1_at = Some(time);
+            }
+        }
+        self.map = Arc::new(map);
     }
 
     fn add_deployment(

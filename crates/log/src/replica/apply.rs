@@ -49,6 +49,10 @@ impl Consensus for ConsensusView<'_> {
         self.raft.list_voter_nodes()
     }
 
+    fn get_override_count(&self) -> u32 {
+        self.raft.get_membership().version.override_count
+    }
+
     fn can_propose(&self) -> bool {
         self.raft.can_propose() && self.raft.get_unapplied_bytes() < self.max_unapplied_bytes
     }

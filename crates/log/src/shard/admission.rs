@@ -5,7 +5,7 @@ use tailfold_protocol::{
     access::{Action, Scope},
     cluster::ClusterMap,
     limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES},
-    shard::{Append, ShardRequest, WorkloadQuery, WorkloadRef},
+    shard::{Append, LogKind, ShardRequest, WorkloadQuery, WorkloadRef},
 };
 
 use super::state::ShardState;
@@ -95,9 +95,11 @@ fn select_action(query: &WorkloadQuery) -> Action {
         WorkloadQuery::Describe => Action::Describe,
         WorkloadQuery::LiveState { .. } => Action::Query,
         WorkloadQuery::Outputs { .. }
+        | WorkloadQuery::FirstUnexpired { log: LogKind::Outputs, .. }
         | WorkloadQuery::OutputsOfInputs { .. }
         | WorkloadQuery::OutputsOfInput { .. } => Action::ReadOutputs,
         WorkloadQuery::Inputs { .. }
+        | WorkloadQuery::FirstUnexpired { log: LogKind::Inputs, .. }
         | WorkloadQuery::OffsetAtTime { .. }
         | WorkloadQuery::SnapshotAtOrBefore { .. }
         | WorkloadQuery::SnapshotAtOrAfter { .. }

@@ -6,9 +6,9 @@ use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
     records::{InputBatch, KeyQuery, KeyStatus, OutputBatch},
-    shard::{ShardRequest, ShardResponse, SubscriptionStart, WorkloadQuery, WorkloadRef},
+    shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
-use tailfold_storage::{GroupStore, Query};
+use tailfold_storage::{Expiry, GroupStore, Query};
 
 use super::{
     apply::hash_idempotency_key,
@@ -37,7 +37,7 @@ pub fn select_answer(
                 WorkloadRef::Key { app, key } => state.find_workload(*app, key),
                 WorkloadRef::Index(index) => state.get_workload(*index).map(|_| *index),
             };
-            return select_workload_answer(describer, index, query);
+            return select_workload_answer(describer, store, index, query);
         }
         ShardRequest::FindKeys(queries) => {
             let statuses = queries.iter().map(|query| find_key_status(state, store, &query?));
@@ -57,7 +57,8 @@ pub fn select_answer(
         }
         ShardRequest::GetStatus => ShardResponse::Status(Box::new(describer.describe_shard())),
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
-            let from = resolve_start(*start, store, state)?;
+            let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
+            let from = state.history.resolve_start(describer.context.group, *start, outputs)?;
             let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
             return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
         }
@@ -86,6 +87,7 @@ fn find_key_status(
 
 fn select_workload_answer(
     describer: &Describer<'_, '_>,
+    store: &GroupStore,
     index: Option<WorkloadIndex>,
     query: &WorkloadQuery,
 ) -> Result<Answer, Error> {
@@ -156,6 +158,19 @@ fn select_workload_answer(
             index.map(|workload| Query::SnapshotAtOrAfter { workload, offset }),
             Ok(ShardResponse::Snapshot(None)),
         ),
+        WorkloadQuery::FirstUnexpired { log, from } => {
+            let horizon_start = describer.get_horizon_start();
+            let expiry = match log {
+                LogKind::Inputs => Expiry::InputsThrough(horizon_start),
+                LogKind::Outputs => {
+                    Expiry::OutputsBelow(state.get_readable_outputs(store, horizon_start).first)
+                }
+            };
+            (
+                index.map(|workload| Query::FirstUnexpired { workload, from, expiry }),
+                Ok(ShardResponse::UnexpiredOffset(from)),
+            )
+        }
         WorkloadQuery::Chunk { offset } => (
             index.map(|workload| Query::Chunk { workload, offset }),
             Err(Error::NotFound(format!("chunk {offset}"))),
@@ -173,25 +188,5 @@ fn check_time(state: &ShardState, requested: Timestamp) -> Result<Timestamp, Err
         Err(Error::InFuture { requested, start, end })
     } else {
         Ok(requested)
-    }
-}
-
-fn resolve_start(
-    start: SubscriptionStart,
-    store: &GroupStore,
-    state: &ShardState,
-) -> Result<OutputSequence, Error> {
-    let (first, tail) = (store.get_first_output_sequence(), state.next_output_sequence);
-    match start {
-        SubscriptionStart::Earliest => Ok(first),
-        SubscriptionStart::Latest => Ok(tail),
-        SubscriptionStart::At(sequence) if sequence < first => {
-            Err(Error::Trimmed { requested: sequence.0, first: first.0 })
-        }
-        SubscriptionStart::At(sequence) if sequence > tail => Err(Error::InvalidRequest(format!(
-            "the cursor's position {sequence} is past the shard's tail {tail}; it belongs to \
-             another cluster"
-        ))),
-        SubscriptionStart::At(sequence) => Ok(sequence),
     }
 }

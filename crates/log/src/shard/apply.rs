@@ -9,10 +9,7 @@ use tailfold_protocol::{
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
     input_digest::InputDigest,
-    records::{
-        AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
-        hash_payload,
-    },
+    records::{AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord, hash_payload},
     shard::{Append, AppendResult},
     step::{SnapshotPart, Step, StepBatch, StepVerdict},
     version::FormatVersion,
@@ -21,6 +18,7 @@ use tailfold_storage::{GroupStore, KeyRecord, StorageError};
 
 use super::{
     command::Command,
+    history::OutputRange,
     state::ShardState,
     workload::{SnapshotRefusal, Workload},
 };
@@ -122,7 +120,20 @@ impl ShardState {
                     }
                 }
                 Command::SetPlacement(placement) => self.placement = placement,
+                Command::BeginBranch { nonce } => {
+                    let first = self.output_times.find_first_unexpired(self.horizon_start);
+                    let outputs = OutputRange { first, tail: self.next_output_sequence };
+                    self.history.begin_branch(self.time, nonce, outputs);
+                    self.producers.skip_ids(self.time);
+                }
+                Command::BeginEpoch { override_count } => {
+                    self.history.begin_epoch(self.time, override_count, self.next_output_sequence);
+                    self.producers.skip_ids(self.time);
+                }
             }
+        }
+        if self.active_version >= FormatVersion::V2 {
+            self.output_times.record_tail(self.time, self.next_output_sequence, self.horizon_start);
         }
         Ok(())
     }
@@ -150,7 +161,7 @@ impl ShardState {
         let result = match self.producers.check_sequence(append).transpose() {
             Some(retry_or_refusal) => retry_or_refusal,
             None => {
-                let outcomes = self.apply_records(&append.records, store, observer)?;
+                let outcomes = self.apply_records(append, store, observer)?;
                 let result = AppendResult { timestamp: self.time, outcomes };
                 Ok(self.producers.record_result(append, result))
             }
@@ -161,12 +172,13 @@ impl ShardState {
 
     fn apply_records(
         &mut self,
-        batch: &AppendBatch,
+        append: &Append,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<Vec<AppendOutcome>, StorageError> {
         let mut outcomes = Vec::new();
-        let mut records = batch.iter().map(|record| record.expect(VALIDATED)).peekable();
+        let mut is_stopped = self.producers.is_stopped(append.producer);
+        let mut records = append.records.iter().map(|record| record.expect(VALIDATED)).peekable();
         while records.peek().is_some() {
             let group: ArrayVec<_, LOOKUP_GROUP_SIZE> =
                 records.by_ref().take(LOOKUP_GROUP_SIZE).collect();
@@ -175,9 +187,19 @@ impl ShardState {
             self.preload_workloads(indexes.iter().flatten().copied());
             outcomes.reserve(group.len());
             for (record, index) in group.iter().zip(indexes) {
+                if is_stopped {
+                    outcomes.push(AppendOutcome::Skipped);
+                    continue;
+                }
                 let index =
                     index.unwrap_or_else(|| self.find_or_create_workload(record.app, record.key));
-                outcomes.push(self.apply_record(index, record, store, observer)?);
+                let outcome = self.apply_record(index, record, store, observer)?;
+                if append.stops_at_conflict && matches!(outcome, AppendOutcome::KeyConflict { .. })
+                {
+                    self.producers.stop_session(append.producer);
+                    is_stopped = true;
+                }
+                outcomes.push(outcome);
             }
         }
         Ok(outcomes)

@@ -51,4 +51,13 @@ pub enum Command {
         step: StepBatch,
         stored_digest: InputDigest,
     },
+    /// A leader's first command. Later outputs and producer ids differ from any that a rewind lost.
+    BeginBranch {
+        nonce: u32,
+    },
+    /// Follows a known rewind. Later output sequences and producer ids exceed all that it lost.
+    /// `override_count` is the group's current one.
+    BeginEpoch {
+        override_count: u32,
+    },
 }

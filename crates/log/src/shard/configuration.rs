@@ -1,18 +1,22 @@
 //! Copies deployments, the retention and the active version from the metadata group into a shard's
-//! own log.
+//! own log, and sends the shard's recovery reports the other way.
 
 use std::time::Duration;
 
 use tailfold_protocol::{
-    AppId, ConnectionId, DeploymentId, Error, GroupId, MonotonicTime, NodeId, RequestId,
+    AppId, ConnectionId, DeploymentId, Error, GroupId, MonotonicTime, NodeId, RequestId, Timestamp,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
 };
+use tailfold_storage::GroupStore;
 
-use super::{command::Command, proposals::Proposals, state::ShardState};
+use super::{
+    command::Command, proposals::Proposals, recovery_report::RecoveryReport, state::ShardState,
+};
 use crate::service::Context;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -25,8 +29,9 @@ pub struct ConfigurationSync {
     attempt_count: usize,
     proposed_deployment: Option<(AppId, DeploymentId)>,
     proposed_retention_version: u64,
-    /// The newest map version whose deployments are all installed.
-    installed_version: u64,
+    /// The map version and the epoch at which there was nothing to install or to report.
+    synchronized_versions: (u64, Option<Timestamp>),
+    next_report_at: MonotonicTime,
 }
 
 impl ConfigurationSync {
@@ -34,6 +39,7 @@ impl ConfigurationSync {
         &mut self,
         context: &mut Context<'_>,
         state: &ShardState,
+        store: &GroupStore,
         proposals: &mut Proposals,
     ) -> Option<MonotonicTime> {
         let map = context.cluster_map;
@@ -46,15 +52,26 @@ impl ConfigurationSync {
             let (map_version, retention) = (map.version, map.retention);
             proposals.push_command(Command::SetRetention { map_version, retention });
         }
-        if self.installed_version == map.version {
+        let versions = (map.version, state.history.get_epoch_start());
+        if self.synchronized_versions == versions {
             return None;
+        }
+        if let Some(report) = RecoveryReport::find_unreported(context.group, state, map) {
+            if context.now.monotonic >= self.deadline.max(self.next_report_at) {
+                self.next_report_at = context.now.monotonic + REPORT_INTERVAL;
+                match report.build_request(store, map.version) {
+                    Ok(request) => self.start_fetch(context, request),
+                    Err(error) => tracing::warn!(%error, "cannot restore a deployment"),
+                }
+            }
+            return Some(self.deadline.max(self.next_report_at));
         }
         let missing = (0..).map(AppId).zip(&map.applications).find_map(|(app, application)| {
             let installed = state.get_latest_deployment(app);
             (installed < application.latest_deployment).then_some((app, installed + 1))
         });
         let Some((app, deployment)) = missing else {
-            self.installed_version = map.version;
+            self.synchronized_versions = versions;
             return None;
         };
         // Requests need the application's entry in the map, also after a power loss of every node
@@ -101,8 +118,9 @@ impl ConfigurationSync {
                 self.proposed_deployment = Some((app, deployment.id));
                 proposals.push_command(Command::Deploy { app, deployment, module });
             }
+            Ok(Response::Metadata(MetadataResponse::Changed(_))) => {}
             Err(Error::NotLeader { leader, .. }) => self.leader_hint = leader,
-            unexpected => tracing::warn!(?unexpected, "failed to fetch a deployment"),
+            unexpected => tracing::warn!(?unexpected, "a request to the metadata group failed"),
         }
     }
 

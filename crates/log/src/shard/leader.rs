@@ -17,6 +17,7 @@ use super::{
     admission::{build_activation_error, check_request},
     answers::{Answer, select_answer},
     apply::{ApplyObserver, CommandResult},
+    branch_start::BranchStart,
     calls::Calls,
     command::Command,
     configuration::ConfigurationSync,
@@ -43,6 +44,7 @@ const MAX_EARLY_DISPATCH_LATENCY: Duration = Duration::from_millis(80);
 
 pub struct Leader {
     pub dispatcher: Dispatcher,
+    branch_start: BranchStart,
     proposals: Proposals,
     reads: Reads,
     calls: Calls,
@@ -63,6 +65,7 @@ impl Leader {
     ) -> Self {
         Self {
             dispatcher: Dispatcher::new(context, state, config, term, seed),
+            branch_start: BranchStart::new(state, seed),
             proposals: Proposals::default(),
             reads: Reads::default(),
             calls: Calls::default(),
@@ -209,6 +212,7 @@ impl Leader {
         last_barrier_id: &mut u64,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
+        self.branch_start.poll(context, state, &mut self.proposals);
         let shard = ShardAccess { state, store, proposals: &mut self.proposals };
         let dispatch_deadline = self.dispatcher.poll(context, shard);
         self.reads.start_barrier(context, last_barrier_id);
@@ -219,7 +223,7 @@ impl Leader {
         while let Some(read) = self.reads.take_ready() {
             let requester = read.requester;
             if let Err(error) = self.answer_read(context, state, store, read) {
-                requester.send_error(context, error);
+                requester.send_error(context, self.branch_start.defer_refusal(state, error));
             }
         }
         let admission =
@@ -230,7 +234,7 @@ impl Leader {
             self.calls.get_next_deadline(),
             self.live_queries.poll(context, state, &mut self.dispatcher),
             self.subscriptions.poll(context, state, store),
-            self.configuration.poll(context, state, &mut self.proposals),
+            self.configuration.poll(context, state, store, &mut self.proposals),
             self.advance_idle_time(now, state),
             self.proposals.propose_entries(context, state, admission),
             self.dispatch_proposed_inputs(state, store).then_some(now),

@@ -36,6 +36,8 @@ pub(super) struct ProducerSession {
     /// The checksum of each unacknowledged batch, and its result.
     pub(super) results: VecDeque<(u64, AppendResult)>,
     pub(super) last_active_at: Timestamp,
+    /// A batch with `stops_at_conflict` had a conflict, so the session saves no further record.
+    pub(super) is_stopped: bool,
 }
 
 impl ProducerSession {
@@ -66,6 +68,19 @@ impl Producers {
         id
     }
 
+    /// Continues the ids from the clock, above any that a history which was rewound has assigned.
+    pub fn skip_ids(&mut self, time: Timestamp) {
+        self.next_id = self.next_id.max(ProducerId(time.get_unsigned_micros()));
+    }
+
+    pub fn is_stopped(&self, producer: ProducerId) -> bool {
+        self.sessions.get(&producer).is_some_and(|session| session.is_stopped)
+    }
+
+    pub fn stop_session(&mut self, producer: ProducerId) {
+        self.sessions.get_mut(&producer).expect("the session was checked").is_stopped = true;
+    }
+
     pub fn expire_sessions(&mut self, time: Timestamp) {
         if time >= self.next_expiry_at {
             self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
@@ -78,6 +93,10 @@ impl Producers {
         let session = self.sessions.get(&append.producer).ok_or(Error::ProducerExpired)?;
         let sequence = append.sequence;
         let expected = session.get_next_sequence();
+        // A rewind has lost acknowledged batches, which the producer cannot send again.
+        if append.first_unacknowledged_sequence.min(sequence) > expected {
+            return Err(Error::ProducerExpired);
+        }
         if sequence > expected {
             return Err(Error::SequenceGap { expected, actual: sequence });
         }
@@ -109,6 +128,7 @@ impl Producers {
         self.sessions.get(&append.producer).is_some_and(|session| {
             append.sequence == next_sequence.unwrap_or(session.get_next_sequence())
                 && session.is_active(time)
+                && !session.is_stopped
                 && has_valid_window(append)
         })
     }

@@ -70,6 +70,8 @@ impl SpeculativeInputs {
             Command::OpenProducer | Command::Deploy { .. } => entry.is_certain = false,
             Command::Append(_)
             | Command::AdvanceTime
+            | Command::BeginBranch { .. }
+            | Command::BeginEpoch { .. }
             | Command::Steps { .. }
             | Command::BacklogStep { .. }
             | Command::Snapshot { .. }

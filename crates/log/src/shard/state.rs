@@ -5,9 +5,14 @@ use tailfold_protocol::{
     AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex, agent::Placement,
     cluster::Retention, deployment::Deployment, version::FormatVersion,
 };
+use tailfold_storage::GroupStore;
 
 use super::{
-    input_digests::InputDigests, producers::Producers, workload::Workload,
+    history::{History, OutputRange},
+    input_digests::InputDigests,
+    output_times::OutputTimes,
+    producers::Producers,
+    workload::Workload,
     workload_table::WorkloadTable,
 };
 
@@ -27,6 +32,8 @@ pub struct ShardState {
     pub deployments: Vec<Vec<Deployment>>,
     pub placement: Placement,
     pub next_output_sequence: OutputSequence,
+    pub history: History,
+    pub(super) output_times: OutputTimes,
     pub counters: ShardCounters,
     pub(super) producers: Producers,
     #[serde(skip)]
@@ -55,6 +62,17 @@ impl ShardState {
     #[inline]
     pub fn find_workload(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
         self.workloads.find_index(app, key)
+    }
+
+    /// Returns the outputs that are stored and were not committed before `horizon_start`.
+    pub fn get_readable_outputs(
+        &self,
+        store: &GroupStore,
+        horizon_start: Timestamp,
+    ) -> OutputRange {
+        let first = store.find_first_unexpired_sequence(horizon_start);
+        let first = first.max(self.output_times.find_first_unexpired(horizon_start));
+        OutputRange { first, tail: self.next_output_sequence }
     }
 
     /// Returns the deployments of `app`, oldest first.

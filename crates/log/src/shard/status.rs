@@ -1,7 +1,7 @@
 //! Descriptions of a shard and its workloads.
 
 use tailfold_protocol::{
-    AppId, WorkloadIndex,
+    AppId, Timestamp, WorkloadIndex,
     shard::{ShardStatus, WorkloadInfo},
 };
 
@@ -21,6 +21,12 @@ pub struct Describer<'a, 'b> {
 }
 
 impl Describer<'_, '_> {
+    /// Returns the start of the horizon now. The committed one lags while the shard is idle.
+    pub fn get_horizon_start(&self) -> Timestamp {
+        let now = self.context.consensus.get_majority_time(self.context.now).unwrap_or_default();
+        now.saturating_sub(self.state.retention.audit_horizon).max(self.state.horizon_start)
+    }
+
     pub fn describe_workload(&self, index: WorkloadIndex) -> Option<WorkloadInfo> {
         let workload = self.state.get_workload(index)?;
         let (owner, standby) = self.dispatcher.get_assignment(index);

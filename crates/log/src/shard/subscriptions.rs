@@ -15,7 +15,6 @@ use tailfold_protocol::{
     access::Action,
     access::has_prefix,
     records::{KeyedOutput, KeyedOutputBatch, OutputRecord},
-    shard::ShardResponse,
     time::select_earliest,
 };
 use tailfold_storage::{GroupStore, Query, ReadResult};
@@ -81,6 +80,7 @@ impl Subscription {
     fn send_outputs(
         &mut self,
         context: &mut Context<'_>,
+        state: &ShardState,
         requester: Requester,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
@@ -98,7 +98,7 @@ impl Subscription {
             mem::replace(&mut self.unsent, KeyedOutputBatch(Vec::with_capacity(size_bytes)));
         self.credit_bytes -= size_bytes as i64;
         self.last_sent = Some((self.next_sequence, now));
-        let response = ShardResponse::Subscription { outputs, next_sequence: self.next_sequence };
+        let response = state.history.build_response(outputs, self.next_sequence);
         requester.send_shard_result(context, Ok(response));
         None
     }
@@ -197,7 +197,7 @@ impl Subscriptions {
                 if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_BYTES {
                     Some(now + RETRY_INTERVAL)
                 } else {
-                    let cursor_deadline = subscription.send_outputs(context, *requester);
+                    let cursor_deadline = subscription.send_outputs(context, state, *requester);
                     let can_read = subscription.next_sequence < state.next_output_sequence
                         && subscription.has_capacity()
                         && !subscription.is_reading;
@@ -229,7 +229,7 @@ impl Subscriptions {
             })
         });
         if let Err(error) = result {
-            subscription.send_outputs(context, requester);
+            subscription.send_outputs(context, state, requester);
             self.remove_subscription(requester);
             requester.send_error(context, error);
         }

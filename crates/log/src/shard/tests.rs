@@ -168,8 +168,13 @@ impl TestShard {
     ) -> Result<AppendResult, Error> {
         let mut records = AppendBatch::default();
         records.push(&AppendRecord { app: APP, key, idempotency_key, data });
-        let append =
-            Append { producer: ProducerId(0), sequence, first_unacknowledged_sequence: 0, records };
+        let append = Append {
+            producer: ProducerId(0),
+            sequence,
+            first_unacknowledged_sequence: 0,
+            records,
+            stops_at_conflict: false,
+        };
         self.apply_command(Command::Append(append)).append_result.unwrap()
     }
 
@@ -492,6 +497,7 @@ fn build_append(sequence: u64, key: &str, idempotency_keys: &[&str]) -> Command 
         records.push(&AppendRecord { app: APP, key, idempotency_key, data: b"input" });
     }
     Command::Append(Append {
+        stops_at_conflict: false,
         producer: ProducerId(0),
         sequence,
         first_unacknowledged_sequence: 0,

@@ -68,7 +68,7 @@ impl Simulation {
             && self.profile.short_audit_horizon.is_some()
             && chunk.next_sequence.0 > chunk.outputs.iter().count() as u64;
         self.traffic.skip_count += u64::from(has_skipped);
-        cursor.start = SubscriptionStart::At(chunk.next_sequence);
+        cursor.start = chunk.get_position(chunk.next_sequence).into();
         for output in chunk.outputs.iter() {
             let output = output.expect("a node sends well-formed batches");
             let Some(workload) = self.traffic.keys.iter().position(|key| key == output.key) else {

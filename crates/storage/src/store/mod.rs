@@ -182,6 +182,15 @@ impl GroupStore {
         )
     }
 
+    /// Returns the first retained output after the segments that were sealed before `horizon_start`.
+    pub fn find_first_unexpired_sequence(&self, horizon_start: Timestamp) -> OutputSequence {
+        let segments = &self.manifest.segments;
+        let expired_count =
+            segments.partition_point(|segment| segment.extent.sealed_at < horizon_start);
+        let end = segments[..expired_count].last().map_or(0, |segment| segment.extent.sequence_end);
+        self.get_first_output_sequence().max(OutputSequence(end))
+    }
+
     /// Check after each applied entry, so that all replicas seal at the same index.
     #[inline]
     pub fn should_seal(&self) -> bool {

@@ -9,7 +9,7 @@ use tailfold_protocol::{
 
 use super::{GroupStore, flush::SealedMemtable, get_sealed_tails};
 use crate::{
-    MAX_READ_BYTES, Query, ReadResult, StorageError,
+    Expiry, MAX_READ_BYTES, Query, ReadResult, StorageError,
     file::FileReader,
     fs::WriteMode,
     history::{History, compute_order_after},
@@ -89,6 +89,19 @@ impl GroupStore {
             Query::OutputsBySequence { from, .. } => {
                 return from.0 < self.manifest.get_output_tail();
             }
+            Query::FirstUnexpired { workload, from, expiry } => match expiry {
+                Expiry::InputsThrough(time)
+                    if self.needs_files(Query::OffsetAtTime { workload, time }, memory) =>
+                {
+                    (Stream::Inputs, Bound::Key(from))
+                }
+                Expiry::OutputsBelow(sequence)
+                    if (1..self.manifest.get_output_tail()).contains(&sequence.0) =>
+                {
+                    (Stream::Outputs, Bound::Key(from))
+                }
+                _ => return false,
+            },
             Query::Blob { .. } => return true,
         };
         bound.precedes(memory.flushed_tails[stream as usize])

@@ -6,7 +6,7 @@ use tailfold_protocol::{
     ChunkOffset, Digest, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     step::SnapshotRecord,
 };
-use tailfold_storage::{Query, ReadResult, StorageError};
+use tailfold_storage::{Expiry, Query, ReadResult, StorageError};
 
 use crate::{
     model::{KEY_LIFETIME, Model, Workload, get_snapshot_offset},
@@ -29,6 +29,7 @@ pub fn check_replica(replica: &Replica, model: &Model) -> CheckResult {
         );
         checker.check_times()?;
         checker.check_outputs()?;
+        checker.check_expiry()?;
     }
     check_sequences(replica, model)?;
     check_keys(replica, model)?;
@@ -111,6 +112,34 @@ impl WorkloadChecker<'_> {
             }
             Ok(batch.iter().count())
         })
+    }
+
+    fn check_expiry(&self) -> CheckResult {
+        let Workload { inputs, outputs, .. } = self.expected;
+        let times = inputs.iter().step_by(53).map(|input| input.timestamp.max(self.horizon_start));
+        let input_cases = times.map(|time| {
+            (Expiry::InputsThrough(time), inputs.partition_point(|input| input.timestamp <= time))
+        });
+        let first_sequence = self.replica.store.get_first_output_sequence();
+        let output_cases = outputs.iter().step_by(53).map(|output| {
+            let sequence = OutputSequence(output.sequence + 1).max(first_sequence);
+            (
+                Expiry::OutputsBelow(sequence),
+                outputs.partition_point(|other| other.sequence < sequence.0),
+            )
+        });
+        for (expiry, expired_count) in input_cases.chain(output_cases) {
+            let first = expired_count as u64;
+            for from in [0, first.saturating_sub(1), first + 1] {
+                let actual = self.replica.read(Query::FirstUnexpired {
+                    workload: self.workload,
+                    from,
+                    expiry,
+                })?;
+                assert_eq!(actual, ReadResult::UnexpiredOffset(first.max(from)), "{expiry:?}");
+            }
+        }
+        Ok(())
     }
 
     fn check_times(&self) -> CheckResult {

@@ -24,7 +24,7 @@ pub struct Input {
 pub struct Output {
     pub input_offset: u64,
     pub committed_at: Timestamp,
-    sequence: u64,
+    pub sequence: u64,
     data: Vec<u8>,
 }
 

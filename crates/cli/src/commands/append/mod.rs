@@ -88,7 +88,12 @@ struct Summary {
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let output = arguments.printer.output;
-    let client = arguments.cluster.connect_client().await?;
+    // A concurrent run with other lines shifts the numbers, and only a conflict reveals it.
+    let has_prefix = arguments.idempotency_prefix.is_some();
+    let client = arguments
+        .cluster
+        .connect_configured_client(|config| config.stops_at_key_conflict = has_prefix)
+        .await?;
     let app = client.find_application(&arguments.app).await?;
     arguments.wait.map_or(Ok(()), |wait| client.check_wait(wait))?;
     let mut waiter = arguments.wait.map(|wait| OutputWaiter {

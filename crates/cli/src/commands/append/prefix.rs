@@ -3,6 +3,7 @@
 //! Records are numbered within their workload. An inserted line shifts the later numbers, so the
 //! workload's last records get unused keys and would be saved twice. A record is therefore sent
 //! only after a lookup has shown that the records of earlier runs are a prefix of its workload's.
+//! A concurrent run can pass that lookup too, so the shard also stops a run at its first conflict.
 //!
 //! With `--file`, version 0.1.0 numbered a workload's N records from N + 1. A workload that has
 //! such keys keeps that numbering.

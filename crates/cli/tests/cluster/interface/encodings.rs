@@ -65,3 +65,23 @@ async fn refuses_dot_segments_as_names_and_reads_a_stored_one() {
     assert_eq!(fixture.run_command("state echo .. --json", "").await.parse_json()["offset"], 1);
     assert_eq!(fixture.run_command("read echo ..", "").await.get_text(), "stored\n");
 }
+
+async fn append_with_key(fixture: &Fixture, idempotency_key: &str, data: &'static str) -> Reply {
+    let request = fixture.build_request(&format!("POST {WORKLOAD}/inputs"));
+    Reply::fetch(request.header("Idempotency-Key", idempotency_key).body(data)).await
+}
+
+#[tokio::test]
+async fn quoted_and_unquoted_idempotency_keys_are_equal() {
+    let fixture = Fixture::start().await;
+    for key in ["\"p1\"", "p1"] {
+        assert_eq!(append_with_key(&fixture, key, "a").await.parse_json()["offset"], 0);
+        append_with_key(&fixture, key, "b").await.assert_error(409, "idempotency_conflict", "");
+    }
+    let line = r#"{"key":"m1","text":"a","idempotency_key":"p1"}"#;
+    assert_eq!(
+        fixture.send("POST /v1/apps/echo/inputs", line).await.parse_json()["duplicate"],
+        true
+    );
+    append_with_key(&fixture, "\"\"", "a").await.assert_error(400, "invalid_request", "empty");
+}

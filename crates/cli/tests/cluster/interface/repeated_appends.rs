@@ -129,3 +129,21 @@ async fn concurrent_runs_save_each_record_once() {
     assert_eq!(duplicate_counts.iter().sum::<u64>(), 200_000);
     assert!(read_inputs(&fixture).await == ["a".repeat(50_000), "b".repeat(50_000), String::new()]);
 }
+
+#[tokio::test]
+async fn concurrent_runs_of_different_files_save_no_line_twice() {
+    let fixture = Fixture::start().await;
+    let lines: String = (0..20_000).map(|number| format!("{number}\n")).collect();
+    let contents = [format!("inserted\n{lines}"), lines];
+    fixture.write_file("0.txt", &contents[0]);
+    fixture.write_file("1.txt", &contents[1]);
+    for key in 0..8 {
+        let run = async |index| {
+            fixture.run_command(&format!("{COMMAND} {key} --file {index}.txt"), "").await.status
+        };
+        let (second_status, first_status) = tokio::join!(run(1), run(0));
+        assert_eq!(first_status + second_status, 1);
+        let saved = fixture.run_command(&format!("read echo {key} --inputs"), "").await;
+        assert!(saved.get_text() == contents[usize::from(first_status)], "key={key}");
+    }
+}

@@ -98,7 +98,9 @@ impl Link {
         let connection = Some(context.network.connect(&target));
         self.channel = Channel { connection, ..Channel::default() };
         self.health.renewed_at = context.now.monotonic;
-        self.channel.send_message(context, AgentMessage::Hello { term, address, lane });
+        let override_count = context.consensus.get_override_count();
+        self.channel
+            .send_message(context, AgentMessage::Hello { term, address, lane, override_count });
     }
 
     /// Closes the connection and ends the lease.

@@ -1,0 +1,131 @@
+//! The `Idempotency-Key` header, whose value is a key or that key as a quoted string (RFC 9651).
+//!
+//! Both spellings are stored without the quotes. Release 0.1 stored the header as it was sent, so
+//! after an upgrade both spellings are looked up, until all of its keys have expired.
+
+use std::{
+    sync::atomic::{AtomicI64, Ordering},
+    time::Duration,
+};
+
+use axum::http::HeaderMap;
+use tailfold_client::Client;
+use tailfold_protocol::{
+    AppId, Error, Timestamp,
+    limits::MAX_IDEMPOTENCY_KEY_BYTES,
+    records::{KeyQuery, KeyQueryBatch, KeyStatus},
+    version::FormatVersion,
+};
+
+use crate::error::ApiError;
+
+/// Covers the requests of release 0.1 that were in flight, and the differences between shard times.
+const LOOKUP_MARGIN: Duration = Duration::from_hours(1);
+
+pub(crate) struct IdempotencyKey {
+    unquoted: Vec<u8>,
+    is_quoted: bool,
+}
+
+impl IdempotencyKey {
+    pub(crate) fn from_headers(headers: &HeaderMap) -> Result<Option<Self>, ApiError> {
+        let mut values = headers.get_all("idempotency-key").into_iter();
+        let Some(value) = values.next().map(|value| value.as_bytes()) else { return Ok(None) };
+        let content = remove_quotes(value);
+        let key = Self {
+            is_quoted: content.is_some(),
+            unquoted: content.unwrap_or_else(|| value.to_vec()),
+        };
+        if key.unquoted.is_empty() || values.next().is_some() {
+            return Err(ApiError::new_invalid("the Idempotency-Key header is empty or repeated"));
+        }
+        Error::check_size("the idempotency key", key.unquoted.len(), MAX_IDEMPOTENCY_KEY_BYTES)?;
+        Ok(Some(key))
+    }
+}
+
+/// Selects the spelling under which a key is appended.
+#[derive(Default)]
+pub(crate) struct SpellingResolver {
+    /// The latest shard time that a lookup has returned.
+    shard_time_us: AtomicI64,
+}
+
+impl SpellingResolver {
+    pub(crate) async fn resolve_key(
+        &self,
+        client: &Client,
+        app: AppId,
+        key: &str,
+        IdempotencyKey { unquoted, is_quoted }: IdempotencyKey,
+    ) -> Result<Vec<u8>, Error> {
+        let map = client.get_cluster_map();
+        let has_v1_gateways = map.active_version == FormatVersion::V1;
+        let key_expiry = Timestamp(self.shard_time_us.load(Ordering::Relaxed))
+            .saturating_sub(map.retention.idempotency_key_lifetime + LOOKUP_MARGIN);
+        if !has_v1_gateways && map.left_v1_at.is_none_or(|time| time < key_expiry) {
+            return Ok(unquoted);
+        }
+        // The request's own spelling comes first, because release 0.1 can have stored both.
+        let mut spellings = [unquoted.clone(), add_quotes(&unquoted)];
+        spellings.rotate_left(is_quoted.into());
+        let mut queries = KeyQueryBatch::default();
+        for idempotency_key in &spellings {
+            queries.push(&KeyQuery { app, key, idempotency_key, payload_hash: 0 });
+        }
+        for (spelling, status) in spellings.iter().zip(client.find_keys(&queries).await?) {
+            match status {
+                KeyStatus::Used { .. } => return Ok(spelling.clone()),
+                KeyStatus::Unused { shard_time } => {
+                    self.shard_time_us.fetch_max(shard_time.0, Ordering::Relaxed);
+                }
+            }
+        }
+        // A retry can reach a gateway that knows only the request's own spelling.
+        let [own_spelling, _] = spellings;
+        Ok(if has_v1_gateways { own_spelling } else { unquoted })
+    }
+}
+
+/// Returns the content of `value` if all of it is one quoted string.
+fn remove_quotes(value: &[u8]) -> Option<Vec<u8>> {
+    let mut bytes = value.strip_prefix(b"\"")?.strip_suffix(b"\"")?.iter().copied();
+    let mut content = Vec::new();
+    while let Some(byte) = bytes.next() {
+        content.push(match byte {
+            b'"' => return None,
+            b'\\' => bytes.next().filter(needs_escape)?,
+            _ => byte,
+        });
+    }
+    Some(content)
+}
+
+fn add_quotes(content: &[u8]) -> Vec<u8> {
+    let mut value = vec![b'"'];
+    for byte in content {
+        value.extend(needs_escape(byte).then_some(b'\\'));
+        value.push(*byte);
+    }
+    value.push(b'"');
+    value
+}
+
+fn needs_escape(byte: &u8) -> bool {
+    matches!(byte, b'"' | b'\\')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unquotes_exactly_what_quoting_produces() {
+        for content in ["p1", "", r#"a"b\c"#, r#""p1""#].map(str::as_bytes) {
+            assert_eq!(remove_quotes(&add_quotes(content)).as_deref(), Some(content));
+        }
+        for value in ["p1", "\"", "\"p1", r#""a"b""#, r#""a\""#, r#""a\b""#] {
+            assert_eq!(remove_quotes(value.as_bytes()), None, "{value}");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Continues the metadata group after a rewind.
+//!
+//! Log nodes and gateways cache the map, so one of them can know changes that the group has lost.
+//! The leader adopts such a map, which keeps revocations in force and application ids unique. A map
+//! holds no modules; the shards return those with [`Change::RestoreDeployment`].
+//!
+//! [`Change::RestoreDeployment`]: tailfold_protocol::metadata::Change::RestoreDeployment
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, DeploymentId, GroupId, Timestamp,
+    cluster::{Application, ClusterMap},
+    deployment::Deployment,
+};
+
+use super::state::MetadataState;
+
+/// What a leader knows beyond the group's state.
+#[derive(Serialize, Deserialize)]
+pub struct Recovery {
+    pub override_count: u32,
+    /// The newest map of the leader's node.
+    pub map: Arc<ClusterMap>,
+}
+
+impl MetadataState {
+    /// Returns the description of `recovery`, or `None` if it has no effect.
+    pub fn apply_recovery(&mut self, recovery: Recovery, time: Timestamp) -> Option<String> {
+        let Recovery { override_count, map: cached } = recovery;
+        let is_overridden =
+            std::mem::replace(&mut self.override_count, override_count) != override_count;
+        let has_lost_changes = cached.version > self.map.version;
+        if !is_overridden && !has_lost_changes {
+            return None;
+        }
+        let mut map = ClusterMap::clone(if has_lost_changes { &cached } else { &self.map });
+        self.deployments.resize_with(map.applications.len(), Vec::new);
+        for (application, deployments) in map.applications.iter_mut().zip(&self.deployments) {
+            application.latest_deployment = DeploymentId(deployments.len() as u32);
+        }
+        map.recoveries.insert(GroupId::METADATA, time);
+        let source = if has_lost_changes { "a node's newer copy of the" } else { "its own" };
+        let description =
+            format!("recovered the metadata group from {source} map, version {}", map.version);
+        self.replace_map(map, time);
+        Some(description)
+    }
+
+    pub(super) fn restore_deployment(
+        &mut self,
+        map: &mut ClusterMap,
+        app: AppId,
+        deployment: &Deployment,
+    ) -> String {
+        let index = app.0 as usize;
+        if index == map.applications.len() {
+            // No surviving map has the name, and no other application may take the id.
+            map.applications
+                .push(Application { name: format!("recovered-{app}"), ..Default::default() });
+            self.deployments.push(Vec::new());
+        }
+        let is_next =
+            |application: &&mut Application| application.latest_deployment + 1 == deployment.id;
+        let Some(application) = map.applications.get_mut(index).filter(is_next) else {
+            return String::new();
+        };
+        application.latest_deployment = deployment.id;
+        self.deployments[index].push(deployment.clone());
+        format!("restored deployment {} of {} from a shard", deployment.id, application.name)
+    }
+}
+
+pub(super) fn record_shard_recovery(
+    map: &mut ClusterMap,
+    shard: GroupId,
+    time: Timestamp,
+) -> String {
+    let latest = map.recoveries.entry(shard).or_default();
+    *latest = time.max(*latest);
+    format!("recovered shard {shard} at {time} after an override; what its survivor lacked is lost")
+}

@@ -1,0 +1,80 @@
+//! When a shard's outputs were committed, so that reads can refuse those before the audit horizon.
+//!
+//! An output has no timestamp. The marks bound its commit time from above, by at most 100 ms or the
+//! smaller of 1/16 of its age and 1/512 of the horizon. No output is ever refused early.
+
+use std::{collections::VecDeque, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{OutputSequence, Timestamp};
+
+const RESOLUTION_US: i64 = 100_000;
+const AGE_DIVISOR: u32 = 16;
+const HORIZON_DIVISOR: u32 = 512;
+/// Above the count that thinning leaves for any horizon.
+const MAX_MARK_COUNT: usize = 2048;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct OutputTimes {
+    /// Every output below the sequence was committed at or before the time. Both increase.
+    marks: VecDeque<(Timestamp, OutputSequence)>,
+}
+
+impl OutputTimes {
+    /// Records the output tail after the entry at `time`.
+    pub fn record_tail(&mut self, time: Timestamp, tail: OutputSequence, horizon_start: Timestamp) {
+        if self.marks.back().map(|(_, sequence)| *sequence).unwrap_or_default() == tail {
+            return;
+        }
+        self.marks.pop_back_if(|(last, _)| last.0 / RESOLUTION_US == time.0 / RESOLUTION_US);
+        self.marks.push_back((time, tail));
+        if self.marks.len() >= MAX_MARK_COUNT {
+            self.thin_marks(time, horizon_start);
+        }
+    }
+
+    /// Returns the first output that may have been committed at or after `horizon_start`.
+    pub fn find_first_unexpired(&self, horizon_start: Timestamp) -> OutputSequence {
+        let expired_count = self.marks.partition_point(|(time, _)| *time < horizon_start);
+        expired_count.checked_sub(1).map(|index| self.marks[index].1).unwrap_or_default()
+    }
+
+    fn thin_marks(&mut self, now: Timestamp, horizon_start: Timestamp) {
+        let horizon = now.duration_since(horizon_start);
+        let get_max_gap = |time| -> Duration {
+            (now.duration_since(time) / AGE_DIVISOR).min(horizon / HORIZON_DIVISOR)
+        };
+        for (time, tail) in std::mem::take(&mut self.marks) {
+            let gap_start = self.marks.iter().nth_back(1).map(|(time, _)| *time);
+            if time < horizon_start
+                || gap_start.is_some_and(|start| time.duration_since(start) <= get_max_gap(time))
+            {
+                self.marks.pop_back();
+            }
+            self.marks.push_back((time, tail));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expires_no_output_early_and_none_much_late() {
+        // Output N is committed at second N.
+        let get_time = |second: u64| Timestamp(second as i64 * 1_000_000);
+        let (mut times, horizon_s, end_s) = (OutputTimes::default(), 500_000, 1_000_000u64);
+        for second in 0..end_s {
+            let horizon_start = get_time(second).saturating_sub(Duration::from_secs(horizon_s));
+            times.record_tail(get_time(second), OutputSequence(second + 1), horizon_start);
+            assert!(times.marks.len() < MAX_MARK_COUNT);
+        }
+        for age_s in 1..horizon_s {
+            let expected = end_s - age_s;
+            let actual = times.find_first_unexpired(get_time(expected)).0;
+            let tolerance = (age_s / 16).min(horizon_s / 512);
+            assert!((expected - tolerance..=expected).contains(&actual), "age_s={age_s}");
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Positions that identify the history that they belong to.
+//!
+//! An operator's override or a restored copy of the disks can rewind a shard, which then commits
+//! other outputs than those that it lost. A sequence alone cannot tell the two histories apart.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{OutputSequence, Timestamp};
+
+const NONCE_BITS: u32 = 20;
+
+/// Identifies a branch: the outputs that a shard committed in one leadership. It is the start time
+/// in milliseconds followed by random bits. The default is the branch of format version 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HistoryId(#[serde(with = "postcard::fixint::le")] u64);
+
+impl HistoryId {
+    /// Returns a greater id for a branch that starts at `time`.
+    pub fn create_successor(self, time: Timestamp, nonce: u32) -> Self {
+        let time_ms = (time.get_unsigned_micros() / 1000).max((self.0 >> NONCE_BITS) + 1);
+        Self(time_ms << NONCE_BITS | u64::from(nonce >> (u32::BITS - NONCE_BITS)))
+    }
+}
+
+/// The position of a subscriber in one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputPosition {
+    /// The subscriber has passed every output with a lower sequence.
+    pub sequence: OutputSequence,
+    /// The branch of the last output before `sequence`, or a later one. `None` in a position from
+    /// release 0.1, which a shard can check only against the rewinds that it knows of.
+    pub history: Option<HistoryId>,
+}
+
+impl From<OutputSequence> for OutputPosition {
+    fn from(sequence: OutputSequence) -> Self {
+        Self { sequence, history: None }
+    }
+}
