@@ -13,6 +13,7 @@ pub mod input_digest;
 pub mod limits;
 pub mod live_query;
 pub mod machine;
+pub mod memory;
 pub mod message;
 pub mod metadata;
 pub mod placement;

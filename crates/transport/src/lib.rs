@@ -15,6 +15,7 @@ pub mod frame;
 mod jobs;
 mod listener;
 mod mailbox;
+mod memory;
 mod process;
 mod tls;
 
@@ -25,4 +26,5 @@ pub use error::TransportError;
 pub use event_loop::EventLoop;
 pub use jobs::JobPools;
 pub use mailbox::LoopHandle;
+pub use memory::MEMORY_DIVISOR_VARIABLE;
 pub use process::{raise_file_limit, stop_on_signal};

@@ -1,0 +1,58 @@
+//! Derives a node's memory budget from its configuration, its machine and its cgroup.
+
+use serde::Deserialize;
+use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
+use tailfold_protocol::memory::MemoryBudget;
+
+use crate::{NodeConfig, TransportError};
+
+/// Divides the default budget. A local cluster sets it, because its nodes share one machine.
+pub const MEMORY_DIVISOR_VARIABLE: &str = "TAILFOLD_MEMORY_DIVISOR";
+/// [`MEMORY_DIVISOR_VARIABLE`] does not lower the default budget below this size.
+const MIN_DIVIDED_BUDGET_BYTES: u64 = 1 << 30;
+const MIN_BUDGET_BYTES: u64 = 64 << 20;
+
+/// The table `[tuning.memory]`.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MemoryConfig {
+    budget_bytes: Option<u64>,
+}
+
+impl NodeConfig {
+    /// Creates the budget of this process. The default leaves half of the machine or cgroup to the
+    /// page cache, socket buffers and the allocator.
+    pub fn create_memory_budget(&self) -> Result<MemoryBudget, TransportError> {
+        let budget_bytes = match self.get_tuning::<MemoryConfig>("memory")?.budget_bytes {
+            Some(budget_bytes @ ..MIN_BUDGET_BYTES) => {
+                let reason = format!(
+                    "[tuning.memory]: budget_bytes={budget_bytes} is below {MIN_BUDGET_BYTES}"
+                );
+                return Err(TransportError::from_invalid_file(self.get_path(), reason));
+            }
+            Some(budget_bytes) => budget_bytes,
+            None => {
+                let divisor = std::env::var(MEMORY_DIVISOR_VARIABLE).ok();
+                let divisor = divisor.and_then(|text| text.parse().ok()).unwrap_or(1u64).max(1);
+                let whole_bytes = read_memory_limit_bytes()? / 2;
+                (whole_bytes / divisor).max(MIN_DIVIDED_BUDGET_BYTES.min(whole_bytes))
+            }
+        };
+        tracing::info!(budget_bytes, "memory budget");
+        metrics::gauge!("tailfold_memory_budget_bytes").set(budget_bytes as f64);
+        Ok(MemoryBudget::new(budget_bytes as usize))
+    }
+}
+
+/// Returns the memory limit of this process's cgroup, or else the memory of the machine.
+fn read_memory_limit_bytes() -> Result<u64, TransportError> {
+    let memory = MemoryRefreshKind::nothing().with_ram();
+    let mut system = System::new_with_specifics(RefreshKind::nothing().with_memory(memory))
+        .map_err(|error| std::io::Error::other(error.to_string()))
+        .map_err(TransportError::map_system("reading the memory size"))?;
+    let pid = Pid::from_u32(std::process::id());
+    let processes = ProcessesToUpdate::Some(&[pid]);
+    system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
+    let limits = system.process(pid).and_then(|process| process.cgroup_limits());
+    Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
+}
