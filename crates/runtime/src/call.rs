@@ -37,6 +37,27 @@ pub struct Budget {
     pub sandbox_version: FormatVersion,
 }
 
+impl Budget {
+    /// Lowers the gas to `gas_allowance`. A page fault costs far more time than gas, so this also
+    /// limits the growth of a memory of `memory_bytes`, to 4 bytes for each unit.
+    #[inline]
+    pub fn apply_allowance(&self, gas_allowance: u64, memory_bytes: usize) -> Self {
+        let allowed_bytes = gas_allowance.saturating_mul(4).saturating_add(memory_bytes as u64);
+        let memory_bytes = self.memory_bytes.min(allowed_bytes);
+        Self { gas: self.gas.min(gas_allowance), memory_bytes, ..*self }
+    }
+
+    /// Returns whether `fault` can be due to a limit that is lower than in `full`.
+    pub fn is_allowance_fault(&self, full: &Self, fault: &Fault) -> bool {
+        match fault {
+            Fault::Gas(_) => self.gas < full.gas,
+            Fault::Memory(_) => self.memory_bytes < full.memory_bytes,
+            Fault::OutputBytes(_) => self.output_bytes < full.output_bytes,
+            _ => false,
+        }
+    }
+}
+
 /// A deterministic failure of a call. The chain hash covers its text, which must never change.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {

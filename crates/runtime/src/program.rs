@@ -86,6 +86,16 @@ impl Program {
         &self.0.deployment
     }
 
+    /// Returns the size of a new instance's memory.
+    pub fn get_initial_memory_bytes(&self) -> usize {
+        self.0.initial_pages.len() * PAGE_BYTES
+    }
+
+    /// Returns whether each instantiation runs guest code, with the full gas limit.
+    pub fn has_start_function(&self) -> bool {
+        self.0.module.has_entry(tailfold_module::Entry::Start)
+    }
+
     pub(crate) fn get_module(&self) -> &CompiledModule {
         &self.0.module
     }

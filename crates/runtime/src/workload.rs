@@ -124,18 +124,36 @@ impl Workload {
         input_index: u32,
         outputs: &mut Vec<u8>,
     ) -> Result<InputOutcome, RuntimeError> {
+        let outcome = self.try_apply_input(input, input_index, outputs, u64::MAX)?;
+        Ok(outcome.expect("the allowance is not below the deployment's limit"))
+    }
+
+    /// Like [`Self::apply_input`], but changes nothing and returns `None` if the input exceeds a
+    /// `gas_allowance` that is below the deployment's limit. A guest cannot read its gas, so any
+    /// other result does not depend on `gas_allowance`.
+    pub fn try_apply_input(
+        &mut self,
+        input: &InputRecord<'_>,
+        input_index: u32,
+        outputs: &mut Vec<u8>,
+        gas_allowance: u64,
+    ) -> Result<Option<InputOutcome>, RuntimeError> {
         let (expected, actual) = (self.position.next_input_offset, input.offset);
         if actual != expected {
             return Err(RuntimeError::OffsetMismatch { expected, actual });
         }
         let header = chain::encode_input_header(&self.position.chain_hash, input);
-        let budget = compute_input_budget(&self.program.get_deployment().limits);
+        let full = compute_input_budget(&self.program.get_deployment().limits);
+        let budget = full.apply_allowance(gas_allowance, self.get_memory_bytes());
         let mut call = Call::new(&header, input.data, budget)?;
         let result =
             self.instance.run_call(&mut call, Entry::Apply, actual.0, input.timestamp.0)?;
 
         let outcome = if let Some(fault) = result.fault {
             self.instance.roll_back(&mut call)?;
+            if budget.is_allowance_fault(&full, &fault) {
+                return Ok(None);
+            }
             self.fault_detail = call.find_abort_detail().map(Into::into);
             let (reason, data_end) = (&fault.to_string(), call.argument_range.end);
             chain::record_rejection(&mut call.transcript, data_end, reason);
@@ -165,7 +183,7 @@ impl Workload {
         self.replay_cost.input_count += 1;
         self.replay_cost.input_bytes += input.data.len() as u64;
         self.replay_cost.gas += outcome.gas_used;
-        Ok(outcome)
+        Ok(Some(outcome))
     }
 
     /// Passes the deployment boundary of `target` and advances the chain hash. A capture in
@@ -258,13 +276,11 @@ impl Workload {
         }
         let limits = &self.program.get_deployment().limits;
         let full = compute_state_budget(limits, self.get_memory_bytes() + argument.len());
-        let mut budget = full;
-        budget.gas = full.gas.min(gas_allowance);
+        let mut budget = full.apply_allowance(gas_allowance, self.get_memory_bytes());
         budget.output_bytes = full.output_bytes.min(output_allowance_bytes as _);
         match self.run_and_roll_back(Entry::Query, argument, budget)? {
             Ok(answer) => Ok(Some(answer)),
-            Err(Fault::Gas(_)) if budget.gas < full.gas => Ok(None),
-            Err(Fault::OutputBytes(_)) if budget.output_bytes < full.output_bytes => Ok(None),
+            Err(fault) if budget.is_allowance_fault(&full, &fault) => Ok(None),
             Err(fault) => Err(QueryError::Failed { reason: fault.to_string() }),
         }
     }
