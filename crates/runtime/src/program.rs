@@ -93,7 +93,7 @@ impl Program {
 
     /// Returns whether each instantiation runs guest code, with the full gas limit.
     pub fn has_start_function(&self) -> bool {
-        self.0.module.has_entry(tailfold_module::Entry::Start)
+        self.0.module.has_entry(tailfold_module::format::Entry::Start)
     }
 
     pub(crate) fn get_module(&self) -> &CompiledModule {

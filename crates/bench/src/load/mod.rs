@@ -11,6 +11,7 @@ mod checker;
 mod generator;
 mod live_queries;
 mod monitor;
+mod neighbor;
 pub mod options;
 mod readers;
 pub mod report;

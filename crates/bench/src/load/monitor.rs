@@ -59,6 +59,9 @@ pub fn summarize_servers(cluster: &ManagedCluster, samples: &[Sample]) -> Server
         peak_private_memory_bytes: (samples.iter())
             .map(|sample| sample.get_usage(role).private_memory_bytes)
             .fold(0, u64::max),
+        peak_process_memory_bytes: (samples.iter())
+            .map(|sample| sample.get_usage(role).max_process_memory_bytes)
+            .fold(0, u64::max),
     };
     let pids = cluster.list_processes().into_iter().map(|(_, pid)| pid);
     ServerUsage {

@@ -8,6 +8,7 @@ use serde::Serialize;
 use tailfold_ledger::BINARY_RECORD_BYTES;
 use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::parse_duration};
 
+use super::neighbor::NeighborLoad;
 use crate::{
     faults::Fault,
     guests::{Guest, digest},
@@ -121,7 +122,7 @@ pub struct LoadOptions {
     /// The fault to inject
     #[arg(long, value_enum, default_value_t = Fault::None, help_heading = "Disturbances")]
     pub fault: Fault,
-    /// How long a freeze, a slowdown or a partition lasts
+    /// How long a freeze, a slowdown, a partition or a neighbor load lasts
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration, help_heading = "Disturbances")]
     pub fault_duration: Duration,
     /// Multiply the rate by `--burst-factor` for this long
@@ -130,7 +131,19 @@ pub struct LoadOptions {
     /// The rate during a burst, relative to `--rate`
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..=100), help_heading = "Disturbances")]
     pub burst_factor: u32,
-    /// The measured time before the fault or the burst
+    /// A load that another application runs beside the measured one
+    #[arg(long, value_enum, value_name = "LOAD", conflicts_with_all = ["fault", "burst"], help_heading = "Disturbances")]
+    pub neighbor: Option<NeighborLoad>,
+    /// Multiplies the number of clients or keys of `--neighbor`
+    #[arg(
+        long,
+        value_name = "FACTOR",
+        default_value_t = 1.0,
+        requires = "neighbor",
+        help_heading = "Disturbances"
+    )]
+    pub neighbor_scale: f64,
+    /// The measured time before the fault, the burst or the neighbor load
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = parse_duration, help_heading = "Disturbances")]
     pub disturb_after: Duration,
 }
@@ -155,6 +168,11 @@ impl LoadOptions {
         ensure!(
             self.guest == Guest::Digest || (self.state_size == 0 && !self.poison),
             "--state-size and --poison need --guest digest"
+        );
+        ensure!(
+            (0.0001..=100.0).contains(&self.neighbor_scale),
+            "--neighbor-scale must be from 0.0001 to 100, not {}",
+            self.neighbor_scale
         );
         ensure!(self.state_size <= 250_000_000, "--state-size must be at most 250MB");
         Ok(())

@@ -6,6 +6,7 @@ use serde::Serialize;
 use tailfold_protocol::Role;
 
 use super::{
+    neighbor::report::NeighborReport,
     options::{AppendProtocol, Distribution},
     statistics::Percentiles,
 };
@@ -36,6 +37,8 @@ pub struct BenchReport {
     pub activity: ClusterActivity,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disturbance: Option<Disturbance>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub neighbor: Option<NeighborReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub audit_latency_ms: Option<Percentiles>,
     pub query_latency_ms: Option<Percentiles>,
@@ -85,6 +88,8 @@ pub struct ServerUsage {
 pub struct RoleUsage {
     pub cores: f64,
     pub peak_private_memory_bytes: u64,
+    /// The peak private memory of the largest process.
+    pub peak_process_memory_bytes: u64,
 }
 
 /// Changes during the measured time, summed over all shards.
@@ -99,7 +104,7 @@ pub struct ClusterActivity {
     pub backlog_input_count: u64,
 }
 
-/// The effect of a fault or a burst on latency and stalls.
+/// The effect of a fault, a burst or a neighbor load on latency and stalls.
 #[derive(Debug, Serialize)]
 pub struct Disturbance {
     pub description: String,
@@ -108,6 +113,8 @@ pub struct Disturbance {
     pub end_s: f64,
     /// The p99 before the disturbance.
     pub normal_p99_ms: f64,
+    /// Of the inputs that were scheduled from `start_s` to `end_s`.
+    pub p99_ms: f64,
     /// From the start of a fault, or the end of a burst, until p99 stays within twice the normal
     /// value for a second. `None` if it never does.
     pub recovery_ms: Option<f64>,
@@ -165,6 +172,7 @@ impl fmt::Display for Disturbance {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Disturbance { description, start_s, normal_p99_ms, affected_workload_count, .. } = self;
         write_row(formatter, "disturbance", format!("at {start_s:.1} s: {description}"))?;
+        write_row(formatter, "  meanwhile", format!("p99 {:.2} ms", self.p99_ms))?;
         let recovery = self.recovery_ms.map_or("never".into(), |ms| format!("after {ms:.0} ms"));
         write_row(
             formatter,
@@ -213,7 +221,11 @@ impl fmt::Display for BenchReport {
             write_row(
                 formatter,
                 &format!("  {}", role.as_str()),
-                format!("{:.2} cores, {memory_mib} MiB", usage.cores),
+                format!(
+                    "{:.2} cores, {memory_mib} MiB, largest process {} MiB",
+                    usage.cores,
+                    to_mib(usage.peak_process_memory_bytes)
+                ),
             )?;
         }
         let ClusterActivity { election_count, move_count, hedge_count, refused_step_count, .. } =
@@ -230,6 +242,9 @@ impl fmt::Display for BenchReport {
         }
         if let Some(latency) = self.query_latency_ms {
             write_row(formatter, "live queries", latency.to_string())?;
+        }
+        for (name, text) in self.neighbor.iter().flat_map(NeighborReport::list_rows) {
+            write_row(formatter, &name, text)?;
         }
         if let Some(latency) = self.audit_latency_ms {
             write_row(formatter, "audit queries", latency.to_string())?;

@@ -11,6 +11,8 @@ pub struct Usage {
     pub cpu_s: f64,
     /// Resident memory that no file backs.
     pub private_memory_bytes: u64,
+    /// The largest `private_memory_bytes` of one process.
+    pub max_process_memory_bytes: u64,
 }
 
 impl std::iter::Sum for Usage {
@@ -18,6 +20,9 @@ impl std::iter::Sum for Usage {
         usages.fold(Self::default(), |sum, usage| Self {
             cpu_s: sum.cpu_s + usage.cpu_s,
             private_memory_bytes: sum.private_memory_bytes + usage.private_memory_bytes,
+            max_process_memory_bytes: sum
+                .max_process_memory_bytes
+                .max(usage.max_process_memory_bytes),
         })
     }
 }
@@ -31,7 +36,9 @@ pub struct UsageSampler {
 impl UsageSampler {
     /// Returns the usage of each role. `processes` lists the role and pid of each running process.
     pub fn sample_usage(&mut self, processes: &[(Role, u32)]) -> BTreeMap<Role, Usage> {
-        self.latest_by_process.values_mut().for_each(|usage| usage.private_memory_bytes = 0);
+        self.latest_by_process
+            .values_mut()
+            .for_each(|usage| *usage = Usage { cpu_s: usage.cpu_s, ..Usage::default() });
         for &(role, pid) in processes {
             if let Some(usage) = read_usage(pid) {
                 self.latest_by_process.insert((role, pid), usage);
@@ -52,7 +59,11 @@ pub fn read_usage(pid: u32) -> Option<Usage> {
     let mut page_counts = statm.split(' ').skip(1).map_while(|field| field.parse::<u64>().ok());
     let private_page_count = page_counts.next()?.saturating_sub(page_counts.next()?);
     let private_memory_bytes = private_page_count * rustix::param::page_size() as u64;
-    Some(Usage { cpu_s: read_cpu_s(pid)?, private_memory_bytes })
+    Some(Usage {
+        cpu_s: read_cpu_s(pid)?,
+        private_memory_bytes,
+        max_process_memory_bytes: private_memory_bytes,
+    })
 }
 
 /// Reads the process's CPU clock. `/proc` rounds to 10 ms, which hides the cost of idle agents.

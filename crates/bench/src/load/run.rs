@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use clap::ValueEnum;
 use futures_util::future::OptionFuture;
 use tailfold_client::{Client, Cursor, Start};
 use tailfold_protocol::GroupId;
@@ -14,6 +15,7 @@ use super::{
     generator::{Pacing, Source, run_sources},
     live_queries::run_queries,
     monitor::{ShardCounters, sample_processes},
+    neighbor::Neighbor,
     options::{AppendProtocol, LoadOptions},
     readers::Readers,
     report::BenchReport,
@@ -129,7 +131,7 @@ pub(super) struct Run<'a> {
     thread_count: usize,
 }
 
-/// A fault that was injected, or a burst.
+/// A fault that was injected, a burst or a neighbor load.
 pub(super) struct DisturbanceRecord {
     pub description: String,
     /// The end of the undisturbed time.
@@ -150,6 +152,11 @@ impl Run<'_> {
         cursors: Vec<Cursor>,
     ) -> anyhow::Result<BenchReport> {
         let Readers { clock, verifier, .. } = &self.readers;
+        let neighbor = self.options.neighbor.map(|load| {
+            (self.report_progress)(Progress::Phase("preparing the neighbor load"));
+            Neighbor::prepare(self.access, load, self.options.neighbor_scale)
+        });
+        let neighbor = OptionFuture::from(neighbor).await.transpose()?;
         (self.report_progress)(Progress::Phase("creating the workloads"));
         let pacing = Pacing {
             clock: *clock,
@@ -168,7 +175,7 @@ impl Run<'_> {
         );
 
         (self.report_progress)(Progress::Phase("warming up"));
-        let mut measurement = self.measure_load(sources, pacing).await?;
+        let mut measurement = self.measure_load(sources, pacing, neighbor).await?;
         let queries = measurement.queries.take();
         (self.report_progress)(Progress::Phase("waiting for the last outputs"));
         self.wait_for_outputs().await;
@@ -196,14 +203,17 @@ impl Run<'_> {
         &self,
         mut sources: Vec<Source>,
         pacing: Pacing,
+        neighbor: Option<Neighbor>,
     ) -> anyhow::Result<Measurement> {
         let (options, Readers { clock, verifier, .. }) = (self.options, &self.readers);
         // The delay covers building the schedules.
         let warmup_us = clock.read_us() + 20_000 + u64::from(options.workloads) / 4;
         let start_us = warmup_us + to_us(options.warmup);
         let disturbance_us = start_us + to_us(options.disturb_after);
-        let disturbance_length =
-            options.burst.or(options.fault.get_duration(options.fault_duration));
+        let disturbance_length = options
+            .burst
+            .or(options.neighbor.map(|_| options.fault_duration))
+            .or(options.fault.get_duration(options.fault_duration));
         let min_end_us =
             disturbance_length.map_or(0, |length| disturbance_us + to_us(length) + RECOVERY_US);
         let measured_us = start_us..min_end_us.max(start_us + to_us(options.duration));
@@ -242,7 +252,11 @@ impl Run<'_> {
             run_queries(&self.readers, gateways, options.query_rate, measured_us.clone(), self.seed)
                 .await
         });
-        let (sources, samples, first_counters, disturbance, audit_latencies, queries) = tokio::try_join!(
+        let neighbor = neighbor.as_ref().map(|neighbor| {
+            let interval_us = disturbance_us..disturbance_us + to_us(options.fault_duration);
+            neighbor.run_load(*clock, start_us, interval_us)
+        });
+        let (sources, samples, first_counters, disturbance, neighbor, audit_latencies, queries) = tokio::try_join!(
             run_sources(sources, self.thread_count, pacing),
             async {
                 Ok(sample_processes(self.cluster, *clock, measured_us.clone(), report_second).await)
@@ -252,12 +266,14 @@ impl Run<'_> {
                 Ok(ShardCounters::fetch(self.get_client()).await)
             },
             self.run_disturbance(&profile),
+            async { OptionFuture::from(neighbor).await.transpose() },
             async { OptionFuture::from(audit).await.transpose() },
             async { OptionFuture::from(queries).await.transpose() },
         )?;
         let activity =
             ShardCounters::fetch(self.get_client()).await.subtract_earlier(&first_counters);
         Ok(Measurement {
+            neighbor,
             measured_us,
             sources,
             samples,
@@ -275,8 +291,19 @@ impl Run<'_> {
         let Readers { client, app, verifier, clock } = &self.readers;
         let interval_us = profile.burst_us.clone();
         let Some(cluster) = self.cluster.filter(|_| self.options.fault != Fault::None) else {
+            let LoadOptions { neighbor, neighbor_scale, fault_duration, .. } = *self.options;
+            let (description, interval_us) =
+                match neighbor.and_then(|load| load.to_possible_value()) {
+                    Some(load) => (
+                        format!("the neighbor load {} at scale {neighbor_scale}", load.get_name()),
+                        interval_us.start..interval_us.start + to_us(fault_duration),
+                    ),
+                    None => {
+                        (format!("a burst of {} times the rate", profile.burst_factor), interval_us)
+                    }
+                };
             return Ok((!interval_us.is_empty()).then(|| DisturbanceRecord {
-                description: format!("a burst of {} times the rate", profile.burst_factor),
+                description,
                 normal_until_us: interval_us.start,
                 recovery_from_us: interval_us.end,
                 interval_us,

@@ -7,6 +7,7 @@ use tailfold_protocol::Role;
 use super::{
     generator::Source,
     monitor::{Sample, compute_cores, summarize_servers},
+    neighbor::report::NeighborReport,
     report::{BenchReport, ClusterActivity, Disturbance, Second, Settings},
     run::{DisturbanceRecord, Run},
     statistics::{Latencies, Statistics},
@@ -23,6 +24,7 @@ pub(super) struct Measurement {
     pub samples: Vec<Sample>,
     pub activity: ClusterActivity,
     pub disturbance: Option<DisturbanceRecord>,
+    pub neighbor: Option<NeighborReport>,
     pub audit_latencies: Option<Latencies>,
     pub queries: Option<super::live_queries::QueryResults>,
 }
@@ -61,6 +63,7 @@ fn summarize_disturbance(
         start_s: to_relative_s(interval_us.start),
         end_s: to_relative_s(interval_us.end),
         normal_p99_ms,
+        p99_ms: statistics.merge_windows(interval_us.clone()).latencies.summarize().p99,
         recovery_ms: recovery_us.map(to_ms),
         affected_workload_count: record.affected_workload_count,
         unaffected_p99_ms: until_recovery.unaffected_latencies.summarize().p99,
@@ -97,7 +100,14 @@ fn list_settings(run: &Run<'_>, duration_s: f64) -> Settings {
 /// The report does not yet include the verifier's violations.
 pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchReport {
     let Measurement {
-        measured_us, sources, samples, activity, disturbance, audit_latencies, ..
+        measured_us,
+        sources,
+        samples,
+        activity,
+        disturbance,
+        neighbor,
+        audit_latencies,
+        ..
     } = measurement;
     let mut totals = run.readers.verifier.totals.lock();
     for source in &sources {
@@ -141,6 +151,7 @@ pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchRep
         disturbance: disturbance
             .map(|record| summarize_disturbance(statistics, measured_us.start, record)),
         query_latency_ms: None,
+        neighbor,
         audit_latency_ms: audit_latencies.map(|latencies| latencies.summarize()),
         catch_up_outputs_per_s: None,
         read_back_input_count: None,

@@ -18,7 +18,7 @@ pub struct Arguments {
     /// Use this running cluster instead of starting one; the run adds its own workloads to it
     #[arg(long, value_name = "PATH", conflicts_with_all = ["local_cluster", "fault"], help_heading = "Running cluster")]
     cluster: Option<PathBuf>,
-    /// The URL of a gateway of that cluster, for `--protocol` and `--audit-rate`
+    /// The URL of a gateway of that cluster, for `--protocol`, `--audit-rate` and `--neighbor`
     #[arg(long, value_name = "URL", requires = "cluster", help_heading = "Running cluster")]
     gateway: Option<String>,
     #[command(flatten)]
