@@ -56,6 +56,20 @@ def test_a_state_keeps_every_digit(client: Client, app: str) -> None:
     ]
 
 
+def test_a_call_returns_its_own_outputs_also_on_a_retry(client: Client, app: str) -> None:
+    assert client.query(app, "m") == (0, None)
+    first = client.call(app, "m", b"abc", "payment-1")
+    assert json.loads(first.outputs[0].data) == {"input_count": 1, "byte_count": 3}
+    [rejected] = client.call(app, "m", b"").outputs
+    assert "the input is empty" in rejected.rejection
+    assert client.call(app, "m", b"abc", "payment-1") == first
+    with pytest.raises(TailfoldError) as failure:
+        client.call(app, "m", b"other", "payment-1")
+    assert (failure.value.code, failure.value.outcome) == ("idempotency_conflict", "not_saved")
+    client.append(app, "m", b"d")
+    assert client.query(app, "m") == (3, {"input_count": 2, "byte_count": 4})
+
+
 def test_an_idempotency_key_saves_one_payload(client: Client, app: str) -> None:
     receipt = client.append(app, "m", b"a", "payment-1")
     assert client.append(app, "m", b"a", "payment-1") == receipt

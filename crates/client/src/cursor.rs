@@ -55,6 +55,24 @@ impl Cursor {
         };
     }
 
+    /// Returns the later position of each shard. The merged cursors of all partitions resume any
+    /// partition of another count.
+    pub fn merge_with(mut self, other: &Self) -> Result<Self, Error> {
+        if !self.has_same_scope(other) {
+            return Err(Error::InvalidRequest(
+                "the cursors belong to different applications, key prefixes or clusters".into(),
+            ));
+        }
+        for (shard, sequence) in &other.positions {
+            if self.positions.get(shard) < Some(sequence)
+                && let Some(position) = other.get_position(*shard)
+            {
+                self.set_position(*shard, position);
+            }
+        }
+        Ok(self)
+    }
+
     /// Returns whether this cursor is at or after `other` in every shard of `other`.
     pub fn has_reached(&self, other: &Self) -> bool {
         (other.positions.iter())
@@ -94,12 +112,17 @@ impl fmt::Display for Cursor {
 impl FromStr for Cursor {
     type Err = Error;
 
+    /// Also merges cursors that are separated by commas.
     fn from_str(text: &str) -> Result<Self, Error> {
-        Self::decode_text(text).ok_or_else(|| {
-            Error::InvalidRequest(
-                "invalid cursor: pass one that a subscription returned, unchanged".into(),
-            )
-        })
+        let mut cursors = text.split(',').map(|text| {
+            Self::decode_text(text).ok_or_else(|| {
+                Error::InvalidRequest(
+                    "invalid cursor: pass one that a subscription returned, unchanged".into(),
+                )
+            })
+        });
+        let first = cursors.next().expect("split yields at least one part")?;
+        cursors.try_fold(first, |merged, cursor| merged.merge_with(&cursor?))
     }
 }
 

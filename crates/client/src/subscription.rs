@@ -147,6 +147,26 @@ pub struct Subscription {
 }
 
 impl Client {
+    /// Returns [`SubscribeOptions::shards`] for one of `partition_count` disjoint parts of an
+    /// application. A partition at or above the shard count is empty.
+    pub fn list_partition_shards(
+        &self,
+        partition: u32,
+        partition_count: u32,
+    ) -> Result<Vec<GroupId>, Error> {
+        if partition >= partition_count {
+            return Err(Error::InvalidRequest(format!(
+                "partition={partition} must be below partition_count={partition_count}"
+            )));
+        }
+        Ok(self
+            .shared
+            .layout
+            .list_shards()
+            .filter(|shard| shard.0 % partition_count == partition)
+            .collect())
+    }
+
     /// Returns once every selected shard has accepted the subscription.
     pub async fn subscribe(
         &self,
@@ -197,7 +217,8 @@ impl Subscription {
             }
             Start::Cursor(cursor) => {
                 cursor.get_position(shard).map(SubscriptionStart::from).ok_or_else(|| {
-                    Error::InvalidRequest(format!("the cursor has no position in shard {shard}"))
+                    Error::InvalidRequest(format!("the cursor has no position in shard {shard}; after a change of the partition \
+                     count, pass the cursors of all former partitions, separated by commas"))
                 })
             }
         }

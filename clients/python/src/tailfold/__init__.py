@@ -3,12 +3,24 @@
 from ._client import Client
 from ._errors import BatchError, Outcome, TailfoldError
 from ._producer import PendingAppend, Producer
-from ._types import Input, Output, OutputBatch, Receipt, Record, State, WorkloadInfo
+from ._types import (
+    CallResult,
+    Input,
+    LiveState,
+    Output,
+    OutputBatch,
+    Receipt,
+    Record,
+    State,
+    WorkloadInfo,
+)
 
 __all__ = [
     "BatchError",
+    "CallResult",
     "Client",
     "Input",
+    "LiveState",
     "Outcome",
     "Output",
     "OutputBatch",

@@ -10,11 +10,14 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
 from ._appends import AppendResult, append_lines, encode_lines
+from ._calls import call_workload
 from ._errors import BatchError, TailfoldError
 from ._producer import Producer
 from ._transport import Backoff, Transport, parse_lines
 from ._types import (
+    CallResult,
     Input,
+    LiveState,
     Output,
     OutputBatch,
     Receipt,
@@ -92,6 +95,25 @@ class Client:
             raise result
         return result
 
+    def call(
+        self,
+        app: str,
+        key: str,
+        data: bytes,
+        idempotency_key: str | None = None,
+        *,
+        wait_s: float = 10.0,
+    ) -> CallResult:
+        """Saves one record exactly once, and waits up to `wait_s` for that input's outputs."""
+        path, record = _build_path(app, None, "/inputs"), Record(key, data, idempotency_key)
+        return call_workload(self._transport, path, record, wait_s, self._timeout_s)
+
+    def query(self, app: str, key: str, argument: str | None = None) -> LiveState:
+        """Returns the current state, which includes every acknowledged append."""
+        path = _build_path(app, key, "/query", argument=argument)
+        body = parse_exact_json(self._send_request("GET", path))
+        return LiveState(body["offset"], body["state"])
+
     def append_many(self, app: str, records: Iterable[Record]) -> list[Receipt]:
         """Saves each record exactly once, in order for each workload, or raises `BatchError`.
 
@@ -122,16 +144,20 @@ class Client:
         *,
         start: Literal["earliest", "latest"] = "earliest",
         key_prefix: str | None = None,
+        partition: int | None = None,
+        partition_count: int | None = None,
         follow: bool = True,
     ) -> Iterator[OutputBatch]:
         """Yields each output of `app` once, from `cursor` or else from `start`.
 
         It reconnects by itself. The first batch is empty, and so is one every 5 s while there are
         no outputs. With `follow=False` it ends after the outputs that are already committed.
+        After a change of `partition_count`, join the cursors of all former partitions with commas.
         """
         backoff: Backoff | None = None
         while True:
-            query = {"cursor": cursor} if cursor else {"start": start}
+            query: dict[str, object] = {"cursor": cursor} if cursor else {"start": start}
+            query |= {"partition": partition, "partition_count": partition_count}
             path = _build_path(
                 app, None, "/outputs", follow=str(follow).lower(), key_prefix=key_prefix, **query
             )

@@ -4,7 +4,7 @@ from typing import Any, Literal
 
 from ._types import Receipt
 
-Outcome = Literal["not_saved", "unknown"]
+Outcome = Literal["not_saved", "unknown", "saved"]
 
 _TRANSIENT_CODES = frozenset({"connection_failed", "outcome_unknown", "overloaded", "unavailable"})
 
@@ -14,6 +14,7 @@ class TailfoldError(Exception):
 
     `code` is the gateway's error code, or "connection_failed". For an append, `outcome` is
     "not_saved" or "unknown". After "unknown", a retry is safe only with the same idempotency key.
+    A call whose record is saved and whose outputs are unreadable has "saved".
     After "history_lost", a subscription from `resume_cursor` skips no output of the new history.
     """
 

@@ -49,6 +49,24 @@ class OutputBatch(NamedTuple):
     cursor: str
 
 
+class CallResult(NamedTuple):
+    """A saved input and its outputs: none, several or one rejection.
+
+    `outputs` is None if the input was not processed in time.
+    """
+
+    offset: int
+    timestamp: datetime
+    outputs: list[Output] | None
+
+
+class LiveState(NamedTuple):
+    """The JSON that the guest's `query` emits after `offset` inputs, or None without inputs."""
+
+    offset: int
+    state: Any
+
+
 class State(NamedTuple):
     """The JSON that the guest's `query` emits after `offset` inputs.
 

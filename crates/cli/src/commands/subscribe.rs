@@ -17,6 +17,12 @@ pub struct Arguments {
     /// Only the workloads whose key starts with this
     #[arg(long, value_name = "PREFIX", default_value = "", hide_default_value = true)]
     key_prefix: String,
+    /// Only one of `--partition-count` disjoint sets of workloads, from 0
+    #[arg(long, value_name = "I", requires = "partition_count")]
+    partition: Option<u32>,
+    /// The number of partitions
+    #[arg(long, value_name = "N", requires = "partition")]
+    partition_count: Option<u32>,
     /// Start at the next output to commit instead of the oldest retained one
     #[arg(long)]
     latest: bool,
@@ -52,12 +58,16 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     let client = arguments.cluster.connect_client().await?;
     let app = client.find_application(&arguments.app).await?;
+    let partition = arguments.partition.zip(arguments.partition_count);
+    let shards =
+        partition.map(|(index, count)| client.list_partition_shards(index, count)).transpose()?;
     let subscribe = |start| {
         client.subscribe(
             app,
             SubscribeOptions {
                 start,
                 key_prefix: arguments.key_prefix.clone(),
+                shards: shards.clone(),
                 ..Default::default()
             },
         )

@@ -135,7 +135,8 @@ enum StartPosition {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct SubscribeParameters {
-    /// Resumes after the lines that preceded this cursor.
+    /// Resumes after the lines that preceded this cursor. After a change of `partition_count`: the
+    /// cursors of all former partitions, separated by commas.
     #[serde(default)]
     cursor: String,
     /// Where to start without a cursor.
@@ -144,6 +145,9 @@ pub(super) struct SubscribeParameters {
     start: StartPosition,
     /// Selects workloads by key. The default is the token's own prefix.
     key_prefix: Option<String>,
+    /// Selects one of `partition_count` disjoint sets of workloads, from 0.
+    partition: Option<u32>,
+    partition_count: Option<u32>,
     #[serde(default)]
     encoding: Encoding,
     /// Without it, the response ends after the outputs that were committed when it started.
@@ -175,9 +179,24 @@ pub(super) async fn subscribe_outputs(
         ("", StartPosition::Latest) => Start::Latest,
         (cursor, _) => Start::Cursor(cursor.parse()?),
     };
+    let shards = match (parameters.partition, parameters.partition_count) {
+        (Some(index), Some(count)) => {
+            Some(caller.gateway.client.list_partition_shards(index, count)?)
+        }
+        (None, None) => None,
+        _ => {
+            return Err(ApiError::new_invalid(
+                "pass both partition and partition_count, or neither",
+            ));
+        }
+    };
     let subscribe = |start| {
-        let options =
-            SubscribeOptions { start, key_prefix: key_prefix.clone(), ..Default::default() };
+        let options = SubscribeOptions {
+            start,
+            key_prefix: key_prefix.clone(),
+            shards: shards.clone(),
+            ..Default::default()
+        };
         caller.gateway.client.subscribe(app, options)
     };
     let end = if parameters.follow {

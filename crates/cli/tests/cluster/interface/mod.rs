@@ -11,6 +11,7 @@ mod horizon;
 mod https;
 mod live_queries;
 mod operations;
+mod partitions;
 mod records;
 mod repeated_appends;
 mod rewinds;

@@ -1,0 +1,44 @@
+"""Appends that wait for their outputs. Each attempt repeats one idempotency key."""
+
+from datetime import datetime
+from time import monotonic
+
+from ._appends import encode_lines
+from ._errors import Outcome, TailfoldError, parse_error
+from ._transport import ATTEMPT_TIMEOUT_S, Backoff, Transport, parse_lines
+from ._types import CallResult, Record, parse_output
+
+
+def call_workload(
+    transport: Transport, path: str, record: Record, wait_s: float, timeout_s: float
+) -> CallResult:
+    body = encode_lines([record])[0].encode()
+    deadline, backoff = monotonic() + wait_s, Backoff(timeout_s)
+    result: CallResult | None = None
+    outcome: Outcome = "not_saved"
+    while result is None or (result.outputs is None and monotonic() < deadline):
+        # An attempt must end before its socket times out.
+        attempt_s = max(0.0, min(deadline - monotonic(), timeout_s / 2, ATTEMPT_TIMEOUT_S / 2))
+        try:
+            result = _call_once(transport, f"{path}?wait={attempt_s:.3f}s", record.key, body)
+            outcome, backoff = "saved", Backoff(timeout_s)
+        except TailfoldError as error:
+            # A refused retry says nothing about an earlier transmission.
+            if outcome == "not_saved" or error.outcome == "saved":
+                outcome = error.outcome or "unknown"
+            if not backoff.wait_for_retry(error):
+                raise TailfoldError(error.code, error.message, outcome) from error
+    return result
+
+
+def _call_once(transport: Transport, path: str, key: str, body: bytes) -> CallResult:
+    response = transport.send_request("POST", path, body)
+    if not response.endswith(b"\n"):
+        raise TailfoldError("connection_failed", "the response ended before its line")
+    [line] = parse_lines(response)
+    if "error" in line:
+        raise parse_error(line)
+    outputs = (
+        [parse_output(key, output) for output in line["outputs"]] if "outputs" in line else None
+    )
+    return CallResult(line["offset"], datetime.fromisoformat(line["timestamp"]), outputs)
