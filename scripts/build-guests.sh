@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Rebuilds the modules in examples/modules. With --check, lints their wasm32 build and fails if
-# they differ from their source.
+# Rebuilds the modules in examples/modules and the sandbox's test fixtures. With --check, lints
+# their wasm32 build, fails if they differ from their source, and tests a project from `tailfold new`.
 #
 # The pinned compilers are installed once with micromamba, under TAILFOLD_GUEST_TOOLCHAIN.
 set -euo pipefail
@@ -38,7 +38,7 @@ if [[ "${1:-}" == --check ]]; then
         --package tailfold-ledger --package tailfold-fraud-scorer \
         --target wasm32-unknown-unknown --target-dir "$build_directory" -- --deny warnings
 fi
-for name in ledger fraud-scorer; do
+for name in ledger fraud-scorer test-guest; do
     RUSTC="$toolchain/bin/rustc" CARGO_ENCODED_RUSTFLAGS="$rust_flags" "$toolchain/bin/cargo" rustc \
         --locked --quiet --package "tailfold-$name" --lib --crate-type cdylib --profile guest \
         --target wasm32-unknown-unknown --target-dir "$build_directory"
@@ -47,11 +47,22 @@ for name in ledger fraud-scorer; do
 done
 
 # PATH excludes wasm-opt, which clang runs if it finds one.
-PATH="$toolchain/bin" clang --no-default-config --target=wasm32 -O2 -nostdlib -ffreestanding \
-    -mbulk-memory -Wl,--no-entry,--strip-all -o "$output_directory/counter.wasm" examples/counter/counter.c
+compile_c() {
+    PATH="$toolchain/bin" clang --no-default-config --target=wasm32 -O2 -nostdlib -ffreestanding \
+        -fno-ident -mbulk-memory -Wl,--no-entry -o "$output_directory/$1.wasm" "${@:2}"
+}
+compile_c counter -Wl,--strip-all examples/counter/counter.c
+constructor=crates/runtime/tests/fixtures/constructor.c
+compile_c constructor-command "$constructor"
+compile_c constructor-stripped -Wl,--strip-all "$constructor"
+compile_c constructor-reactor -DREACTOR "$constructor"
+compile_c constructor-exported -Wl,--export=__wasm_call_ctors "$constructor"
 
 for module in "$output_directory"/*.wasm; do
     committed="examples/modules/$(basename "$module")"
+    case "$(basename "$module")" in
+        test-* | constructor-*) committed="crates/runtime/tests/fixtures/$(basename "$module")" ;;
+    esac
     if [[ "${1:-}" != --check ]]; then
         install -m 644 "$module" "$committed"
     elif ! cmp --silent "$module" "$committed"; then
@@ -59,3 +70,7 @@ for module in "$output_directory"/*.wasm; do
         exit 1
     fi
 done
+
+if [[ "${1:-}" == --check ]]; then
+    PATH="$toolchain/bin:$PATH" scripts/test-new-project.sh
+fi

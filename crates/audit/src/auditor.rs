@@ -6,8 +6,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use tailfold_protocol::{Error, deployment::Deployment};
-use tailfold_runtime::{Program, Runtime};
+use tailfold_protocol::{
+    Error,
+    deployment::{Deployment, GuestLimits},
+};
+use tailfold_runtime::{PreparedModule, Program, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -60,6 +63,16 @@ impl Auditor {
 
     pub(crate) fn get_runtime(&self) -> Runtime {
         self.0.runtime.clone()
+    }
+
+    /// Validates, instruments and compiles a module on a replay thread.
+    pub async fn prepare_module(
+        &self,
+        source: Bytes,
+        limits: GuestLimits,
+    ) -> Result<PreparedModule, AuditError> {
+        let runtime = self.get_runtime();
+        self.run_job(move || Ok(runtime.prepare_module(&source, &limits)?)).await
     }
 
     pub(crate) async fn admit_query(&self) -> Result<Arc<Admission>, Error> {

@@ -72,6 +72,7 @@ impl Explainer {
             gas_used,
             output_offset,
             outputs: self.replay.list_outputs(),
+            rejection_detail: self.replay.workload.get_fault_detail().map(String::from),
             changes,
         });
         Ok(())

@@ -146,6 +146,27 @@ impl History {
         })
     }
 
+    /// Returns the history up to the position in `info`, without a request. Its replays read no
+    /// outputs, because the chain hash of that position covers them.
+    pub fn from_description(
+        auditor: &Auditor,
+        source: &WorkloadSource,
+        info: &WorkloadInfo,
+        deployments: Vec<Deployment>,
+    ) -> Self {
+        let end = info.position.next_input_offset;
+        Self {
+            auditor: auditor.clone(),
+            source: source.clone(),
+            range: end..end,
+            first_offset: end,
+            committed: info.position,
+            boundaries: info.boundaries.clone(),
+            initial_deployment: info.initial_deployment,
+            deployments,
+        }
+    }
+
     /// Resets the history to what it was at `time`, which precedes the first input.
     pub fn rewind_before_first_input(&mut self, time: Timestamp) {
         let installed = self.deployments.iter().rfind(|deployment| deployment.created_at <= time);
@@ -219,6 +240,15 @@ impl History {
         let offset = self.range.start;
         let snapshot =
             self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
+        self.start_replay_from(snapshot).await
+    }
+
+    /// Like [`Self::start_replay`], given the latest snapshot at or before `range.start`.
+    pub async fn start_replay_from(
+        &self,
+        snapshot: Option<SnapshotRecord>,
+    ) -> Result<Replay, AuditError> {
+        let offset = self.range.start;
         let start = snapshot
             .as_ref()
             .map(|found| found.manifest.position.next_input_offset)

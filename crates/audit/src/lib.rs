@@ -25,4 +25,6 @@ mod state;
 mod state_diff;
 mod verify;
 
-pub use crate::{auditor::Auditor, error::AuditError, export::verify_export, report::*};
+pub use crate::{
+    auditor::Auditor, dry_run::*, error::AuditError, export::verify_export, report::*,
+};

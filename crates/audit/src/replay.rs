@@ -134,8 +134,13 @@ impl Replay {
 
     /// Returns whether the last input produced exactly `committed`.
     #[inline]
-    pub fn has_outputs(&self, committed: &[OutputRecord<'_>]) -> bool {
+    fn has_outputs(&self, committed: &[OutputRecord<'_>]) -> bool {
         self.list_bodies().eq(committed.iter().map(|output| output.body))
+    }
+
+    /// Returns whether the last inputs of both replays produced the same outputs.
+    pub fn has_same_outputs(&self, other: &Self) -> bool {
+        self.outputs == other.outputs
     }
 
     /// Returns the encoded size of the outputs of the last input.

@@ -133,6 +133,9 @@ pub struct ExplainedInput {
     /// The output log offset of `outputs[0]`.
     pub output_offset: OutputOffset,
     pub outputs: Vec<Output>,
+    /// The guest's full message for a rejection whose reason omits the values.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rejection_detail: Option<String>,
     /// The differences in the guest's `query` result, including those of `migrations`. `None` if
     /// the module does not export `query` or if the query failed.
     pub changes: Option<Vec<StateChange>>,
@@ -206,55 +209,4 @@ pub struct DeploymentReport {
     /// Present if that workload's migration to the deployment failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub migration_failure: Option<String>,
-}
-
-/// Selects the inputs that [`crate::Auditor::run_candidate`] replays, and the candidate's limits.
-#[derive(Clone, Debug)]
-pub struct DryRunOptions {
-    pub limits: GuestLimits,
-    /// The workloads to replay. If empty, the `workload_limit` with the most inputs.
-    pub keys: Vec<String>,
-    pub workload_limit: usize,
-    /// The number of latest inputs to replay in each workload.
-    pub input_limit: u64,
-}
-
-impl Default for DryRunOptions {
-    fn default() -> Self {
-        Self {
-            limits: GuestLimits::default(),
-            keys: Vec::new(),
-            workload_limit: 100,
-            input_limit: 1000,
-        }
-    }
-}
-
-/// What would change if a candidate module were deployed.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct DryRunReport {
-    pub workload_count: u64,
-    pub input_count: u64,
-    pub differing_input_count: u64,
-    /// The first few differing inputs of each workload.
-    pub differences: Vec<OutputDifference>,
-    /// Workloads that would continue on their current module.
-    pub failed_migrations: Vec<FailedMigration>,
-}
-
-/// An input whose outputs on the candidate module differ from the committed ones.
-#[derive(Clone, Debug, Serialize)]
-pub struct OutputDifference {
-    pub key: String,
-    pub offset: InputOffset,
-    pub input: Payload,
-    pub committed: Vec<Output>,
-    pub candidate: Vec<Output>,
-}
-
-/// A workload whose state cannot move to the candidate module.
-#[derive(Clone, Debug, Serialize)]
-pub struct FailedMigration {
-    pub key: String,
-    pub reason: String,
 }

@@ -8,7 +8,7 @@ use crate::{
     AuditError, Auditor, Mismatch, Period, Verification, history::History, source::WorkloadSource,
 };
 
-pub(crate) const CONCURRENT_WORKLOADS: usize = 16;
+const CONCURRENT_WORKLOADS: usize = 16;
 
 impl Auditor {
     /// Verifies one workload, or all of them if `key` is `None`. `report_progress` receives the

@@ -1,56 +1,41 @@
-//! Deploys a module from its binary or text form.
+//! Deploys a module from its binary or text form, after a dry run on the application's workloads.
+//!
+//! The command line, the HTTP API and Rust programs all call [`deploy_source`].
+
+mod limits;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tailfold_audit::AuditError;
+use serde::Serialize;
+use tailfold_audit::{AuditError, Auditor, DryRunOptions, DryRunReport};
 use tailfold_client::Client;
-use tailfold_protocol::{
-    DeploymentId, Digest, Error, GroupId, deployment::GuestLimits, version::FormatVersion,
-};
-use tailfold_runtime::Runtime;
+use tailfold_protocol::{DeploymentId, Digest, Error, deployment::GuestLimits};
 
-/// An absent limit keeps its value from the application's latest deployment.
-#[derive(Clone, Copy, Debug, Default, Deserialize, utoipa::IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct LimitOverrides {
-    pub gas_per_input: Option<u64>,
-    pub memory_bytes: Option<u64>,
-    pub stack_size: Option<u32>,
-    pub output_bytes_per_input: Option<u32>,
-    pub output_count_per_input: Option<u32>,
+pub use crate::limits::LimitOverrides;
+use crate::limits::{find_latest_deployment, has_lower_limit};
+
+/// The settings of [`deploy_source`].
+#[derive(Clone, Debug, Default)]
+pub struct DeployOptions {
+    pub limits: LimitOverrides,
+    /// Skips the dry run, and so accepts lost values, failed migrations and new traps.
+    pub allow_state_change: bool,
+    /// The name of the token that a gateway acts for.
+    pub actor: Option<String>,
 }
 
-impl LimitOverrides {
-    /// Applies the overrides to the limits of the latest deployment of `app`, or to the defaults.
-    pub async fn resolve_limits(self, client: &Client, app: &str) -> Result<GuestLimits, Error> {
-        let list_deployments = async {
-            client.list_deployments(GroupId(0), client.find_application(app).await?).await
-        };
-        let current = match list_deployments.await {
-            Err(Error::UnknownApplication(_)) => GuestLimits::default(),
-            result => result?.last().map(|deployment| deployment.limits).unwrap_or_default(),
-        };
-        Ok(GuestLimits {
-            sandbox_version: client.get_cluster_map().active_version,
-            ..self.apply_to(current)
-        })
-    }
-
-    pub fn apply_to(self, current: GuestLimits) -> GuestLimits {
-        GuestLimits {
-            gas_per_input: self.gas_per_input.unwrap_or(current.gas_per_input),
-            memory_bytes: self.memory_bytes.unwrap_or(current.memory_bytes),
-            stack_size: self.stack_size.unwrap_or(current.stack_size),
-            output_bytes_per_input: self
-                .output_bytes_per_input
-                .unwrap_or(current.output_bytes_per_input),
-            output_count_per_input: self
-                .output_count_per_input
-                .unwrap_or(current.output_count_per_input),
-            sandbox_version: FormatVersion::LATEST,
-        }
-    }
+/// Why a module was not deployed.
+#[derive(Debug, thiserror::Error)]
+pub enum DeployError {
+    #[error(
+        "{}\nTo deploy anyway, pass --allow-state-change (in an API: allow_state_change).",
+        .0.describe_findings()
+    )]
+    Refused(Box<DryRunReport>),
+    /// Includes an invalid module.
+    #[error(transparent)]
+    Audit(#[from] AuditError),
+    #[error(transparent)]
+    Cluster(#[from] Error),
 }
 
 /// A deployment that every shard has installed.
@@ -72,16 +57,26 @@ pub struct DeployReport {
 /// Validates and deploys `source`. Returns once it governs every new input of `app`.
 pub async fn deploy_source(
     client: &Client,
-    runtime: Runtime,
+    auditor: &Auditor,
     app: &str,
     source: Bytes,
-    limits: GuestLimits,
-    actor: Option<String>,
-) -> Result<DeployReport, AuditError> {
-    let preparation = tokio::task::spawn_blocking(move || runtime.prepare_module(&source, &limits));
-    let module = preparation.await.map_err(std::io::Error::from)??;
+    options: DeployOptions,
+) -> Result<DeployReport, DeployError> {
+    let limits = options.limits.resolve_limits(client, app).await?;
+    let module = auditor.prepare_module(source.clone(), limits).await?;
+    // The same module keeps its memory, and higher limits cause no new fault.
+    let can_change_state = find_latest_deployment(client, app).await?.is_some_and(|latest| {
+        latest.module_hash != module.module_hash || has_lower_limit(&limits, &latest.limits)
+    });
+    if can_change_state && !options.allow_state_change {
+        let options = DryRunOptions { limits, ..DryRunOptions::default() };
+        let report = auditor.run_candidate(client, app, source, options).await?;
+        if !report.is_safe() {
+            return Err(DeployError::Refused(report.into()));
+        }
+    }
     let (_, deployment) =
-        client.deploy_module(app, module.bytes, module.source_hash, limits, actor).await?;
+        client.deploy_module(app, module.bytes, module.source_hash, limits, options.actor).await?;
     Ok(DeployReport {
         app: app.to_owned(),
         deployment: deployment.id,

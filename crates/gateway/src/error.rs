@@ -8,8 +8,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use tailfold_audit::AuditError;
+use tailfold_audit::{AuditError, DryRunReport};
 use tailfold_client::{AppendError, Receipt};
+use tailfold_deploy::DeployError;
 use tailfold_protocol::{Error, codec::DecodeError};
 use tailfold_runtime::{ModuleError, RuntimeError};
 use tailfold_transport::TransportError;
@@ -59,6 +60,10 @@ struct ErrorDetail {
     /// With `history_lost` from a subscription: the cursor from which no retained output is skipped.
     #[serde(skip_serializing_if = "Option::is_none")]
     resume_cursor: Option<String>,
+    /// Present if the dry run refused a deployment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    dry_run: Option<Box<DryRunReport>>,
 }
 
 impl ApiError {
@@ -70,6 +75,7 @@ impl ApiError {
                 message: message.to_string(),
                 outcome: None,
                 resume_cursor: None,
+                dry_run: None,
             },
         }
     }
@@ -156,7 +162,13 @@ impl From<AppendError> for ApiError {
         };
         Self {
             status,
-            error: ErrorDetail { code, message, outcome: Some(outcome), resume_cursor: None },
+            error: ErrorDetail {
+                code,
+                message,
+                outcome: Some(outcome),
+                resume_cursor: None,
+                dry_run: None,
+            },
         }
     }
 }
@@ -195,6 +207,18 @@ impl From<AuditError> for ApiError {
             }
         };
         Self::new(status, code, error)
+    }
+}
+
+impl From<DeployError> for ApiError {
+    fn from(error: DeployError) -> Self {
+        let mut refusal = Self::new(StatusCode::CONFLICT, "state_change", &error);
+        match error {
+            DeployError::Audit(error) => return error.into(),
+            DeployError::Cluster(error) => return error.into(),
+            DeployError::Refused(report) => refusal.error.dry_run = Some(report),
+        }
+        refusal
     }
 }
 

@@ -42,7 +42,6 @@ pub(crate) struct Gateway {
     pub audit_client: Client,
     /// Has its own connections, so that live queries wait for neither appends nor replays.
     pub query_client: Client,
-    pub runtime: Runtime,
     pub auditor: Auditor,
     pub shutdown: ShutdownSignal,
     pub key_spellings: SpellingResolver,
@@ -86,8 +85,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         client: Client::start(client_config.clone())?,
         query_client: Client::start(client_config.clone())?,
         audit_client: Client::start(client_config)?,
-        auditor: Auditor::new(runtime.clone()),
-        runtime,
+        auditor: Auditor::new(runtime),
         shutdown: shutdown.clone(),
         key_spellings: SpellingResolver::default(),
         map_refresh: Coalescer::default(),

@@ -1,11 +1,18 @@
 //! Connects a [`Workload`] to the guest ABI. Only `export_workload!` uses this module.
 
-use std::{cell::RefCell, mem::MaybeUninit};
+use std::{
+    any::type_name,
+    cell::{Cell, RefCell},
+    mem::MaybeUninit,
+};
 
-use crate::{Input, Outputs, Rejection, Workload};
+use crate::{Input, Outputs, Rejection, Workload, redaction::redact_message, state::decode_state};
 
 /// If the last record before an `unreachable` trap has this prefix, the rest is the reason.
 const ABORT_PREFIX: &str = "tailfold:abort:";
+/// The record before the reason can have this prefix and a message that the host does not store.
+const DETAIL_PREFIX: &str = "tailfold:detail:";
+const MAX_MESSAGE_BYTES: usize = 1024;
 /// An argument up to this size is read onto the stack and costs no allocation.
 const STACK_ARGUMENT_BYTES: usize = 256;
 
@@ -22,24 +29,80 @@ pub(crate) fn emit_record(record: &[u8]) {
 }
 
 #[cold]
-fn abort_call(reason: &dyn std::fmt::Display) -> ! {
-    emit_record(format!("{ABORT_PREFIX}{reason}").as_bytes());
+fn abort_call(reason: &str, detail: &str) -> ! {
+    let emit_message = |prefix: &str, message: &str| {
+        let length = message.len().min(MAX_MESSAGE_BYTES);
+        emit_record(&[prefix.as_bytes(), &message.as_bytes()[..length]].concat());
+    };
+    if !detail.is_empty() && detail != reason {
+        emit_message(DETAIL_PREFIX, detail);
+    }
+    emit_message(ABORT_PREFIX, reason);
     core::arch::wasm32::unreachable()
+}
+
+/// Ends the call with an exceeded memory limit. Allocates nothing.
+#[cold]
+pub(crate) fn report_out_of_memory() -> ! {
+    // This returns only if the module's own maximum is below the deployment's limit.
+    core::arch::wasm32::memory_grow::<0>(1 << 16);
+    emit_record(b"tailfold:abort:tailfold:out-of-memory");
+    core::arch::wasm32::unreachable()
+}
+
+#[cold]
+fn reject_call(Rejection { reason, detail }: Rejection) -> ! {
+    // The host recognizes a panic by its first word.
+    let prefix = if reason.starts_with("panicked") { "rejected: " } else { "" };
+    abort_call(&[prefix, &reason].concat(), &detail)
 }
 
 #[inline]
 fn unwrap_or_abort<T>(result: Result<T, Rejection>) -> T {
-    result.unwrap_or_else(|rejection| abort_call(&rejection))
+    result.unwrap_or_else(|rejection| reject_call(rejection))
 }
 
 fn install_panic_hook() {
     std::panic::set_hook(Box::new(|panic| {
         let message = panic.payload_as_str().unwrap_or("no message");
-        match panic.location() {
-            Some(location) => abort_call(&format_args!("panicked at {location}: {message}")),
-            None => abort_call(&format_args!("panicked: {message}")),
+        if ["capacity overflow", "Hash table capacity overflow"].contains(&message) {
+            report_out_of_memory();
         }
+        let prefix = match panic.location() {
+            Some(location) => format!("panicked at {location}: "),
+            None => "panicked: ".into(),
+        };
+        let is_literal = panic.payload().is::<&str>();
+        let reason = if is_literal { message.into() } else { redact_message(message) };
+        abort_call(&(prefix.clone() + &reason), &(prefix + message))
     }));
+}
+
+/// A state that the host passes in chunks.
+#[derive(Clone, Copy)]
+struct ChunkedState {
+    /// The exported workload type. An override can call the default method of another type.
+    type_name: &'static str,
+    chunk_bytes: usize,
+    total_bytes: usize,
+}
+
+thread_local! {
+    static CHUNKED_STATE: Cell<Option<ChunkedState>> = const { Cell::new(None) };
+}
+
+/// Decodes the state of `W` if the host is passing it in chunks.
+pub(crate) fn decode_chunks<W: Workload>() -> Option<Result<W, Rejection>> {
+    let state = CHUNKED_STATE.get().filter(|state| state.type_name == type_name::<W>())?;
+    CHUNKED_STATE.set(None);
+    let mut remaining_bytes = state.total_bytes;
+    let result = decode_state(&mut |buffer| {
+        let length = remaining_bytes.min(state.chunk_bytes);
+        remaining_bytes -= length;
+        read_argument(length, |chunk| buffer.extend_from_slice(chunk));
+        length > 0
+    });
+    Some(result.map_err(Rejection::from_serde_error))
 }
 
 /// Passes the current call's argument, which has `length` bytes, to `consume`.
@@ -107,5 +170,20 @@ impl<W: Workload> Guest<W> {
     pub fn import_state(&self, length: usize) {
         install_panic_hook();
         self.0.replace(Some(unwrap_or_abort(read_argument(length, W::import_state))));
+    }
+
+    /// Only the default `import_state` can parse chunks, which needs no memory for the whole text.
+    /// For any other, this call fails, and the host then passes the whole state to a new instance.
+    pub fn import_chunks(&self, chunk_bytes: usize, total_bytes: usize) {
+        CHUNKED_STATE.set(Some(ChunkedState {
+            type_name: type_name::<W>(),
+            chunk_bytes,
+            total_bytes,
+        }));
+        install_panic_hook();
+        self.0.replace(Some(unwrap_or_abort(W::import_state(&[]))));
+        if CHUNKED_STATE.get().is_some() {
+            abort_call("`import_state` needs the whole state", "");
+        }
     }
 }

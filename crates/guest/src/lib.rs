@@ -26,10 +26,19 @@
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
 pub mod abi;
+#[cfg(target_arch = "wasm32")]
+mod allocator;
+mod redaction;
+mod state;
 
 use std::fmt;
 
 use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    redaction::{redact_message, redact_serde_message},
+    state::{Purpose, decode_state, encode_state},
+};
 
 /// The state of one workload. It starts as `Self::default()`.
 pub trait Workload: Default + Serialize + DeserializeOwned {
@@ -41,19 +50,32 @@ pub trait Workload: Default + Serialize + DeserializeOwned {
 
     /// Emits the JSON that `tailfold state` shows. The default is the whole struct.
     fn query(&self, _argument: &[u8], outputs: &mut Outputs) -> Result<(), Rejection> {
-        outputs.emit_json(self)
+        outputs.emit_state(self, Purpose::Query)
     }
 
-    /// Emits the bytes that the next deployment imports. The default is the struct as JSON.
+    /// Emits the bytes that the next deployment imports. The default is the struct as JSON, which
+    /// [`parse_state`] reads.
     fn export_state(&self, outputs: &mut Outputs) -> Result<(), Rejection> {
-        outputs.emit_json(self)
+        outputs.emit_state(self, Purpose::Migration)
     }
 
     /// Builds the state from the previous deployment's export. After an error the workload
     /// continues on the previous module.
     fn import_state(state: &[u8]) -> Result<Self, Rejection> {
-        Ok(serde_json::from_slice(state)?)
+        #[cfg(target_arch = "wasm32")]
+        if let Some(result) = abi::decode_chunks() {
+            return result;
+        }
+        parse_state(state)
     }
+}
+
+/// Parses what the default [`Workload::export_state`] emits: JSON that also carries map keys of
+/// any type, NaN, infinities and nested options.
+pub fn parse_state<T: DeserializeOwned>(state: &[u8]) -> Result<T, Rejection> {
+    let mut chunks = state.chunks(16 << 10);
+    decode_state(&mut |buffer| chunks.next().map(|chunk| buffer.extend_from_slice(chunk)).is_some())
+        .map_err(Rejection::from_serde_error)
 }
 
 /// One record of the input log. Every field is the same in every replay.
@@ -66,30 +88,51 @@ pub struct Input<'a> {
 }
 
 impl<'a> Input<'a> {
+    /// The error names the position and the expected type, and no value of the input.
     pub fn parse_json<T: serde::Deserialize<'a>>(&self) -> Result<T, Rejection> {
         Ok(serde_json::from_slice(self.data)?)
     }
 }
 
-/// The reason for rejecting an input. `?` converts any error into it.
+/// The reason for rejecting an input, which consumer tokens can read.
+///
+/// `?` converts any error into it, and removes the values from the error's message.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Rejection(String);
+pub struct Rejection {
+    reason: String,
+    /// The message with its values, for `tailfold run` and `explain`. Empty if it equals `reason`.
+    detail: String,
+}
 
 impl Rejection {
+    /// `reason` is published as it is.
     pub fn new(reason: impl Into<String>) -> Self {
-        Self(reason.into())
+        Self { reason: reason.into(), detail: String::new() }
+    }
+
+    #[cold]
+    fn from_message(message: String, reason: Option<String>) -> Self {
+        let reason = reason.unwrap_or_else(|| redact_message(&message));
+        Self { detail: if message == reason { String::new() } else { message }, reason }
+    }
+
+    /// Converts an error of the state decoder, which has no line and column to recognize it by.
+    fn from_serde_error(error: serde_json::Error) -> Self {
+        let message = error.to_string();
+        let reason = redact_serde_message(&message);
+        Self::from_message(message, reason)
     }
 }
 
 impl<E: std::error::Error> From<E> for Rejection {
     fn from(error: E) -> Self {
-        Self(error.to_string())
+        Self::from_message(error.to_string(), None)
     }
 }
 
 impl fmt::Display for Rejection {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
+        formatter.write_str(&self.reason)
     }
 }
 
@@ -119,6 +162,11 @@ impl Outputs {
     pub fn emit_json<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Rejection> {
         self.emit(&serde_json::to_vec(value)?);
         Ok(())
+    }
+
+    /// Emits `state` in several records if it is large. The host concatenates them.
+    fn emit_state<T: Serialize>(&mut self, state: &T, purpose: Purpose) -> Result<(), Rejection> {
+        Ok(encode_state(state, purpose, &mut |chunk| self.emit(chunk))?)
     }
 }
 
@@ -162,6 +210,14 @@ macro_rules! export_workload {
             extern "C" fn import_state(length: usize) {
                 GUEST.import_state(length);
             }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn tailfold_import_chunks(chunk_bytes: usize, total_bytes: u64) {
+                GUEST.import_chunks(chunk_bytes, total_bytes as usize);
+            }
+
+            #[unsafe(no_mangle)]
+            extern "C" fn tailfold_erase_stack() {}
         };
     };
 }

@@ -104,8 +104,8 @@ impl Workload {
         &self.program
     }
 
-    /// Returns the full message of the last rejection or failed migration, if its reason omits a
-    /// part. It can contain input values, so it is never stored.
+    /// Returns the full message if the last input or migration failed and its reason omits a part.
+    /// It can contain input values, so it is never stored.
     pub fn get_fault_detail(&self) -> Option<&str> {
         self.fault_detail.as_deref()
     }
@@ -164,6 +164,7 @@ impl Workload {
             self.replay_cost.gas += ROLLBACK_GAS;
             InputOutcome { output_count: 1, is_rejected: true, gas_used: result.gas_used }
         } else {
+            self.fault_detail = None;
             if let Some(capture) = self.capture.as_mut().filter(|capture| !capture.is_complete()) {
                 self.instance.flush_undo_log(&mut call)?;
                 capture.preserve_pages(&call.undo_log);

@@ -39,6 +39,10 @@ def _is_read_failure(error: TailfoldError, stream_duration_s: float) -> bool:
     return not is_interruption and stream_duration_s < _MAX_FAILING_STREAM_DURATION_S
 
 
+# A deployment's dry run reads every workload of the application.
+_DEPLOY_TIMEOUT_S = 600.0
+
+
 def _build_path(app: str, key: str | None = None, resource: str = "", **query: object) -> str:
     path = f"/v1/apps/{quote(app, safe='')}"
     if key is not None:
@@ -82,9 +86,15 @@ class Client:
     def close(self) -> None:
         self._transport.close()
 
-    def deploy(self, app: str, module: bytes) -> int:
-        """Deploys a WebAssembly module, in binary or text format. Returns the deployment id."""
-        return int(json.loads(self._send_request("PUT", _build_path(app), module))["deployment"])
+    def deploy(self, app: str, module: bytes, *, allow_state_change: bool = False) -> int:
+        """Deploys a WebAssembly module, in binary or text format. Returns the deployment id.
+
+        Unless `allow_state_change` is set, an upgrade that loses or changes a value, fails a
+        migration or causes a new trap raises an error with the code "state_change".
+        """
+        path = _build_path(app, allow_state_change="true" if allow_state_change else None)
+        response = self._send_request("PUT", path, module, _DEPLOY_TIMEOUT_S)
+        return int(json.loads(response)["deployment"])
 
     def append(
         self, app: str, key: str, data: bytes, idempotency_key: str | None = None
@@ -211,11 +221,13 @@ class Client:
             yield from lines
             offset = lines[-1]["offset"] + 1
 
-    def _send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+    def _send_request(
+        self, method: str, path: str, body: bytes | None = None, timeout_s: float | None = None
+    ) -> bytes:
         backoff = Backoff(self._timeout_s)
         while True:
             try:
-                return self._transport.send_request(method, path, body)
+                return self._transport.send_request(method, path, body, timeout_s)
             except TailfoldError as error:
                 if not backoff.wait_for_retry(error):
                     raise

@@ -85,8 +85,11 @@ class Transport:
         while (idle := self._pop_idle_connection()) is not None:
             idle[1].close()
 
-    def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
-        with self._open_response(method, path, body, self._attempt_timeout_s) as response:
+    def send_request(
+        self, method: str, path: str, body: bytes | None = None, timeout_s: float | None = None
+    ) -> bytes:
+        timeout_s = timeout_s or self._attempt_timeout_s
+        with self._open_response(method, path, body, timeout_s) as response:
             return response.read()
 
     def stream_lines(self, path: str) -> Iterator[list[dict[str, Any]]]:

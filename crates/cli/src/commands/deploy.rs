@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use tailfold_audit::{Auditor, DryRunOptions, DryRunReport, Output};
-use tailfold_deploy::deploy_source;
+use tailfold_deploy::{DeployOptions, deploy_source};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use crate::{
@@ -21,14 +21,17 @@ pub struct Arguments {
     app: String,
     /// A WebAssembly module in binary or text format
     module: PathBuf,
-    /// Replay real inputs on the module and show which outputs would differ, without deploying. Exits with
-    /// status 1 if a migration would fail
+    /// Deploy even if states would lose or change values, migrations would fail or inputs would trap
+    #[arg(long)]
+    allow_state_change: bool,
+    /// Show which states and outputs would differ, without deploying. Exits with status 1 if the
+    /// deployment would be refused
     #[arg(long)]
     dry_run: bool,
-    /// A workload for the dry run; can be repeated [default: the --workloads with the most inputs]
+    /// A workload for the dry run; can be repeated [default: all]
     #[arg(long = "key", value_name = "KEY", requires = "dry_run")]
     keys: Vec<String>,
-    /// The number of workloads for the dry run
+    /// The number of workloads, those with the most inputs, whose outputs the dry run compares
     #[arg(long, value_name = "N", requires = "dry_run", default_value_t = DryRunOptions::default().workload_limit)]
     workloads: usize,
     /// The number of latest inputs that the dry run replays in each workload
@@ -43,27 +46,29 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { app, module, limits, output, .. } = arguments;
+    let Arguments { app, module, limits, output, allow_state_change, .. } = arguments;
     let source = read_module(&module)?.into();
     let client = arguments.cluster.connect_client().await?;
-    let runtime = Runtime::new(RuntimeConfig::default())?;
-    let limits = limits.to_overrides().resolve_limits(&client, &app).await?;
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
+    let limits = limits.to_overrides();
     let spinner = create_spinner(if arguments.dry_run { "Replaying" } else { "Deploying" });
     if arguments.dry_run {
         let options = DryRunOptions {
-            limits,
+            limits: limits.resolve_limits(&client, &app).await?,
             keys: arguments.keys,
             workload_limit: arguments.workloads,
             input_limit: arguments.inputs,
         };
-        let report = Auditor::new(runtime).run_candidate(&client, &app, source, options).await?;
+        let report = auditor.run_candidate(&client, &app, source, options).await?;
         drop(spinner);
         output.print_result(&report, format_dry_run)?;
-        let failed_count = report.failed_migrations.len();
-        ensure!(failed_count == 0, "{failed_count} migrations would fail");
+        let findings = report.describe_findings();
+        ensure!(report.is_safe() || allow_state_change, "{findings}");
+        eprintln!("Note: {findings}");
         return Ok(());
     }
-    let deployment = deploy_source(&client, runtime, &app, source, limits, None).await;
+    let options = DeployOptions { limits, allow_state_change, actor: None };
+    let deployment = deploy_source(&client, &auditor, &app, source, options).await;
     let report = deployment.with_context(|| format!("cannot deploy {}", module.display()))?;
     drop(spinner);
     output.print_result(&report, |report| {
@@ -87,19 +92,9 @@ fn format_dry_run(report: &DryRunReport) -> String {
             }
         }
     }
-    for failure in &report.failed_migrations {
-        text += &format!(
-            "{}: the migration would fail: {}\n",
-            escape_controls(&failure.key),
-            escape_controls(&failure.reason)
-        );
-    }
     text + &format!(
-        "Replayed {} inputs of {} workloads: {} have other outputs, and {} migrations would fail. Nothing was deployed.",
-        report.input_count,
-        report.workload_count,
-        report.differing_input_count,
-        report.failed_migrations.len()
+        "Replayed {} inputs of {} workloads: {} have other outputs. Nothing was deployed.",
+        report.input_count, report.workload_count, report.differing_input_count
     )
 }
 

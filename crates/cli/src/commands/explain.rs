@@ -78,6 +78,9 @@ fn format_input(input: &ExplainedInput) -> String {
             Output::Rejected { reason } => add_line("rejected", reason),
         }
     }
+    if let Some(detail) = &input.rejection_detail {
+        add_line("detail", detail);
+    }
     let format_value = |value: &Option<Box<RawValue>>| {
         value.as_ref().map_or("(absent)".into(), ToString::to_string)
     };

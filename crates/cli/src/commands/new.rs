@@ -9,7 +9,7 @@ use crate::output::{OutputArguments, escape_controls};
 
 const MANIFEST_TEMPLATE: &str = include_str!("../../templates/guest/Cargo.toml.template");
 /// The project has its own copy of the SDK, so it builds without this repository.
-const FILES: [(&str, &str); 7] = [
+const FILES: [(&str, &str); 14] = [
     (".cargo/config.toml", include_str!("../../templates/guest/config.toml")),
     (".gitignore", "/target\n"),
     ("inputs.jsonl", include_str!("../../templates/guest/inputs.jsonl")),
@@ -17,6 +17,13 @@ const FILES: [(&str, &str); 7] = [
     ("sdk/Cargo.toml", include_str!("../../templates/guest/sdk.toml")),
     ("sdk/src/abi.rs", include_str!("../../../guest/src/abi.rs")),
     ("sdk/src/lib.rs", include_str!("../../../guest/src/lib.rs")),
+    ("sdk/src/allocator.rs", include_str!("../../../guest/src/allocator.rs")),
+    ("sdk/src/redaction.rs", include_str!("../../../guest/src/redaction.rs")),
+    ("sdk/src/state/access.rs", include_str!("../../../guest/src/state/access.rs")),
+    ("sdk/src/state/decoder.rs", include_str!("../../../guest/src/state/decoder.rs")),
+    ("sdk/src/state/encoder.rs", include_str!("../../../guest/src/state/encoder.rs")),
+    ("sdk/src/state/mod.rs", include_str!("../../../guest/src/state/mod.rs")),
+    ("sdk/src/state/scanner.rs", include_str!("../../../guest/src/state/scanner.rs")),
 ];
 
 #[derive(clap::Args)]

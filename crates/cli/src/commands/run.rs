@@ -17,6 +17,7 @@ use tailfold_runtime::{Runtime, RuntimeConfig, Workload};
 use super::state::format_state;
 use crate::{
     module_arguments::{LimitArguments, read_module},
+    output::escape_controls,
     progress::create_byte_bar,
     record_printer::{PrinterArguments, RecordPrinter},
     record_reader::{RecordFormat, RecordReader},
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// Print the final state after the outputs
     #[arg(long)]
     state: bool,
+    /// Print the full message of each rejection whose reason omits values, to stderr
+    #[arg(long)]
+    details: bool,
     /// The timestamp of the first input
     #[arg(long, value_name = "TIME", default_value = "2027-01-01T00:00:00Z")]
     start_time: String,
@@ -82,6 +86,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                     chain_check: None,
                     body: output?.body,
                 });
+            }
+            if let Some(detail) = workload.get_fault_detail().filter(|_| arguments.details) {
+                printer.flush_lines()?;
+                eprintln!("input {}: {}", input.offset, escape_controls(detail));
             }
             timestamp = timestamp.saturating_add(arguments.interval);
             rejection_count += u64::from(outcome.is_rejected);

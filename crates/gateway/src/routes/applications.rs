@@ -4,7 +4,7 @@ use axum::{Json, extract::Request};
 use bytes::Bytes;
 use serde::Deserialize;
 use tailfold_audit::{DeploymentReport, DryRunOptions, DryRunReport};
-use tailfold_deploy::{DeployReport, LimitOverrides, deploy_source};
+use tailfold_deploy::{DeployOptions, DeployReport, LimitOverrides, deploy_source};
 use tailfold_protocol::{
     access::{Action, Scope},
     limits::MAX_MODULE_BYTES,
@@ -34,29 +34,56 @@ pub(super) async fn list_applications(
     Json(applications)
 }
 
+/// An absent limit keeps its value from the application's latest deployment.
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DeployParameters {
+    gas_per_input: Option<u64>,
+    memory_bytes: Option<u64>,
+    stack_size: Option<u32>,
+    output_bytes_per_input: Option<u32>,
+    output_count_per_input: Option<u32>,
+    /// Deploys without the dry run, which refuses lost values, failed migrations and new traps.
+    allow_state_change: Option<bool>,
+}
+
+impl DeployParameters {
+    fn into_options(self, actor: Option<String>) -> DeployOptions {
+        let limits = LimitOverrides {
+            gas_per_input: self.gas_per_input,
+            memory_bytes: self.memory_bytes,
+            stack_size: self.stack_size,
+            output_bytes_per_input: self.output_bytes_per_input,
+            output_count_per_input: self.output_count_per_input,
+        };
+        DeployOptions { limits, allow_state_change: self.allow_state_change == Some(true), actor }
+    }
+}
+
 /// Deploy a module
 ///
 /// Creates or upgrades the application. The module governs every input appended after the response.
 #[utoipa::path(
-    put, path = "/v1/apps/{app}", tag = "applications", params(AppPath, LimitOverrides),
+    put, path = "/v1/apps/{app}", tag = "applications", params(AppPath, DeployParameters),
     request_body(content = Binary, content_type = "application/wasm", description = "A module in binary or text format"),
     responses(
         (status = 200, body = DeployReport, description = "Installed in every shard"),
         (status = 400, body = ApiError, description = "The message names the forbidden import or feature"),
+        (status = 409, body = ApiError, description = "The dry run found lost values, failed migrations or new traps"),
     )
 )]
 pub(super) async fn deploy_module(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
-    Query(overrides): Query<LimitOverrides>,
+    Query(parameters): Query<DeployParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.grant.authorize_action(Action::Administer, Scope::Application(&app))?;
     let mut body = read_body(request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
-    let (client, runtime) = (&caller.gateway.client, caller.gateway.runtime.clone());
-    let limits = overrides.resolve_limits(client, &app).await?;
-    Ok(Json(deploy_source(client, runtime, &app, source, limits, caller.get_actor()).await?))
+    let (gateway, options) = (&caller.gateway, parameters.into_options(caller.get_actor()));
+    Ok(Json(deploy_source(&gateway.audit_client, &gateway.auditor, &app, source, options).await?))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -1,10 +1,12 @@
 //! Tests of the sandbox through its public API.
 
 mod compile_cache;
+mod constructors;
 mod examples;
 mod instrumenter;
 mod migration;
 mod rejection;
+mod sdk;
 mod snapshot;
 mod validation;
 

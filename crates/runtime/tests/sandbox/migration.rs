@@ -41,7 +41,7 @@ fn continues_on_the_old_module_after_a_failed_migration() {
         (build_successor("unreachable").into_bytes(), "import_state failed: trap"),
         (build_successor("(loop br 0)").into_bytes(), "import_state failed: gas limit"),
         (no_import.into_bytes(), "does not export `import_state`"),
-        (LEDGER.to_vec(), "import_state failed: expected value"),
+        (LEDGER.to_vec(), "import_state failed: the state is not JSON"),
     ];
     for (source, expected) in cases {
         let mut workload = create_counter();

@@ -107,3 +107,32 @@ proptest! {
         }
     }
 }
+
+/// Otherwise a change of limits would migrate the state, and released clients could not deploy.
+#[test]
+fn instruments_a_released_module_as_the_release_did() {
+    let module = RUNTIME.prepare_module(sdk::RELEASED_LEDGER, &GuestLimits::SMALL).unwrap();
+    assert_eq!(format!("{:.16}", module.module_hash), "633035a2eca167ed");
+}
+
+#[test]
+fn verification_refuses_a_module_without_all_its_instrumentation() {
+    let verify_module =
+        |module: &[u8]| tailfold_module::verify_deployment(module, &GuestLimits::SMALL);
+    for module in [COUNTER, b"", b"(module)"] {
+        assert!(verify_module(module).unwrap_err().to_string().contains("not instrumented"));
+    }
+    let module = RUNTIME.prepare_module(COUNTER, &GuestLimits::SMALL).unwrap().bytes;
+    verify_module(&module).unwrap();
+    const I64_SUB_GLOBAL_SET: [u8; 2] = [0x7d, 0x24];
+    let mut charge_count = 0;
+    for index in 0..module.len() {
+        // This turns a gas charge into a refund. No other damage may cause a panic.
+        let mut damaged = module.to_vec();
+        damaged[index] ^= 1;
+        let is_charge = module[index..].starts_with(&I64_SUB_GLOBAL_SET);
+        assert!(verify_module(&damaged).is_err() || !is_charge, "index={index}");
+        charge_count += usize::from(is_charge);
+    }
+    assert!(charge_count > 10);
+}

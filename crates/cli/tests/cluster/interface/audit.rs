@@ -114,7 +114,10 @@ async fn upgrade_keeps_limits_and_reports_a_failed_migration() {
     fixture.write_file("echo.wat", ECHO_MODULE);
     fixture.run_command("deploy echo echo.wat --dry-run", "").await.get_text();
 
-    let deployed = fixture.run_command("deploy echo candidate.wat --json", "").await.parse_json();
+    let deployed = fixture
+        .run_command("deploy echo candidate.wat --allow-state-change --json", "")
+        .await
+        .parse_json();
     assert_eq!(
         (&deployed["deployment"], &deployed["limits"]["gas_per_input"]),
         (&json!(3), &json!(123456))

@@ -5,6 +5,7 @@ mod audit;
 mod calls;
 mod capacity;
 mod commands;
+mod deployments;
 mod encodings;
 mod fixture;
 mod horizon;

@@ -1,0 +1,189 @@
+//! Tries a candidate module on every workload of an application, without deploying it.
+//!
+//! A loss can depend on a value that only one workload has, so every latest state is migrated and
+//! compared. Each workload also folds the inputs since its last snapshot on the candidate, because
+//! they are read anyway. A sample folds more, and reports the outputs that differ.
+
+mod comparison;
+mod report;
+mod trial;
+
+use std::{
+    cmp::Reverse,
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tailfold_client::Client;
+use tailfold_protocol::{
+    AppId, DeploymentId, Error, InputOffset,
+    deployment::Deployment,
+    shard::{WorkloadInfo, WorkloadQuery},
+};
+use tailfold_runtime::Program;
+use tokio::sync::Semaphore;
+
+pub use self::report::{
+    ChangedValue, DryRunOptions, DryRunReport, FailedMigration, NewFault, OutputDifference,
+};
+use self::trial::Trial;
+use crate::{AuditError, Auditor, Period, history::History, source::WorkloadSource};
+
+const CONCURRENT_WORKLOADS: usize = 128;
+/// Bounds the snapshot chunks of the states that are in memory at once.
+const MAX_LOADED_CHUNKS: usize = 1024;
+/// How long the dry run waits for the inputs that were acknowledged before it.
+const PROCESSING_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the scan looks for more findings after the first one.
+const SCAN_TIME_AFTER_FINDING: Duration = Duration::from_secs(1);
+
+/// What the workloads of one dry run share.
+struct Scan<'a> {
+    auditor: &'a Auditor,
+    candidate: Program,
+    deployments: Vec<Deployment>,
+    input_limit: u64,
+    chunk_permits: Semaphore,
+}
+
+impl Auditor {
+    /// Migrates each workload's state to the module `source`, and folds recent inputs on it.
+    pub async fn run_candidate(
+        &self,
+        client: &Client,
+        app: &str,
+        source: Bytes,
+        options: DryRunOptions,
+    ) -> Result<DryRunReport, AuditError> {
+        let admission = &self.admit_scan().await?;
+        let app = client.find_application(app).await?;
+        let (runtime, limits) = (self.get_runtime(), options.limits);
+        let candidate = self
+            .run_job(move || Ok(runtime.load_source(&source, DeploymentId(u32::MAX), limits)?))
+            .await?;
+        let mut workloads = list_workloads(client, app, &options.keys).await?;
+        workloads.sort_by_key(|info| Reverse(info.position.next_input_offset));
+        let mut total = DryRunReport::default();
+        let Some(newest) = workloads.iter().max_by_key(|info| info.position.deployment) else {
+            return Ok(total);
+        };
+        let scan = &Scan {
+            auditor: self,
+            candidate,
+            deployments: client
+                .list_deployments(client.locate_shard(app, &newest.key), app)
+                .await?,
+            input_limit: options.input_limit,
+            chunk_permits: Semaphore::new(MAX_LOADED_CHUNKS),
+        };
+        total.total_workload_count = workloads.len() as u64;
+        let sample_count = options.workload_limit.max(options.keys.len());
+        let check_workload = |(index, info): (usize, WorkloadInfo)| async move {
+            let source = WorkloadSource::new(client, app, info.key.clone(), admission);
+            source
+                .retry_after_trim(|| scan.check_workload(&source, &info, index < sample_count))
+                .await
+        };
+        let mut reports = stream::iter(workloads.into_iter().enumerate())
+            .map(check_workload)
+            .buffer_unordered(CONCURRENT_WORKLOADS);
+        let mut first_finding_at = None;
+        while let Some(report) = reports.try_next().await? {
+            total.add_report(report);
+            if !total.is_safe()
+                && first_finding_at.get_or_insert_with(Instant::now).elapsed()
+                    > SCAN_TIME_AFTER_FINDING
+            {
+                break;
+            }
+        }
+        Ok(total)
+    }
+}
+
+/// Describes the workloads of `keys`, or all, once their acknowledged inputs are processed.
+async fn list_workloads(
+    client: &Client,
+    app: AppId,
+    keys: &[String],
+) -> Result<Vec<WorkloadInfo>, Error> {
+    let (started_at, mut input_tails) = (Instant::now(), HashMap::new());
+    loop {
+        let mut workloads =
+            if keys.is_empty() { client.list_workloads(app, "").await? } else { Vec::new() };
+        for key in keys {
+            let info = client.describe_workload(app, key).await?;
+            workloads.push(info.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?);
+        }
+        if input_tails.is_empty() {
+            input_tails.extend(workloads.iter().map(|info| (info.key.clone(), info.input_tail)));
+        }
+        let is_behind = |info: &WorkloadInfo| {
+            input_tails.get(&info.key).is_some_and(|&tail| info.position.next_input_offset < tail)
+        };
+        if !workloads.iter().any(is_behind) || started_at.elapsed() > PROCESSING_TIMEOUT {
+            return Ok(workloads);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl Scan<'_> {
+    async fn check_workload(
+        &self,
+        source: &WorkloadSource,
+        info: &WorkloadInfo,
+        is_sampled: bool,
+    ) -> Result<DryRunReport, AuditError> {
+        let (mut history, first_offset);
+        if is_sampled {
+            history = History::open(self.auditor, source, Period::HORIZON).await?;
+            first_offset = history.first_offset;
+        } else {
+            history =
+                History::from_description(self.auditor, source, info, self.deployments.clone());
+            first_offset = info.snapshot_offset;
+        }
+        let end = history.range.end;
+        // Only the inputs that the current deployment processed are comparable.
+        let mut upgrades = history.boundaries.iter().map(|boundary| boundary.input_offset);
+        let last_upgrade = upgrades.rfind(|&offset| offset < end).unwrap_or_default();
+        let offset =
+            InputOffset(end.0.saturating_sub(self.input_limit)).max(first_offset).max(last_upgrade);
+        history.range.start = offset;
+
+        let snapshot = source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
+        let chunk_count = snapshot.as_ref().map_or(0, |snapshot| snapshot.chunk_offsets.len());
+        let _permit =
+            self.chunk_permits.acquire_many(chunk_count.min(MAX_LOADED_CHUNKS) as u32).await;
+        let mut reader = history.create_reader(offset..end, false);
+        let replay = history.start_replay_from(snapshot).await?;
+        let mut trial = Trial::new(source.key.clone(), replay, self.candidate.clone(), is_sampled);
+        while let Some(span) = reader.read_span().await? {
+            trial = self.auditor.run_job(move || trial.fold_span(&span).map(|()| trial)).await?;
+        }
+        history.check_committed_position(trial.get_baseline())?;
+
+        let mut pending = Vec::new();
+        for id in self.list_pending_deployments(&history) {
+            pending.push(history.load_program(id).await?.program);
+        }
+        self.auditor.run_job(move || trial.compare_states(&pending)).await
+    }
+
+    /// Returns the deployments that the workload has yet to pass before the candidate. Deploying
+    /// an earlier module again withdraws those since.
+    fn list_pending_deployments(&self, history: &History) -> Vec<DeploymentId> {
+        let module_hash = self.candidate.get_deployment().module_hash;
+        let earlier =
+            self.deployments.iter().rfind(|deployment| deployment.module_hash == module_hash);
+        (self.deployments.iter().map(|deployment| deployment.id))
+            .filter(|&id| {
+                id > history.committed.deployment && earlier.is_none_or(|earlier| id <= earlier.id)
+            })
+            .collect()
+    }
+}
