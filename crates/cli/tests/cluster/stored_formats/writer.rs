@@ -69,7 +69,7 @@ impl FixtureWriter {
     async fn deploy_module(&self, module: &[u8]) -> Result<Value> {
         let path = self.cluster.get_directory().get_path().join("module.wasm");
         fs::write(&path, module)?;
-        self.run_command(&format!("deploy ledger {}", path.display())).await
+        self.run_command(&format!("deploy ledger {} --allow-state-change", path.display())).await
     }
 
     /// Records a retry of the last payment of each key, and a query of the state at its time.
