@@ -35,6 +35,7 @@ impl Receipt {
             AppendOutcome::Skipped => Err(AppendError::NotSaved(Error::InvalidRequest(
                 "an earlier record of this client had an idempotency key conflict".into(),
             ))),
+            AppendOutcome::Refused(refusal) => Err(AppendError::NotSaved(refusal.into())),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, Mutex, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -23,6 +23,7 @@ use crate::{
     driver::Driver,
     error::describe_stopped_client,
     map_cache::MapCache,
+    subscription_budget::SubscriptionBudget,
 };
 
 /// A connection to a cluster. Clones share their threads and connections.
@@ -38,8 +39,10 @@ pub(crate) struct Shared {
     /// Only its fields that never change are used: the numbers of shards and lanes.
     pub(crate) layout: Arc<ClusterMap>,
     pub(crate) drivers: Vec<Driver>,
-    /// By shard: one permit for each byte of appends that may be unfinished.
-    pub(crate) append_budgets: Vec<Arc<Semaphore>>,
+    /// One permit for each byte of appends that may be unfinished, of `append_budget_bytes`.
+    pub(crate) append_budgets: Mutex<BTreeMap<(AppId, GroupId), Arc<Semaphore>>>,
+    pub(crate) append_budget_bytes: usize,
+    pub(crate) subscription_budget: SubscriptionBudget,
     pub(crate) next_subscription_id: AtomicU64,
     map_cache: MapCache,
 }
@@ -74,10 +77,9 @@ impl Client {
         let shared = Shared {
             cluster_id: config.node.cluster_id,
             drivers: drivers.collect::<Result<_, _>>()?,
-            append_budgets: layout
-                .list_shards()
-                .map(|_| Semaphore::new(budget_bytes).into())
-                .collect(),
+            append_budgets: Mutex::default(),
+            append_budget_bytes: budget_bytes,
+            subscription_budget: SubscriptionBudget::new(config.subscription_memory),
             next_subscription_id: AtomicU64::new(0),
             address_overrides: config.node.address_overrides,
             layout,

@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use tailfold_protocol::{Role, access::Token, cluster::ClusterMap};
+use tailfold_protocol::{Role, access::Token, cluster::ClusterMap, memory::MemoryBudget};
 use tailfold_transport::{NodeConfig, TransportError};
 
 /// The administrator's client directory, relative to a cluster directory.
@@ -19,9 +19,11 @@ pub struct ClientConfig {
     pub token: Option<Token>,
     /// How long an operation is retried before it fails.
     pub timeout: Duration,
-    /// The size of the unacknowledged records at which appends wait, divided among the shards.
-    /// Each shard has at least 4 MiB.
+    /// The size of the unacknowledged records at which an application's appends wait, divided among
+    /// the shards. Each shard has at least 4 MiB.
     pub max_buffered_bytes: usize,
+    /// Bounds the outputs that all subscriptions have received and not yet returned.
+    pub subscription_memory: MemoryBudget,
     /// Event-loop threads. More than the cluster's `lane_count` are not used.
     pub thread_count: usize,
     /// The longest time for which appends under load are held to form larger batches.
@@ -50,6 +52,7 @@ impl ClientConfig {
             token: has_token.then(|| node.load_token()).transpose()?,
             timeout: crate::core::DEFAULT_TIMEOUT,
             max_buffered_bytes: 128 << 20,
+            subscription_memory: MemoryBudget::new(256 << 20),
             thread_count: 1,
             max_flush_interval: crate::core::DEFAULT_MAX_FLUSH_INTERVAL,
             stops_at_key_conflict: false,

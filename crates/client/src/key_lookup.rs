@@ -32,8 +32,7 @@ impl Client {
             batches.back_mut().expect("there is an open batch").push(&query);
         }
 
-        // A used key costs a disk read on the lane's thread. With more than one request in flight
-        // for each shard, the lane would miss its heartbeats.
+        // A shard serves one of these requests at a time, so further ones could time out in its queue.
         let mut statuses_by_shard = vec![VecDeque::new(); layout.shards.len()];
         while batches_by_shard.iter().any(|batches| !batches.is_empty()) {
             let responses =

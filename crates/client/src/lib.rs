@@ -45,6 +45,7 @@ mod map_cache;
 mod producer;
 mod reads;
 mod subscription;
+mod subscription_budget;
 
 pub use administration::{ClusterStatus, LogNodeStatus, generate_token};
 pub use batch::{PendingBatch, Receipt, RecordBatch};

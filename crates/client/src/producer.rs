@@ -2,6 +2,7 @@
 
 use std::{
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
 };
 
@@ -11,7 +12,7 @@ use tailfold_protocol::{
     records::{AppendBatch, AppendRecord},
     shard::AppendResult,
 };
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{
     AppendError, Client, PendingBatch, Receipt, RecordBatch,
@@ -71,8 +72,18 @@ impl Client {
         Producer { client: self.clone(), failure_flag: FailureFlag::default() }
     }
 
+    fn get_budget(&self, shard: GroupId, records: &AppendBatch) -> Arc<Semaphore> {
+        let key = (records.get_first_application(), shard);
+        let mut budgets =
+            self.shared.append_budgets.lock().expect("no thread panics while it holds the lock");
+        budgets
+            .entry(key)
+            .or_insert_with(|| Semaphore::new(self.shared.append_budget_bytes).into())
+            .clone()
+    }
+
     async fn acquire_budget(&self, shard: GroupId, records: &AppendBatch) -> OwnedSemaphorePermit {
-        let budget = self.shared.append_budgets[shard.0 as usize].clone();
+        let budget = self.get_budget(shard, records);
         budget.acquire_many_owned(count_permits(records)).await.expect("it is never closed")
     }
 
@@ -150,7 +161,7 @@ impl Producer {
         shard: GroupId,
         records: &AppendBatch,
     ) -> Option<OwnedSemaphorePermit> {
-        let budget = self.client.shared.append_budgets[shard.0 as usize].clone();
+        let budget = self.client.get_budget(shard, records);
         budget.try_acquire_many_owned(count_permits(records)).ok()
     }
 

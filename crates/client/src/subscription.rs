@@ -5,12 +5,15 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, atomic::Ordering},
 };
 
-use tailfold_protocol::{AppId, Error, GroupId, history::OutputPosition, shard::SubscriptionStart};
+use tailfold_protocol::{
+    AppId, Error, GroupId, history::OutputPosition, memory::MemoryCharge, shard::SubscriptionStart,
+};
 use tokio::sync::Notify;
 
 use crate::{
     Client, Cursor, OutputChunk,
     core::{ShardSubscription, SubscriptionId},
+    subscription_budget::SubscriptionShare,
 };
 
 /// The first output of a subscription.
@@ -33,7 +36,8 @@ pub struct SubscribeOptions {
     pub key_prefix: String,
     /// Restricts the subscription, to divide an application among consumers. `None` selects all.
     pub shards: Option<Vec<GroupId>>,
-    /// The size of the unconsumed outputs at which a shard pauses.
+    /// The size of the unconsumed outputs at which a shard pauses. It is less while the client has many
+    /// subscriptions to the application.
     pub window_bytes_per_shard: u32,
 }
 
@@ -45,15 +49,19 @@ impl Default for SubscribeOptions {
 }
 
 /// Chunks that the event loops have received and the subscriber has not. Credits bound its size.
-#[derive(Default)]
 struct Inbox {
+    share: SubscriptionShare,
     state: Mutex<InboxState>,
     changed: Notify,
 }
 
-#[derive(Default)]
 struct InboxState {
     chunks: VecDeque<OutputChunk>,
+    /// For `chunks`.
+    charge: MemoryCharge,
+    /// Increases when the inbox overflows. The results of earlier streams are then discarded, and the
+    /// subscriber opens new ones from its cursor once it has consumed `chunks`.
+    generation: u64,
     /// The position before each shard's first chunk.
     start_positions: BTreeMap<GroupId, OutputPosition>,
     /// Where to resume in each shard that has refused the subscription's position.
@@ -62,13 +70,28 @@ struct InboxState {
 }
 
 impl Inbox {
+    fn new(share: SubscriptionShare) -> Self {
+        let (chunks, generation, start_positions, resume_positions, error) = Default::default();
+        let charge = share.memory.charge(0);
+        let state =
+            InboxState { chunks, charge, generation, start_positions, resume_positions, error };
+        Self { share, state: state.into(), changed: Notify::new() }
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, InboxState> {
         self.state.lock().expect("no thread panics while it holds the lock")
     }
 
-    fn push_result(&self, result: Result<OutputChunk, Error>) {
+    fn push_result(&self, generation: u64, result: Result<OutputChunk, Error>) {
         let mut state = self.lock_state();
         match result {
+            _ if generation != state.generation => return,
+            Ok(_)
+                if state.start_positions.len() == self.share.shard_count
+                    && self.share.is_exceeded(state.charge.get_size_bytes()) =>
+            {
+                state.generation += 1;
+            }
             Ok(chunk) => state.push_chunk(chunk),
             Err(Error::PositionLost { shard, resume, .. }) => {
                 state.start_positions.entry(shard).or_insert(resume);
@@ -97,7 +120,11 @@ impl InboxState {
     /// Reports an error first: the other shards could otherwise hide it indefinitely.
     fn pop_result(&mut self, cursor: &Cursor) -> Option<Result<OutputChunk, Error>> {
         let error = self.error.clone().or_else(|| self.describe_lost_history(cursor));
-        error.map(Err).or_else(|| self.chunks.pop_front().map(Ok))
+        error.map(Err).or_else(|| {
+            let chunk = self.chunks.pop_front()?;
+            self.charge.resize(self.charge.get_size_bytes() - chunk.outputs.get_size_bytes());
+            Some(Ok(chunk))
+        })
     }
 
     /// Returns `None` until the subscriber has the chunks that precede the refused positions, so
@@ -126,6 +153,7 @@ impl InboxState {
         {
             (previous.next_sequence, previous.history) = (chunk.next_sequence, chunk.history);
         } else {
+            self.charge.resize(self.charge.get_size_bytes() + chunk.outputs.get_size_bytes());
             self.chunks.push_back(chunk);
         }
     }
@@ -133,8 +161,8 @@ impl InboxState {
 
 struct ShardStream {
     id: SubscriptionId,
-    /// Consumed and not yet returned as credit.
-    consumed_bytes: u32,
+    /// Granted and not yet consumed.
+    credit_bytes: i64,
 }
 
 /// Yields each output once, in order for each workload. Dropping it unsubscribes.
@@ -143,7 +171,11 @@ pub struct Subscription {
     inbox: Arc<Inbox>,
     streams: BTreeMap<GroupId, ShardStream>,
     cursor: Cursor,
-    window_bytes: u32,
+    app: AppId,
+    key_prefix: String,
+    max_window_bytes: u32,
+    /// Of `streams`.
+    generation: u64,
 }
 
 impl Client {
@@ -173,23 +205,28 @@ impl Client {
         app: AppId,
         options: SubscribeOptions,
     ) -> Result<Subscription, Error> {
+        let (layout, selected) = (&self.shared.layout, options.shards.as_ref());
+        let list_shards =
+            || layout.list_shards().filter(|id| selected.is_none_or(|ids| ids.contains(id)));
+        let share = self.shared.subscription_budget.add_subscription(app, list_shards().count());
         let mut subscription = Subscription {
             client: self.clone(),
-            inbox: Arc::default(),
+            inbox: Arc::new(Inbox::new(share)),
             streams: BTreeMap::new(),
             cursor: Cursor::new(&self.shared.cluster_id, app, &options.key_prefix),
-            window_bytes: options.window_bytes_per_shard.max(1),
+            app,
+            key_prefix: options.key_prefix.clone(),
+            generation: 0,
+            max_window_bytes: options.window_bytes_per_shard.max(1),
         };
-        let layout = &self.shared.layout;
-        let selected = options.shards.as_ref();
         if let Some(shard) =
             selected.into_iter().flatten().find(|id| id.0 as usize >= layout.shards.len())
         {
             return Err(Error::NotFound(format!("shard {shard}")));
         }
-        for shard in layout.list_shards().filter(|id| selected.is_none_or(|ids| ids.contains(id))) {
+        for shard in list_shards() {
             let start = subscription.select_start(&options.start, shard)?;
-            subscription.open_stream(app, shard, options.key_prefix.clone(), start);
+            subscription.open_stream(shard, start);
         }
         let shard_count = subscription.streams.len();
         let start_positions = subscription.inbox.wait_for_value(|state| match &state.error {
@@ -224,21 +261,29 @@ impl Subscription {
         }
     }
 
-    fn open_stream(
-        &mut self,
-        app: AppId,
-        shard: GroupId,
-        key_prefix: String,
-        start: SubscriptionStart,
-    ) {
+    fn open_stream(&mut self, shard: GroupId, start: SubscriptionStart) {
         let id =
             SubscriptionId(self.client.shared.next_subscription_id.fetch_add(1, Ordering::Relaxed));
-        self.streams.insert(shard, ShardStream { id, consumed_bytes: 0 });
-        let inbox = self.inbox.clone();
-        let sink = Box::new(move |result| inbox.push_result(result));
-        let credit_bytes = self.window_bytes;
+        let credit_bytes = self.get_window_bytes();
+        self.streams.insert(shard, ShardStream { id, credit_bytes: credit_bytes.into() });
+        let (inbox, generation) = (self.inbox.clone(), self.generation);
+        let sink = Box::new(move |result| inbox.push_result(generation, result));
+        let (app, key_prefix) = (self.app, self.key_prefix.clone());
         let subscription = ShardSubscription { shard, app, key_prefix, start, credit_bytes, sink };
         self.client.get_driver(shard).send_command(move |core, _| core.subscribe(id, subscription));
+    }
+
+    fn get_window_bytes(&self) -> u32 {
+        self.inbox.share.get_window_bytes().min(self.max_window_bytes as usize) as u32
+    }
+
+    /// Returns the shards of the streams.
+    fn close_streams(&mut self) -> Vec<GroupId> {
+        let close_stream = |(shard, ShardStream { id, .. })| {
+            self.client.get_driver(shard).send_command(move |core, _| core.unsubscribe(id));
+            shard
+        };
+        std::mem::take(&mut self.streams).into_iter().map(close_stream).collect()
     }
 
     /// Returns the position after all batches returned so far.
@@ -262,21 +307,37 @@ impl Subscription {
 
     fn consume_chunk(&mut self, chunk: OutputChunk) -> OutputChunk {
         self.cursor.set_position(chunk.shard, chunk.get_position(chunk.next_sequence));
-        let stream = self.streams.get_mut(&chunk.shard).expect("only open streams have a sink");
-        stream.consumed_bytes += chunk.outputs.get_size_bytes() as u32;
-        if stream.consumed_bytes > self.window_bytes / 4 {
-            let (id, credit_bytes) = (stream.id, std::mem::take(&mut stream.consumed_bytes));
-            let driver = self.client.get_driver(chunk.shard);
-            driver.send_command(move |core, _| core.add_credit(id, credit_bytes));
+        let state = self.inbox.lock_state();
+        let (generation, is_drained) = (state.generation, state.chunks.is_empty());
+        drop(state);
+        if generation == self.generation {
+            self.renew_credit(&chunk);
+        } else if is_drained {
+            self.generation = generation;
+            for shard in self.close_streams() {
+                let position =
+                    self.cursor.get_position(shard).expect("an open stream has a position");
+                self.open_stream(shard, position.into());
+            }
         }
         chunk
+    }
+
+    fn renew_credit(&mut self, consumed: &OutputChunk) {
+        let window_bytes = i64::from(self.get_window_bytes());
+        let stream = self.streams.get_mut(&consumed.shard).expect("only open streams have a sink");
+        stream.credit_bytes -= consumed.outputs.get_size_bytes() as i64;
+        let (id, missing_bytes) = (stream.id, window_bytes - stream.credit_bytes);
+        if missing_bytes > window_bytes / 4 {
+            stream.credit_bytes = window_bytes;
+            let driver = self.client.get_driver(consumed.shard);
+            driver.send_command(move |core, _| core.add_credit(id, missing_bytes as u32));
+        }
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        for (shard, &ShardStream { id, .. }) in &self.streams {
-            self.client.get_driver(*shard).send_command(move |core, _| core.unsubscribe(id));
-        }
+        self.close_streams();
     }
 }

@@ -5,6 +5,7 @@
 
 mod consensus;
 mod controller;
+pub mod isolation;
 mod lane;
 pub mod metadata;
 mod node_versions;

@@ -116,4 +116,9 @@ pub trait Service: Send {
 
     /// Runs in each lane poll, after committed entries are applied and before proposals are sent.
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime>;
+
+    /// Runs last in each lane poll, after all other messages are written. Does a bounded amount of work.
+    fn poll_background(&mut self, _context: &mut Context<'_>) -> Option<MonotonicTime> {
+        None
+    }
 }

@@ -95,6 +95,7 @@ impl Node {
         let executor = ManualExecutor::new();
         let resources = Resources {
             file_system: Arc::new(disk.clone()),
+            isolation: Default::default(),
             mark_file_system: Arc::new(MemoryFileSystem::new()),
             storage: Storage::new(StoreConfig::default(), Arc::new(disk.clone())),
             executors: vec![executor.clone() as Arc<dyn Executor>; 2],

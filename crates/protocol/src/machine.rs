@@ -86,6 +86,8 @@ pub enum JobClass {
     Commit,
     /// Work that a request or a takeover waits for: reads, restores and compilation.
     Foreground,
+    /// Reads for subscribers that are behind, and large lookups of idempotency keys.
+    History,
     /// Flushes and snapshot compression.
     Background,
     /// Merges, trimming and scrubbing.

@@ -47,6 +47,13 @@ impl AppendRecord<'_> {
 
 define_batch!(AppendBatch of AppendRecord);
 
+impl AppendBatch {
+    /// Returns the default id if the batch is empty or malformed.
+    pub fn get_first_application(&self) -> AppId {
+        self.iter().find_map(Result::ok).map(|record| record.app).unwrap_or_default()
+    }
+}
+
 /// The result for one record of an [`AppendBatch`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AppendOutcome {
@@ -58,6 +65,29 @@ pub enum AppendOutcome {
     KeyConflict { offset: InputOffset },
     /// Not saved: the session stops at a conflict, and an earlier record had one.
     Skipped,
+    /// Not saved: the record's workload does not exist and cannot be created.
+    Refused(WorkloadRefusal),
+}
+
+/// Why a shard creates no more workloads for an application.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum WorkloadRefusal {
+    #[error(
+        "the key is new, and the application has reached this shard's part of \
+         max_workloads_per_application={0}; existing keys still take inputs"
+    )]
+    Quota(u64),
+    #[error(
+        "the key is new, and workloads fill their part of the memory budget of {0}; existing keys \
+         still take inputs; add memory or log nodes"
+    )]
+    Memory(crate::NodeId),
+}
+
+impl From<WorkloadRefusal> for Error {
+    fn from(refusal: WorkloadRefusal) -> Self {
+        Self::QuotaExceeded(refusal.to_string())
+    }
 }
 
 /// Returns the hash by which a shard compares the payloads of two uses of an idempotency key.

@@ -30,6 +30,8 @@ pub enum StorageError {
     SyncFailed { path: PathBuf, source: io::Error },
     #[error("invalid archive configuration: {0}")]
     InvalidArchiveConfig(String),
+    #[error("the caller cancelled the read")]
+    Cancelled,
     /// Retry later.
     #[error("{ARCHIVE_UNAVAILABLE}: object={object}: {reason}")]
     ArchiveUnavailable { object: String, reason: String },

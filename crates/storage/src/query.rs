@@ -80,6 +80,19 @@ pub enum ReadResult {
     UnexpiredOffset(u64),
 }
 
+impl ReadResult {
+    /// Returns the size of the records or the content.
+    pub fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Inputs(InputBatch(bytes))
+            | Self::Outputs(OutputBatch(bytes))
+            | Self::SequencedOutputs(SequencedOutputBatch(bytes)) => bytes.len(),
+            Self::Bytes(Some(bytes)) => bytes.len(),
+            Self::Offset(_) | Self::UnexpiredOffset(_) | Self::Snapshot(_) | Self::Bytes(None) => 0,
+        }
+    }
+}
+
 /// An output with its position among all outputs of the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequencedOutput<'a> {

@@ -60,6 +60,8 @@ pub(crate) struct Connection {
     /// Whether the socket is in the deferrable epoll set instead of the main one.
     pub(crate) is_deferrable: bool,
     wire_version: FormatVersion,
+    /// The part of the event loop's memory charge that is for this connection.
+    pub(crate) charged_bytes: usize,
     tls: TlsSession,
     decoder: FrameDecoder,
     /// The start of an incomplete TLS record or handshake message.
@@ -104,6 +106,7 @@ impl Connection {
             awaits_writability: false,
             is_flush_scheduled: false,
             is_deferrable: false,
+            charged_bytes: 0,
             wire_version: FormatVersion::V1,
             tls,
             decoder: FrameDecoder::default(),
@@ -142,6 +145,10 @@ impl Connection {
     }
 
     /// Returns the refusal of a request that the peer's wire version lacks.
+    pub(crate) fn list_buffers(&mut self) -> [&mut Vec<u8>; 3] {
+        [&mut self.plaintext, &mut self.ciphertext, self.decoder.get_buffer()]
+    }
+
     pub(crate) fn queue_message(
         &mut self,
         message: &Message,

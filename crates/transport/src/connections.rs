@@ -16,6 +16,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use tailfold_protocol::{
     ConnectionId, MonotonicTime, Role,
     machine::{Event, JobClass, Network, Target},
+    memory::{MemoryBudget, MemoryCharge},
     message::Message,
     version::FormatVersion,
 };
@@ -32,6 +33,10 @@ const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Allows the kernel one retransmission of the SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// What an empty buffer keeps at each check of the connections.
+const IDLE_BUFFER_BYTES: usize = 64 << 10;
+/// No connection is closed for holding less than this.
+const MIN_CLOSED_BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) struct Connections {
     pub(crate) epoll: OwnedFd,
@@ -47,6 +52,9 @@ pub(crate) struct Connections {
     scheduled_flushes: Vec<ConnectionId>,
     scratch: Vec<u8>,
     messages: Vec<Message>,
+    memory: MemoryBudget,
+    /// For the buffers of all connections.
+    charge: MemoryCharge,
 }
 
 impl Connections {
@@ -56,7 +64,10 @@ impl Connections {
         epoll: OwnedFd,
         deferrable_epoll: OwnedFd,
     ) -> Self {
+        let memory = MemoryBudget::new(usize::MAX);
         Self {
+            charge: memory.charge(0),
+            memory,
             epoll,
             deferrable_epoll,
             events: VecDeque::new(),
@@ -68,6 +79,24 @@ impl Connections {
             scheduled_flushes: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES],
             messages: Vec::new(),
+        }
+    }
+
+    pub(crate) fn set_memory_budget(&mut self, memory: MemoryBudget) {
+        (self.charge, self.memory) = (memory.charge(self.charge.get_size_bytes()), memory);
+    }
+
+    /// Charges the connection's buffers. If they grew beyond the budget, closes the connection with
+    /// the largest ones, unless that is to a log node.
+    fn charge_buffers(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if resize_charge(&mut self.charge, connection)
+            && self.memory.get_used_bytes() > self.memory.get_limit_bytes()
+            && let candidates = self.connections.iter().filter(|(_, other)| other.is_deferrable)
+            && let Some((size_bytes @ MIN_CLOSED_BUFFER_BYTES.., id)) =
+                candidates.map(|(id, other)| (other.charged_bytes, *id)).max()
+        {
+            self.close_on_error(id, Err(ConnectionError::OverMemoryBudget { size_bytes }));
         }
     }
 
@@ -160,11 +189,18 @@ impl Connections {
             schedule_flush(&mut self.scheduled_flushes, id, connection);
         }
         self.close_on_error(id, result);
+        self.charge_buffers(id);
     }
 
     /// Ends phases that passed their deadline, and closes the connections whose certificate
     /// authority is no longer trusted.
     pub(crate) fn check_connections(&mut self, now: MonotonicTime) {
+        for connection in self.connections.values_mut() {
+            let empty_buffers =
+                connection.list_buffers().into_iter().filter(|buffer| buffer.is_empty());
+            empty_buffers.for_each(|buffer| buffer.shrink_to(IDLE_BUFFER_BYTES));
+            resize_charge(&mut self.charge, connection);
+        }
         let credentials = self.endpoint.get_credentials();
         let has_reloaded = !Arc::ptr_eq(&credentials, &self.credentials);
         self.credentials = credentials;
@@ -200,6 +236,7 @@ impl Connections {
 
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
         let mut connection = self.connections.remove(&id)?;
+        self.charge.resize(self.charge.get_size_bytes() - connection.charged_bytes);
         // The last write delivers a TLS alert or final responses if it can.
         let _ = connection.write_queue(&mut self.scratch);
         // A child process between fork and exec shares the socket and would keep it registered.
@@ -226,6 +263,16 @@ impl Connections {
         }
         Ok(())
     }
+}
+
+/// Returns whether the connection's buffers have grown.
+fn resize_charge(charge: &mut MemoryCharge, connection: &mut Connection) -> bool {
+    let size_bytes = connection.list_buffers().iter().map(|buffer| buffer.capacity()).sum();
+    let previous_bytes = std::mem::replace(&mut connection.charged_bytes, size_bytes);
+    if size_bytes != previous_bytes {
+        charge.resize(charge.get_size_bytes() + size_bytes - previous_bytes);
+    }
+    size_bytes > previous_bytes
 }
 
 fn select_flags(connection: &Connection) -> EventFlags {
@@ -313,6 +360,7 @@ impl Network for Connections {
         for id in ids.drain(..) {
             let result = self.write_connection(id);
             self.close_on_error(id, result);
+            self.charge_buffers(id);
         }
         self.scheduled_flushes = ids;
     }

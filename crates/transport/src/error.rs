@@ -55,6 +55,8 @@ pub(crate) enum ConnectionError {
     UnknownLane { lane: LaneId, lane_count: usize },
     #[error("the send queue to {peer:?} is full: queued_bytes={queued_bytes}")]
     QueueFull { peer: Option<NodeId>, queued_bytes: usize },
+    #[error("the node's memory for connections is used up, and this one holds {size_bytes} bytes")]
+    OverMemoryBudget { size_bytes: usize },
 }
 
 impl ConnectionError {

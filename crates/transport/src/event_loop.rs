@@ -21,6 +21,7 @@ use rustix::{
 use tailfold_protocol::{
     ConnectionId, MonotonicTime, Now,
     machine::{Network, StateMachine},
+    memory::MemoryBudget,
 };
 
 use crate::{
@@ -34,6 +35,10 @@ const WAKER_TOKEN: u64 = 0;
 const DEFERRABLE_SET_TOKEN: u64 = LISTENER_TOKEN - 1;
 /// Bounds the reads of each deferrable connection in one read interval.
 const MAX_DEFERRED_ROUNDS: usize = 8;
+/// Bounds the time for which deferrable connections keep the loop from log nodes and from `poll`. It
+/// is checked after each batch, and epoll returns the ready connections in rotation.
+const MAX_DEFERRED_READ_DURATION: Duration = Duration::from_millis(4);
+const DEFERRED_EVENTS_PER_BATCH: usize = 16;
 const MAX_EVENTS_PER_ITERATION: usize = 256;
 /// The period of the checks for connection timeouts and changed certificates.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,6 +87,11 @@ impl EventLoop {
         self.handle.get_waker()
     }
 
+    /// Charges the connections' buffers to `memory`.
+    pub fn set_memory_budget(&mut self, memory: MemoryBudget) {
+        self.connections.set_memory_budget(memory);
+    }
+
     /// Returns the bound address if this loop owns the listening socket.
     pub fn get_listen_address(&self) -> Option<SocketAddr> {
         self.listener.as_ref()?.get_address().ok()
@@ -90,6 +100,7 @@ impl EventLoop {
     /// Runs `machine` on the calling thread until it is stopped, and closes its connections.
     pub fn run(mut self, machine: &mut dyn StateMachine) -> Result<(), TransportError> {
         let mut ready_events = Vec::<epoll::Event>::with_capacity(MAX_EVENTS_PER_ITERATION);
+        let mut deferred_events = Vec::with_capacity(DEFERRED_EVENTS_PER_BATCH);
         let mut next_check = MonotonicTime::default();
         let mut shutdown_deadline = None;
         loop {
@@ -111,7 +122,7 @@ impl EventLoop {
                 for event in ready_events.drain(..) {
                     self.handle_readiness(event, now, machine);
                 }
-                self.read_deferrable_set(round_count, &mut ready_events, now, machine)?;
+                self.read_deferrable_set(round_count, &mut deferred_events, now, machine)?;
                 // `poll` must not see a new interval before the messages for it are read.
                 if is_deferred_read_due || self.next_deferred_read.is_none() {
                     now = self.clock.read_time();
@@ -165,11 +176,14 @@ impl EventLoop {
         now: Now,
         machine: &mut dyn StateMachine,
     ) -> Result<(), TransportError> {
-        for _ in 0..max_round_count {
+        let (deadline, mut round_count) =
+            (Clock::read_monotonic_time() + MAX_DEFERRED_READ_DURATION, 0);
+        while round_count < max_round_count && Clock::read_monotonic_time() < deadline {
             wait_for_events(&self.connections.deferrable_epoll, ready_events, Duration::ZERO)?;
             if ready_events.is_empty() {
                 break;
             }
+            round_count += usize::from(ready_events.len() < DEFERRED_EVENTS_PER_BATCH);
             for event in ready_events.drain(..) {
                 self.handle_readiness(event, now, machine);
             }

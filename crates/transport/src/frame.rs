@@ -93,6 +93,10 @@ pub struct FrameDecoder {
 }
 
 impl FrameDecoder {
+    pub(crate) fn get_buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.partial_frame
+    }
+
     /// Passes each message that `chunk` completes to `handle_message`. An error ends the stream.
     pub fn decode_chunk(
         &mut self,

@@ -19,6 +19,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct JobPools {
     commit: Arc<Pool>,
     foreground: Arc<Pool>,
+    history: Arc<Pool>,
     background: Arc<Pool>,
     maintenance: Arc<Pool>,
     archive: Arc<Pool>,
@@ -36,6 +37,7 @@ impl JobPools {
         Self {
             commit: Pool::new("commit", 4, 0),
             foreground: Pool::new("foreground", core_count.clamp(4, 16), 0),
+            history: Pool::new("history", (core_count / 4).clamp(2, 8), 5),
             background: Pool::new("background", (core_count / 4).clamp(2, 8), 5),
             maintenance: Pool::new("maintenance", (core_count / 8).clamp(2, 4), 10),
             archive: Pool::new("archive", 8, 0),
@@ -51,6 +53,7 @@ impl JobPools {
         let pool = match class {
             JobClass::Commit => &self.commit,
             JobClass::Foreground => &self.foreground,
+            JobClass::History => &self.history,
             JobClass::Background => &self.background,
             JobClass::Maintenance => &self.maintenance,
             JobClass::Archive => &self.archive,

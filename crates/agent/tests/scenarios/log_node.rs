@@ -102,7 +102,8 @@ impl LogNode {
         Self {
             map: Arc::new(map),
             are_commits_paused: false,
-            shard: Shard::restore(store, None, Default::default(), config, 0).unwrap(),
+            shard: Shard::restore(store, None, Default::default(), config, Default::default(), 0)
+                .unwrap(),
             consensus: SingleReplica { term: Term(1), ..SingleReplica::default() },
             leading_term: Term(0),
             applied_index: LogIndex(0),
@@ -171,6 +172,7 @@ impl LogNode {
         }
         barrier_id.into_iter().for_each(|id| self.shard.handle_read_barrier(context, id));
         self.shard.poll(context);
+        self.shard.poll_background(context);
         self.shard.get_store().poll(now.monotonic).unwrap();
         self.executor.run_all_jobs();
     }

@@ -3,13 +3,13 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
 };
 
 use tailfold_protocol::{
-    Error, GroupId, MonotonicTime, ProducerId, RequestId,
+    AppId, Error, GroupId, MonotonicTime, ProducerId, RequestId,
     message::{Message, Request, Response},
     records::AppendBatch,
     shard::{Append, AppendResult, ShardRequest, ShardResponse},
@@ -26,15 +26,22 @@ pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Se
 
 /// Shared by appends that must not overtake each other. The first failure sets it.
 #[derive(Clone, Debug, Default)]
-pub struct FailureFlag(Arc<AtomicBool>);
+pub struct FailureFlag(Arc<AppendOrder>);
+
+#[derive(Debug, Default)]
+struct AppendOrder {
+    has_failed: AtomicBool,
+    /// The application of the first record. All the appends use its sessions, to keep their order.
+    app: OnceLock<AppId>,
+}
 
 impl FailureFlag {
     pub fn is_set(&self) -> bool {
-        self.0.load(Ordering::Acquire)
+        self.0.has_failed.load(Ordering::Acquire)
     }
 
     fn set_flag(&self) {
-        self.0.store(true, Ordering::Release);
+        self.0.has_failed.store(true, Ordering::Release);
     }
 }
 
@@ -49,6 +56,11 @@ pub struct ShardAppend {
 }
 
 impl ShardAppend {
+    pub(super) fn select_application(&self) -> AppId {
+        let app = self.records.get_first_application();
+        self.failure_flag.as_ref().map_or(app, |flag| *flag.0.app.get_or_init(|| app))
+    }
+
     pub(super) fn fail_append(self, error: AppendError) {
         self.failure_flag.iter().for_each(FailureFlag::set_flag);
         (self.callback)(Err(error));
@@ -63,6 +75,7 @@ pub(super) struct Batch {
     pub(super) message: Message,
     /// Their records have moved to `message`.
     pub(super) appends: Vec<ShardAppend>,
+    pub(super) size_bytes: usize,
     pub(super) deadline: MonotonicTime,
     pub(super) sent_at: MonotonicTime,
     /// The latest transmission, until it is answered.
@@ -106,6 +119,7 @@ impl Batch {
         };
         Some(Self {
             deadline: batch_deadline?,
+            size_bytes: append.records.get_size_bytes(),
             message: build_request(shard, Request::Shard(ShardRequest::Append(append))),
             appends,
             sent_at: MonotonicTime(0),

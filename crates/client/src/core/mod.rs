@@ -4,12 +4,13 @@
 mod batch;
 mod context;
 mod producer;
+mod producers;
 mod requests;
 mod router;
 mod send_interval;
 mod subscriptions;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tailfold_protocol::{
     Error, GroupId, MonotonicTime, Now, RequestId,
@@ -29,10 +30,9 @@ pub use self::{
 };
 use self::{
     context::{Context, Owner},
-    producer::ShardProducer,
+    producers::Producers,
     requests::Requests,
     router::Router,
-    send_interval::SendInterval,
     subscriptions::Subscriptions,
 };
 
@@ -63,30 +63,24 @@ impl Default for CoreConfig {
 
 /// Routes, batches and retries the requests, appends and subscriptions of one event loop.
 pub struct ClientCore {
-    timeout: Duration,
     router: Router,
     requests: Requests,
-    producers: BTreeMap<GroupId, ShardProducer>,
+    producers: Producers,
     subscriptions: Subscriptions,
-    send_interval: SendInterval,
     request_count: u64,
     route_change_count: u64,
-    stops_at_key_conflict: bool,
     is_stopping: bool,
 }
 
 impl ClientCore {
     pub fn new(config: CoreConfig, cluster_map: Arc<ClusterMap>) -> Self {
         Self {
-            timeout: config.timeout,
+            producers: Producers::new(config.clone()),
             router: Router::new(cluster_map, config.token),
             requests: Requests::default(),
-            producers: BTreeMap::new(),
             subscriptions: Subscriptions::new(config.timeout),
-            send_interval: SendInterval::new(config.max_flush_interval),
             request_count: 0,
             route_change_count: 0,
-            stops_at_key_conflict: config.stops_at_key_conflict,
             is_stopping: false,
         }
     }
@@ -117,14 +111,10 @@ impl ClientCore {
         self.requests.submit_request(now.monotonic, recipient, request, policy.into(), callback);
     }
 
-    /// Appends records that all belong to `shard`, after those submitted earlier. The caller
-    /// bounds the size of its unfinished appends.
+    /// Appends records that all belong to `shard`, after the earlier ones with the same `failure_flag`,
+    /// or without one and of the same application. The caller bounds the size of its unfinished appends.
     pub fn submit_append(&mut self, now: Now, shard: GroupId, append: ShardAppend) {
-        let producer = self
-            .producers
-            .entry(shard)
-            .or_insert_with(|| ShardProducer::new(shard, self.stops_at_key_conflict));
-        producer.submit_append(append, now.monotonic + self.timeout);
+        self.producers.submit_append(now.monotonic, shard, append);
     }
 
     /// Streams a shard's outputs to `subscription.sink`. The caller chooses a unique `id`.
@@ -173,15 +163,17 @@ impl StateMachine for ClientCore {
             }
             Owner::Subscription(_) => {}
             Owner::Producer(shard) => {
-                if let Some(producer) = self.producers.get_mut(&shard) {
-                    producer.handle_response(context, &mut self.send_interval, id, result);
+                if result.is_ok() {
+                    context.router.record_commit(shard, now);
                 }
+                self.producers.handle_response(context, shard, id, result);
             }
         }
     }
 
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
+        self.router.set_time(now);
         let has_route_changed = self.router.take_route_change();
         self.route_change_count += u64::from(has_route_changed);
         let context = &mut Context {
@@ -190,12 +182,7 @@ impl StateMachine for ClientCore {
             router: &mut self.router,
             request_count: &mut self.request_count,
         };
-        let flush_time = self.send_interval.get_flush_time();
-        let mut deadline = None;
-        for producer in self.producers.values_mut() {
-            let producer_deadline = producer.poll(context, flush_time, &mut self.send_interval);
-            deadline = select_earliest(deadline, producer_deadline);
-        }
+        let mut deadline = self.producers.poll(context);
         deadline = select_earliest(deadline, self.requests.poll(context, has_route_changed));
         deadline = select_earliest(deadline, self.subscriptions.poll(context, has_route_changed));
         select_earliest(deadline, self.router.poll(now, network))
@@ -206,7 +193,7 @@ impl StateMachine for ClientCore {
     }
 
     fn is_stopped(&self) -> bool {
-        self.is_stopping && self.producers.values().all(ShardProducer::is_idle)
+        self.is_stopping && self.producers.is_idle()
     }
 }
 

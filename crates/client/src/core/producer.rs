@@ -12,7 +12,7 @@
 //!   session, was refused. The session is then abandoned, so the gap is never filled.
 //! - An append whose `failure_flag` is set is not sent.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use tailfold_protocol::{
     Error, GroupId, MonotonicTime, ProducerId, RequestId,
@@ -30,6 +30,14 @@ use super::{
     send_interval::SendInterval,
 };
 use crate::{AppendError, error::describe_wrong_response};
+
+/// No further batch is sent while this much is unanswered.
+const MAX_SENT_BYTES: usize = 2 << 20;
+/// A larger batch waits while its connection has this much queued, so that smaller ones pass it.
+const LARGE_BATCH_BYTES: usize = 128 << 10;
+const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+/// After repeated refusals for overload, a batch is sent again after about 1 s for each MiB.
+const BYTES_PER_BACKOFF_FACTOR: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 enum Session {
@@ -90,6 +98,11 @@ impl ShardProducer {
         }
     }
 
+    pub(super) fn has_request(&self, id: RequestId) -> bool {
+        matches!(self.session, Session::Opening(request_id) if request_id == id)
+            || self.batches.iter().any(|batch| batch.request_id == Some(id))
+    }
+
     pub(super) fn handle_response(
         &mut self,
         context: &mut Context<'_>,
@@ -146,9 +159,14 @@ impl ShardProducer {
             context.router.report_failure(self.shard, destination, Some(&error));
         }
         let is_unknown = self.batches.front().is_some_and(Batch::is_outcome_unknown);
+        let mut backoff = compute_backoff(self.failure_count);
         match error {
             Error::ProducerExpired if !is_unknown => self.close_session(),
-            Error::Overloaded(_) => self.window = 1,
+            Error::Overloaded(_) => {
+                let size_bytes = self.batches.front().map_or(0, |batch| batch.size_bytes);
+                backoff *= (size_bytes / BYTES_PER_BACKOFF_FACTOR).max(1) as u32;
+                self.window = 1;
+            }
             Error::SequenceGap { .. } => {}
             // Only an accepted retry reveals whether an earlier transmission was saved.
             Error::DiskFull { .. } if is_unknown => {}
@@ -160,7 +178,7 @@ impl ShardProducer {
             }
         }
         self.sent_count = 0;
-        self.retry_time = context.now + compute_backoff(self.failure_count);
+        self.retry_time = context.now + backoff;
         self.failure_count += 1;
         self.last_error = Some(error);
     }
@@ -239,7 +257,9 @@ impl ShardProducer {
         let Session::Open { producer, first_sequence } = self.session else {
             return Some(next_poll);
         };
-        while self.sent_count < self.window {
+        let mut sent_bytes: usize =
+            self.batches.range(..self.sent_count).map(|batch| batch.size_bytes).sum();
+        while self.sent_count < self.window && sent_bytes < MAX_SENT_BYTES {
             if self.sent_count == self.batches.len() {
                 if now < flush_time && !self.queue.is_empty() {
                     next_poll = next_poll.min(flush_time);
@@ -250,6 +270,12 @@ impl ShardProducer {
                 send_interval.record_flush(now);
             }
             let batch = &mut self.batches[self.sent_count];
+            if batch.size_bytes > LARGE_BATCH_BYTES
+                && context.network.get_queued_bytes(destination.connection) > LARGE_BATCH_BYTES
+            {
+                return Some(next_poll.min(now + CONNECTION_CHECK_INTERVAL));
+            }
+            sent_bytes += batch.size_bytes;
             let append = batch.get_append();
             (append.producer, append.stops_at_conflict) = (producer, self.stops_at_conflict);
             append.sequence = first_sequence + self.sent_count as u64;

@@ -56,6 +56,8 @@ struct Route {
     /// When to try another replica, while `node` is unknown or not connected.
     fallback_time: Option<MonotonicTime>,
     fallback_count: usize,
+    /// Until then a timeout means that the leader delays the request, not that it has failed.
+    trusted_until: MonotonicTime,
 }
 
 pub(super) struct Router {
@@ -68,6 +70,7 @@ pub(super) struct Router {
     links: BTreeMap<(LaneId, NodeId), Link>,
     routes: BTreeMap<GroupId, Route>,
     has_route_changed: bool,
+    now: MonotonicTime,
     /// When `links` must next be compared with the map and reconnected.
     next_link_check: Option<MonotonicTime>,
 }
@@ -83,6 +86,7 @@ impl Router {
             links: BTreeMap::new(),
             routes: BTreeMap::new(),
             has_route_changed: false,
+            now: MonotonicTime(0),
             next_link_check: Some(MonotonicTime(0)),
         }
     }
@@ -163,6 +167,15 @@ impl Router {
         }
     }
 
+    pub(super) fn set_time(&mut self, now: MonotonicTime) {
+        self.now = now;
+    }
+
+    /// Records that the leader of `group` has committed a request.
+    pub(super) fn record_commit(&mut self, group: GroupId, now: MonotonicTime) {
+        self.routes.entry(group).or_default().trusted_until = now + ATTEMPT_TIMEOUT / 3;
+    }
+
     /// Learns from a request to `destination` that failed with `error`, or timed out if `None`.
     pub(super) fn report_failure(
         &mut self,
@@ -179,6 +192,7 @@ impl Router {
                 route.node = Some(*leader);
                 self.has_route_changed = true;
             }
+            None if self.now < route.trusted_until => {}
             Some(Error::NotLeader { leader: None, .. }) | None => self.select_next_replica(group),
             Some(_) => {}
         }

@@ -8,6 +8,7 @@
 //! 4. The entries of all replicas go to the WAL in one batch, and to each peer in one frame. A
 //!    leader sends in parallel with its own write.
 //! 5. Followers apply committed entries.
+//! 6. After all messages are written, services do a slice of their reads of history and scans.
 //!
 //! A lane that fails stops at once and sends nothing more.
 
@@ -93,7 +94,11 @@ impl Lane {
         let leader_deadline = self.poll_services(network, true)?;
         self.flush_output(network);
         let follower_deadline = self.poll_services(network, false)?;
-        let deadlines = [fetch_deadline, leader_deadline, follower_deadline];
+        network.flush();
+        let replicas = self.replicas.values_mut();
+        let background_deadline =
+            replicas.filter_map(|replica| replica.poll_background(&mut self.state, network)).min();
+        let deadlines = [fetch_deadline, leader_deadline, follower_deadline, background_deadline];
         Ok(deadlines.into_iter().fold(Some(self.next_tick_at), select_earliest))
     }
 

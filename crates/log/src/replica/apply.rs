@@ -26,6 +26,8 @@ use crate::{
 
 /// Bounds the time for which one replica keeps its lane from handling events.
 const MAX_APPLY_BYTES_PER_POLL: usize = 1 << 20;
+/// A longer proposal interval saves nothing on a few large records, and delays all others.
+const MAX_COUNTED_ENTRY_BYTES: usize = 128 << 10;
 
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
@@ -186,6 +188,14 @@ impl Replica {
         Ok(if has_more_work { Some(lane.now.monotonic) } else { deadline })
     }
 
+    pub fn poll_background(
+        &mut self,
+        lane: &mut LaneState,
+        network: &mut dyn Network,
+    ) -> Option<MonotonicTime> {
+        self.call_service(lane, network, |service, context| service.poll_background(context))
+    }
+
     fn complete_read_barriers(&mut self, lane: &mut LaneState, network: &mut dyn Network) -> bool {
         let Some(barrier_id) = self.raft.take_completed_barrier() else { return false };
         self.call_service(lane, network, |service, context| {
@@ -221,6 +231,9 @@ impl Replica {
                 Err(error) => return Err(error),
             }
             applied_bytes += entry.data.len() + size_of::<LogEntry>();
+            lane.proposal_interval.record_applied_bytes(
+                (entry.data.len() + size_of::<LogEntry>()).min(MAX_COUNTED_ENTRY_BYTES),
+            );
             self.raft.advance_applied_index(index);
             if entry.kind == EntryKind::Seal || self.get_service().get_store().should_seal() {
                 self.seal_checkpoint(lane.now.monotonic, index, entry.term);
@@ -228,7 +241,6 @@ impl Replica {
         }
         if applied_bytes > 0 {
             self.leadership.count_applied_bytes(applied_bytes);
-            lane.proposal_interval.record_applied_bytes(applied_bytes);
             let (config, durable_index) =
                 (lane.get_config(), self.get_service().get_store().get_durable_index());
             self.raft.compact_log(

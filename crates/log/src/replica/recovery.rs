@@ -72,8 +72,15 @@ pub(super) fn restore_service(
         Metadata::restore(store, state, initial_map)
             .map(|service| Box::new(service) as Box<dyn Service>)
     } else {
-        Shard::restore(store, state, workloads, lane.node.config.dispatch, lane.random.random())
-            .map(|service| Box::new(service) as Box<_>)
+        Shard::restore(
+            store,
+            state,
+            workloads,
+            lane.node.config.dispatch,
+            lane.node.isolation.clone(),
+            lane.random.random(),
+        )
+        .map(|service| Box::new(service) as Box<_>)
     };
     let name = format!("the checkpoint of group {group}");
     service.map_err(|source| NodeError::Undecodable { name, source })

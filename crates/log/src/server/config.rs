@@ -8,7 +8,7 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{Storage, fs::FileSystem, wal::WalConfig};
 
-use crate::shard::dispatch::DispatchConfig;
+use crate::{isolation::Isolation, shard::dispatch::DispatchConfig};
 
 /// What [`crate::open_lanes`] needs to know about a node.
 #[derive(Clone, Debug)]
@@ -75,6 +75,7 @@ pub struct Resources {
     pub storage: Storage,
     /// One for each lane, the metadata lane last.
     pub executors: Vec<Arc<dyn Executor>>,
+    pub isolation: Arc<Isolation>,
     /// Must differ at each start, because replica ids and nonces are drawn from it.
     pub seed: u64,
 }

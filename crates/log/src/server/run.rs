@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tailfold_protocol::{Role, machine::JobClass};
+use tailfold_protocol::{Role, machine::JobClass, memory::MemoryBudget};
 use tailfold_storage::{
-    Storage,
+    Storage, StoreConfig,
     fs::{OsFileSystem, open_data_file_system},
     wal::WalConfig,
 };
@@ -20,7 +20,12 @@ use super::{
     open::open_node,
     write_bootstrap_marker,
 };
-use crate::lane::Lane;
+use crate::{isolation::Isolation, lane::Lane};
+
+/// The largest parts of the node's memory budget.
+const CACHE_MEMORY_PERCENT: usize = 6;
+const KEY_FILTER_MEMORY_PERCENT: usize = 25;
+const CONNECTION_MEMORY_PERCENT: usize = 20;
 
 /// Prepares the data directory of one of a new cluster's initial log nodes.
 pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
@@ -28,8 +33,14 @@ pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
     write_bootstrap_marker(&OsFileSystem, &config.data_dir)
 }
 
-fn create_storage(config: &NodeConfig) -> Result<Storage, NodeError> {
-    let store_config = config.get_tuning("store")?;
+fn create_storage(config: &NodeConfig, memory: &MemoryBudget) -> Result<Storage, NodeError> {
+    let mut store_config: StoreConfig = config.get_tuning("store")?;
+    for (size_bytes, percent) in [
+        (&mut store_config.cache_size_bytes, CACHE_MEMORY_PERCENT),
+        (&mut store_config.key_filter_size_bytes, KEY_FILTER_MEMORY_PERCENT),
+    ] {
+        *size_bytes = u64::min(*size_bytes, memory.create_share(percent).get_limit_bytes() as u64);
+    }
     let file_system = open_data_file_system();
     Ok(match &config.archive {
         Some(archive) => Storage::with_archive_config(
@@ -60,18 +71,24 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         dispatch: config.get_tuning("dispatch")?,
     };
     let loop_count = usize::from(log_config.initial_map.lane_count) + 1;
-    let event_loops = Endpoint::open(&config)?.listen(&config.listen_address, loop_count)?;
+    let mut event_loops = Endpoint::open(&config)?.listen(&config.listen_address, loop_count)?;
     let handles: Vec<_> = event_loops.iter().map(EventLoop::get_handle).collect();
     stop_on_signal(handles.clone())?;
+    let memory = config.create_memory_budget()?;
+    let connection_memory = memory.create_share(CONNECTION_MEMORY_PERCENT);
+    event_loops
+        .iter_mut()
+        .for_each(|event_loop| event_loop.set_memory_budget(connection_memory.clone()));
     let pools = JobPools::new();
     let resources = Resources {
         file_system: open_data_file_system(),
         mark_file_system: Arc::new(OsFileSystem),
-        storage: create_storage(&config)?,
+        storage: create_storage(&config, &memory)?,
         executors: event_loops
             .iter()
             .map(|event_loop| pools.create_executor(event_loop.get_waker()))
             .collect(),
+        isolation: Arc::new(Isolation::new(config.get_tuning("isolation")?, memory)),
         seed: rand::random(),
     };
     let (storage, executor) = (resources.storage.clone(), resources.executors[0].clone());

@@ -5,14 +5,15 @@ use std::time::Duration;
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
-    records::{InputBatch, KeyQuery, KeyStatus, OutputBatch},
+    records::{InputBatch, KeyQueryBatch, OutputBatch},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
 use tailfold_storage::{Expiry, GroupStore, Query};
 
 use super::{
-    apply::hash_idempotency_key,
+    keys::fingerprint_workload,
     reads::{PendingRead, WaitCondition},
+    scans::WorkloadSelection,
     state::ShardState,
     status::Describer,
 };
@@ -20,6 +21,8 @@ use super::{
 pub enum Answer {
     Response(ShardResponse),
     Query(Query),
+    FindKeys(KeyQueryBatch),
+    ListWorkloads(WorkloadSelection),
     WaitForOutput(WaitCondition, Duration),
     LiveQuery(WorkloadIndex, bytes::Bytes),
     Subscribe { app: AppId, key_prefix: String, from: OutputSequence, credit_bytes: u32 },
@@ -37,12 +40,9 @@ pub fn select_answer(
                 WorkloadRef::Key { app, key } => state.find_workload(*app, key),
                 WorkloadRef::Index(index) => state.get_workload(*index).map(|_| *index),
             };
-            return select_workload_answer(describer, store, index, query);
+            return select_workload_answer(describer, store, workload, index, query);
         }
-        ShardRequest::FindKeys(queries) => {
-            let statuses = queries.iter().map(|query| find_key_status(state, store, &query?));
-            ShardResponse::Keys(statuses.collect::<Result<_, _>>()?)
-        }
+        ShardRequest::FindKeys(queries) => return Ok(Answer::FindKeys(queries.clone())),
         ShardRequest::ListDeployments { app } => {
             ShardResponse::Deployments(state.list_deployments(*app).to_vec())
         }
@@ -53,7 +53,8 @@ pub fn select_answer(
             return Ok(Answer::Query(Query::Blob { digest: found.module_hash }));
         }
         ShardRequest::ListWorkloads { app, key_prefix, start, limit } => {
-            ShardResponse::Workloads(describer.list_workloads(*app, key_prefix, *start, *limit))
+            let (app, key_prefix, start, limit) = (*app, key_prefix.clone(), *start, *limit);
+            return Ok(Answer::ListWorkloads(WorkloadSelection { app, key_prefix, start, limit }));
         }
         ShardRequest::GetStatus => ShardResponse::Status(Box::new(describer.describe_shard())),
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
@@ -70,24 +71,10 @@ pub fn select_answer(
     Ok(Answer::Response(response))
 }
 
-fn find_key_status(
-    state: &ShardState,
-    store: &GroupStore,
-    query: &KeyQuery<'_>,
-) -> Result<KeyStatus, Error> {
-    let unused = KeyStatus::Unused { shard_time: state.time };
-    let Some(index) = state.find_workload(query.app, query.key) else { return Ok(unused) };
-    let key_hash = hash_idempotency_key(index, query.idempotency_key);
-    Ok(store.find_key(key_hash, state.key_expiry)?.map_or(unused, |record| KeyStatus::Used {
-        offset: record.offset,
-        timestamp: record.timestamp,
-        has_same_payload: record.payload_hash == query.payload_hash,
-    }))
-}
-
 fn select_workload_answer(
     describer: &Describer<'_, '_>,
     store: &GroupStore,
+    workload: &WorkloadRef,
     index: Option<WorkloadIndex>,
     query: &WorkloadQuery,
 ) -> Result<Answer, Error> {
@@ -100,7 +87,15 @@ fn select_workload_answer(
             (None, Ok(ShardResponse::Workload(info.map(Box::new))))
         }
         WorkloadQuery::Outputs { from, wait, .. } if from >= output_tail && !wait.is_zero() => {
-            return Ok(Answer::WaitForOutput(index, wait));
+            let condition = match (index, workload) {
+                (Some(index), _) | (None, &WorkloadRef::Index(index)) => {
+                    WaitCondition::Output(index)
+                }
+                (None, WorkloadRef::Key { app, key }) => {
+                    WaitCondition::Creation(fingerprint_workload(*app, key))
+                }
+            };
+            return Ok(Answer::WaitForOutput(condition, wait));
         }
         WorkloadQuery::LiveState { ref argument } => {
             Error::check_size("the argument", argument.len(), MAX_ARGUMENT_BYTES)?;

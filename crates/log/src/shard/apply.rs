@@ -1,7 +1,7 @@
 //! Applies committed entries to a shard's state and store.
 //!
 //! The result depends only on the entries, so every replica computes the same one. The only error
-//! is a node-local read failure, after which the replica's state must be discarded.
+//! is a failed read in format version 1, after which the replica's state must be discarded.
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
@@ -19,6 +19,7 @@ use tailfold_storage::{GroupStore, KeyRecord, StorageError};
 use super::{
     command::Command,
     history::OutputRange,
+    keys::{FoundKeys, hash_idempotency_key},
     state::ShardState,
     workload::{SnapshotRefusal, Workload},
 };
@@ -84,6 +85,9 @@ impl ShardState {
         observer: &mut impl ApplyObserver,
     ) -> Result<(), StorageError> {
         let version = read_version_marker(&mut entry).expect(VALIDATED);
+        if self.active_version == FormatVersion::V1 && !self.workloads.is_empty() {
+            self.unbounded_key_time = Some(self.time);
+        }
         self.active_version = self.active_version.max(version);
         self.advance_time(decode_prefix(&mut entry).expect(VALIDATED), store);
         for command in decode_sequence_in(version, entry) {
@@ -93,7 +97,13 @@ impl ShardState {
                     let producer = self.producers.open_session(self.time);
                     observer.handle_result(CommandResult::ProducerOpened(producer));
                 }
-                Command::Append(append) => self.apply_append(&append, store, observer)?,
+                Command::Append(append) => {
+                    self.apply_append(&append, &FoundKeys::new(), store, observer)?
+                }
+                Command::RetriedAppend { append, found_keys } => {
+                    self.apply_append(&append, &found_keys, store, observer)?
+                }
+                Command::SetWorkloadLimit(limit) => self.workload_limit = Some(limit),
                 Command::Steps { agent, steps } => {
                     self.apply_steps(agent, &steps, store, observer);
                 }
@@ -155,13 +165,14 @@ impl ShardState {
     fn apply_append(
         &mut self,
         append: &Append,
+        found_keys: &FoundKeys,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<(), StorageError> {
         let result = match self.producers.check_sequence(append).transpose() {
             Some(retry_or_refusal) => retry_or_refusal,
             None => {
-                let outcomes = self.apply_records(append, store, observer)?;
+                let outcomes = self.apply_records(append, found_keys, store, observer)?;
                 let result = AppendResult { timestamp: self.time, outcomes };
                 Ok(self.producers.record_result(append, result))
             }
@@ -173,6 +184,7 @@ impl ShardState {
     fn apply_records(
         &mut self,
         append: &Append,
+        found_keys: &FoundKeys,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<Vec<AppendOutcome>, StorageError> {
@@ -191,9 +203,12 @@ impl ShardState {
                     outcomes.push(AppendOutcome::Skipped);
                     continue;
                 }
-                let index =
-                    index.unwrap_or_else(|| self.find_or_create_workload(record.app, record.key));
-                let outcome = self.apply_record(index, record, store, observer)?;
+                let found_key = found_keys.get(&(outcomes.len() as u32));
+                let create_workload = || self.find_or_create_workload(record.app, record.key);
+                let outcome = match index.map_or_else(create_workload, Ok) {
+                    Ok(index) => self.apply_record(index, record, found_key, store, observer)?,
+                    Err(refusal) => AppendOutcome::Refused(refusal),
+                };
                 if append.stops_at_conflict && matches!(outcome, AppendOutcome::KeyConflict { .. })
                 {
                     self.producers.stop_session(append.producer);
@@ -210,6 +225,7 @@ impl ShardState {
         &mut self,
         index: WorkloadIndex,
         record: &AppendRecord<'_>,
+        found_key: Option<&KeyRecord>,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<AppendOutcome, StorageError> {
@@ -218,7 +234,11 @@ impl ShardState {
         if !record.idempotency_key.is_empty() {
             let key_hash = hash_idempotency_key(index, record.idempotency_key);
             let payload_hash = hash_payload(record.data);
-            if let Some(original) = store.find_key(key_hash, self.key_expiry)? {
+            let original = match self.active_version {
+                FormatVersion::V1 => store.find_key(key_hash, self.key_expiry)?,
+                _ => store.find_unsealed_key(key_hash).or(found_key.copied()),
+            };
+            if let Some(original) = original.filter(|record| record.timestamp >= self.key_expiry) {
                 let KeyRecord { offset, timestamp, .. } = original;
                 return Ok(if original.payload_hash == payload_hash {
                     AppendOutcome::Duplicate { offset, timestamp }
@@ -228,6 +248,12 @@ impl ShardState {
             }
             let (offset, timestamp) = (workload.input_tail, self.time);
             store.insert_key(key_hash, KeyRecord { offset, timestamp, payload_hash });
+            if self.active_version >= FormatVersion::V2 {
+                workload
+                    .key_bounds
+                    .get_or_insert_default()
+                    .record_key(record.idempotency_key, self.time);
+            }
         }
         let offset = workload.add_input(deployment, self.time);
         let input = InputRecord { offset, timestamp: self.time, data: record.data };
@@ -343,13 +369,4 @@ impl ShardState {
 /// T final, also while the clocks are behind the shard time.
 pub(super) fn compute_entry_time(previous: Timestamp, proposed: Timestamp) -> Timestamp {
     proposed.max(Timestamp(previous.0 + 1))
-}
-
-/// Scopes `key` to its workload. The hash is cryptographic, so that no producer can construct a
-/// collision with another workload's key.
-pub(super) fn hash_idempotency_key(workload: WorkloadIndex, key: &[u8]) -> u128 {
-    let mut scope = [0; blake3::KEY_LEN];
-    scope[..4].copy_from_slice(&workload.0.to_le_bytes());
-    let hash = blake3::keyed_hash(&scope, key);
-    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

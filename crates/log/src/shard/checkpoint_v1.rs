@@ -189,6 +189,7 @@ impl From<WorkloadV1> for Workload {
             initial_deployment: stored.initial_deployment,
             input_deployment: stored.input_deployment,
             boundaries: stored.boundaries,
+            key_bounds: None,
             input_digests: Default::default(),
             snapshots: Box::new(SnapshotState {
                 latest_offset: stored.snapshot_offset,

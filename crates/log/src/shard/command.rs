@@ -11,9 +11,12 @@ use tailfold_protocol::{
     cluster::Retention,
     deployment::Deployment,
     input_digest::InputDigest,
+    records::AppendBatch,
     shard::Append,
     step::{SnapshotPart, StepBatch},
 };
+
+use super::{keys::FoundKeys, workload_limit::WorkloadLimit};
 
 /// One change to a shard's replicated state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,4 +63,34 @@ pub enum Command {
     BeginEpoch {
         override_count: u32,
     },
+    /// An append with idempotency keys that the leader found. From format version 2, an `Append` has
+    /// none that an earlier entry used.
+    RetriedAppend {
+        append: Append,
+        found_keys: FoundKeys,
+    },
+    SetWorkloadLimit(WorkloadLimit),
+}
+
+impl Command {
+    /// Returns the inputs that the command appends.
+    pub fn get_records(&self) -> Option<&AppendBatch> {
+        match self {
+            Self::Append(append) | Self::RetriedAppend { append, .. } => Some(&append.records),
+            _ => None,
+        }
+    }
+
+    pub fn estimate_size_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 128;
+        OVERHEAD_BYTES
+            + match self {
+                Self::Steps { steps, .. } | Self::BacklogStep { step: steps, .. } => {
+                    steps.get_size_bytes()
+                }
+                Self::Snapshot { part: SnapshotPart::Chunk(bytes), .. }
+                | Self::Deploy { module: bytes, .. } => bytes.len(),
+                _ => self.get_records().map_or(0, AppendBatch::get_size_bytes),
+            }
+    }
 }

@@ -10,6 +10,8 @@ use tailfold_protocol::{
     step::Step,
 };
 
+use super::workload_map::WorkloadMap;
+
 #[derive(Clone, Copy, Default)]
 struct Sample {
     input: Option<(InputOffset, Timestamp)>,
@@ -17,30 +19,25 @@ struct Sample {
 }
 
 pub struct LatencyRecorder {
-    /// By workload index.
-    samples: Vec<Sample>,
+    samples: WorkloadMap<Sample>,
     pub bucket_counts: Vec<u64>,
 }
 
 impl Default for LatencyRecorder {
     fn default() -> Self {
-        Self { samples: Vec::new(), bucket_counts: vec![0; LATENCY_BUCKET_COUNT] }
+        Self { samples: WorkloadMap::default(), bucket_counts: vec![0; LATENCY_BUCKET_COUNT] }
     }
 }
 
 impl LatencyRecorder {
     #[inline]
     pub fn record_input(&mut self, workload: WorkloadIndex, input: &InputRecord<'_>) {
-        let index = workload.0 as usize;
-        if index >= self.samples.len() {
-            self.samples.resize(index + 1, Sample::default());
-        }
-        self.samples[index].input.get_or_insert((input.offset, input.timestamp));
+        self.samples.get_or_default(workload).input.get_or_insert((input.offset, input.timestamp));
     }
 
     #[inline]
     pub fn record_committed_step(&mut self, step: &Step<'_>, now: Timestamp) {
-        let Some(sample) = self.samples.get_mut(step.workload.0 as usize) else { return };
+        let sample = self.samples.get_or_default(step.workload);
         sample.weight += u64::from(step.input_count);
         let end = step.expected.next_input_offset + u64::from(step.input_count);
         if let Some((_, timestamp)) = sample.input.take_if(|(offset, _)| *offset < end) {

@@ -1,15 +1,16 @@
 //! Serves a shard during one leadership. Nothing here is replicated.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tailfold_protocol::{
     ConnectionId, Error, MonotonicTime, NodeId, OutputSequence, Term, Timestamp, WorkloadIndex,
     agent::AgentMessage,
     message::{Message, Request},
-    records::{InputRecord, OutputRecord},
+    records::{AppendOutcome, InputRecord, OutputRecord},
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
     step::{Step, StepVerdict},
     time::select_earliest,
+    version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, StorageError};
 
@@ -22,16 +23,20 @@ use super::{
     command::Command,
     configuration::ConfigurationSync,
     dispatch::{DispatchConfig, Dispatcher, ShardAccess},
+    keys::{KeyQueries, fingerprint_workload},
     latency::LatencyRecorder,
     live_queries::LiveQueries,
-    proposals::{Admission, Proposals, Waiter},
-    reads::{PendingRead, Reads},
+    proposals::{Admission, Proposals, Waiter, append_queue::QueuedAppend},
+    reads::{PendingRead, Reads, WaitCondition},
+    scans::{Listings, SummaryScanner},
     state::ShardState,
     status::Describer,
     subscriptions::Subscriptions,
     workload::{SnapshotRefusal, Workload},
+    workload_limit::WorkloadLimit,
 };
 use crate::{
+    isolation::Isolation,
     request::Requester,
     service::{Context, Session},
 };
@@ -41,12 +46,18 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(10 * 60);
 /// Slower commits often precede a leadership transfer, at which agents would have to restore every
 /// workload that has an uncommitted input.
 const MAX_EARLY_DISPATCH_LATENCY: Duration = Duration::from_millis(80);
+const MAX_READS_PER_POLL: usize = 512;
 
 pub struct Leader {
     pub dispatcher: Dispatcher,
     branch_start: BranchStart,
     proposals: Proposals,
+    isolation: Arc<Isolation>,
     reads: Reads,
+    key_queries: KeyQueries,
+    listings: Listings,
+    summary_scanner: SummaryScanner,
+    proposed_workload_limit: Option<WorkloadLimit>,
     calls: Calls,
     live_queries: LiveQueries,
     subscriptions: Subscriptions,
@@ -60,17 +71,23 @@ impl Leader {
         context: &mut Context<'_>,
         state: &ShardState,
         config: DispatchConfig,
+        isolation: &Arc<Isolation>,
         term: Term,
         seed: u64,
     ) -> Self {
         Self {
             dispatcher: Dispatcher::new(context, state, config, term, seed),
             branch_start: BranchStart::new(state, seed),
-            proposals: Proposals::default(),
+            proposals: Proposals::new(isolation.clone()),
+            isolation: isolation.clone(),
             reads: Reads::default(),
+            key_queries: KeyQueries::default(),
+            listings: Listings::default(),
+            summary_scanner: SummaryScanner::default(),
+            proposed_workload_limit: state.workload_limit,
             calls: Calls::default(),
             live_queries: LiveQueries::default(),
-            subscriptions: Subscriptions::default(),
+            subscriptions: Subscriptions::new(isolation.clone()),
             configuration: ConfigurationSync::default(),
             latency: LatencyRecorder::default(),
             last_entry_at: context.now.monotonic,
@@ -126,24 +143,30 @@ impl Leader {
             return Err(Error::InvalidRequest(format!("group {} is a shard", context.group)));
         };
         check_request(context, state, &session, &request)?;
+        let mut push_append = |command| {
+            let append =
+                QueuedAppend::new(context.now.monotonic, command, requester, session.token_hash);
+            self.proposals.push_append(context.now.monotonic, append)
+        };
         match request {
-            ShardRequest::OpenProducer => {
-                self.proposals.push_append(Command::OpenProducer, requester)?
-            }
-            ShardRequest::Append(append) => {
-                self.proposals.push_append(Command::Append(append), requester)?;
-            }
+            ShardRequest::OpenProducer => push_append(Command::OpenProducer)?,
+            ShardRequest::Append(append) => push_append(Command::Append(append))?,
             ShardRequest::AddCredit { subscription: id, credit_bytes } => {
-                self.subscriptions.add_credit(Requester { id, ..requester }, credit_bytes);
+                self.subscriptions.add_credit(
+                    context,
+                    state,
+                    Requester { id, ..requester },
+                    credit_bytes,
+                );
             }
             ShardRequest::Unsubscribe { subscription: id } => {
                 self.reads.cancel_reads(|other| other == Requester { id, ..requester });
-                self.subscriptions.remove_subscription(Requester { id, ..requester });
+                self.subscriptions.remove_subscriptions(&[Requester { id, ..requester }]);
             }
             // The commit is the read's barrier, and it also moves the shard time and the horizon.
             ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { .. }, .. } => {
-                self.reads.check_capacity(&session)?;
-                self.proposals.push_time_barrier(PendingRead { requester, session, request })?;
+                let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+                self.proposals.push_time_barrier(read);
             }
             ShardRequest::Read {
                 workload: WorkloadRef::Key { app, ref key },
@@ -153,7 +176,7 @@ impl Leader {
                     let workload = state.get_workload(*index);
                     workload.is_some_and(|workload| workload.position.next_input_offset <= offset)
                 });
-                let read = PendingRead { requester, session, request };
+                let read = PendingRead::new(requester, session, request);
                 match unprocessed {
                     Some(index) => self.calls.add_call(
                         context.now.monotonic,
@@ -164,7 +187,7 @@ impl Leader {
                     None => self.reads.push_ready(read),
                 }
             }
-            _ => self.reads.wait_for_barrier(PendingRead { requester, session, request })?,
+            _ => self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?,
         }
         Ok(())
     }
@@ -176,7 +199,6 @@ impl Leader {
         store: &mut GroupStore,
         entry: &[u8],
     ) -> Result<(), StorageError> {
-        let workload_count = state.workloads.len();
         let applied_at = context.consensus.get_majority_time(context.now).unwrap_or(state.time);
         state.apply_entry(
             entry,
@@ -186,9 +208,6 @@ impl Leader {
         self.proposals.record_applied_entry(context.now.monotonic);
         self.proposals.speculative_inputs.record_applied_entry(state.time);
         self.last_entry_at = context.now.monotonic;
-        if state.workloads.len() > workload_count {
-            self.reads.notify_waiting(context.now.monotonic, None);
-        }
         Ok(())
     }
 
@@ -200,6 +219,9 @@ impl Leader {
         self.dispatcher.handle_disconnection(context, connection);
         self.configuration.handle_disconnection(context, connection);
         self.subscriptions.handle_disconnection(connection);
+        self.proposals.handle_disconnection(connection);
+        self.key_queries.handle_disconnection(connection);
+        self.listings.handle_disconnection(connection);
         self.calls.handle_disconnection(connection);
         self.reads.cancel_reads(|requester| requester.connection == connection);
     }
@@ -220,38 +242,93 @@ impl Leader {
         while let Some(read) = self.calls.take_expired(now) {
             self.reads.push_ready(read);
         }
-        while let Some(read) = self.reads.take_ready() {
+        for _ in 0..MAX_READS_PER_POLL {
+            let Some(read) = self.reads.take_ready() else { break };
             let requester = read.requester;
             if let Err(error) = self.answer_read(context, state, store, read) {
                 requester.send_error(context, self.branch_start.defer_refusal(state, error));
             }
         }
-        let admission =
-            if store.is_backlogged() { Admission::Closed } else { self.dispatcher.get_admission() };
+        let is_store_full =
+            store.is_backlogged() || (store.is_flushing() && self.isolation.is_memory_exhausted());
+        self.replicate_workload_limit(context, state);
         let deadlines = [
-            self.reads.poll_queries(context, store).then_some(now),
-            self.reads.get_next_deadline(),
+            self.reads.poll_queries(context, store, &self.isolation),
+            self.reads.get_next_deadline(now),
             self.calls.get_next_deadline(),
             self.live_queries.poll(context, state, &mut self.dispatcher),
-            self.subscriptions.poll(context, state, store),
+            self.subscriptions.deliver_outputs(context, state),
             self.configuration.poll(context, state, store, &mut self.proposals),
             self.advance_idle_time(now, state),
-            self.proposals.propose_entries(context, state, admission),
-            self.dispatch_proposed_inputs(state, store).then_some(now),
+            self.proposals.propose_entry(context, state, store, |app| match app {
+                Some(_) if is_store_full => Admission::Closed,
+                _ => app.map(|app| self.dispatcher.get_admission(app)).unwrap_or_default(),
+            }),
+            self.dispatch_proposed_inputs(state).then_some(now),
         ];
-        if admission != Admission::Open || self.proposals.has_append_backlog() {
+        if is_store_full || self.dispatcher.has_backpressure() || self.proposals.is_pipeline_full()
+        {
             self.dispatcher.record_backpressure(now);
         }
         deadlines.into_iter().fold(dispatch_deadline, select_earliest)
     }
 
+    /// Does a bounded part of the work that neither a producer nor a subscriber at the tail waits for.
+    pub fn poll_background(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+    ) -> Option<MonotonicTime> {
+        let (now, shares) = (context.now.monotonic, &self.isolation.shares);
+        let mut listings = std::mem::take(&mut self.listings);
+        let describe_workload =
+            |index| self.create_describer(context, state).describe_workload(index);
+        if let Some((requester, found)) = listings.scan_slice(now, state, shares, describe_workload)
+        {
+            requester.send_shard_result(context, Ok(ShardResponse::Workloads(found)));
+        }
+        self.listings = listings;
+        let deadlines = [
+            self.listings.find_ready_time(now, shares),
+            self.summary_scanner.poll(now, state),
+            self.key_queries.poll(context, state, store, shares),
+            self.subscriptions.read_history(context, state, store),
+        ];
+        deadlines.into_iter().fold(None, select_earliest)
+    }
+
+    /// Returns the size of the commands and outputs that wait.
+    pub fn get_size_bytes(&self) -> usize {
+        self.proposals.get_queued_bytes() + self.subscriptions.get_size_bytes()
+    }
+
+    fn create_describer<'a, 'b>(
+        &'a self,
+        context: &'a Context<'b>,
+        state: &'a ShardState,
+    ) -> Describer<'a, 'b> {
+        let Self { dispatcher, latency, subscriptions, isolation, .. } = self;
+        let summary = self.summary_scanner.get_summary();
+        Describer { context, state, dispatcher, latency, summary, subscriptions, isolation }
+    }
+
+    fn replicate_workload_limit(&mut self, context: &Context<'_>, state: &ShardState) {
+        let limit = WorkloadLimit::new(context, &self.isolation);
+        if state.active_version >= FormatVersion::V2
+            && !state.deployments.is_empty()
+            && self.proposed_workload_limit.replace(limit) != Some(limit)
+        {
+            self.proposals.push_command(Command::SetWorkloadLimit(limit));
+        }
+    }
+
     /// Returns whether there were any. The next poll sends them, after the followers have their entry.
-    fn dispatch_proposed_inputs(&mut self, state: &ShardState, store: &GroupStore) -> bool {
+    fn dispatch_proposed_inputs(&mut self, state: &ShardState) -> bool {
         self.dispatcher.is_early_dispatch_enabled()
             && self.proposals.commit_latency < MAX_EARLY_DISPATCH_LATENCY
             && self.proposals.speculative_inputs.visit_new_inputs(
                 state,
-                store,
                 |index, workload, input| {
                     self.dispatcher.handle_proposed_input(index, workload, input);
                 },
@@ -280,11 +357,14 @@ impl Leader {
         store: &GroupStore,
         read: PendingRead,
     ) -> Result<(), Error> {
-        let describer =
-            Describer { context, state, dispatcher: &self.dispatcher, latency: &self.latency };
-        match select_answer(&describer, store, &read)? {
+        if let ShardRequest::GetStatus = read.request {
+            self.summary_scanner.start_pass(context.now.monotonic, state);
+        }
+        match select_answer(&self.create_describer(context, state), store, &read)? {
             Answer::Response(response) => read.requester.send_shard_result(context, Ok(response)),
-            Answer::Query(query) => self.reads.queue_query(&read, query),
+            Answer::Query(query) => self.reads.queue_query(read, query),
+            Answer::FindKeys(queries) => self.key_queries.add_request(read, queries),
+            Answer::ListWorkloads(selection) => self.listings.add_request(read, selection),
             Answer::WaitForOutput(condition, wait) => {
                 self.reads.wait_for_output(context.now.monotonic, condition, wait, read);
             }
@@ -298,7 +378,14 @@ impl Leader {
                 )?;
             }
             Answer::Subscribe { app, key_prefix, from, credit_bytes } => {
-                self.subscriptions.add_subscription(&read, app, key_prefix, from, credit_bytes)?;
+                self.subscriptions.add_subscription(
+                    context,
+                    state,
+                    &read,
+                    (app, key_prefix),
+                    from,
+                    credit_bytes,
+                )?;
             }
         }
         Ok(())
@@ -311,6 +398,8 @@ impl Leader {
         self.proposals.fail_waiters(context);
         let requesters = (self.reads.into_requesters())
             .chain(self.subscriptions.into_requesters())
+            .chain(self.key_queries.into_requesters())
+            .chain(self.listings.into_requesters())
             .chain(self.calls.into_requesters())
             .chain(self.live_queries.into_requesters());
         for requester in requesters {
@@ -331,6 +420,11 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
     #[inline]
     fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
         self.leader.proposals.speculative_inputs.record_applied_input(index, input);
+        if input.offset.0 == 0 {
+            let condition =
+                WaitCondition::Creation(fingerprint_workload(workload.app, &workload.key));
+            self.leader.reads.notify_waiting(self.context.now.monotonic, condition);
+        }
         self.leader.latency.record_input(index, input);
         self.leader.dispatcher.handle_input(index, workload, input);
     }
@@ -355,7 +449,9 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
     ) {
         if verdict == StepVerdict::Committed {
             self.leader.latency.record_committed_step(step, self.applied_at);
-            self.leader.reads.notify_waiting(self.context.now.monotonic, Some(step.workload));
+            self.leader
+                .reads
+                .notify_waiting(self.context.now.monotonic, WaitCondition::Output(step.workload));
             self.leader.live_queries.handle_commit(step.workload, &workload.position);
             let next_input_offset = workload.position.next_input_offset;
             while let Some(read) =
@@ -388,12 +484,25 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
             CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),
         };
         match (self.leader.proposals.pop_waiter(), response) {
-            (Waiter::Request(requester), Some(response)) => {
+            (Waiter::Request(requester), Some(mut response)) => {
+                if self.context.network.get_wire_version(requester.connection) == FormatVersion::V1
+                {
+                    response = response.and_then(check_v1_outcomes);
+                }
                 requester.send_shard_result(self.context, response);
             }
             (Waiter::Read(read), None) => self.leader.reads.push_ready(read),
             (Waiter::Nobody, None) => {}
             _ => unreachable!("results arrive in the order of their waiters"),
         }
+    }
+}
+
+/// A version 1 client cannot learn that only some records of its batch were refused.
+fn check_v1_outcomes(response: ShardResponse) -> Result<ShardResponse, Error> {
+    let ShardResponse::Appended(result) = &response else { return Ok(response) };
+    match result.outcomes.iter().find(|outcome| matches!(outcome, AppendOutcome::Refused(_))) {
+        Some(AppendOutcome::Refused(refusal)) => Err(Error::OutcomeUnknown(refusal.to_string())),
+        _ => Ok(response),
     }
 }

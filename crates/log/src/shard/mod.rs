@@ -15,6 +15,7 @@ mod configuration;
 pub mod dispatch;
 pub mod history;
 pub mod input_digests;
+mod keys;
 mod latency;
 mod leader;
 mod live_queries;
@@ -23,6 +24,7 @@ mod producers;
 pub mod proposals;
 mod reads;
 mod recovery_report;
+mod scans;
 mod speculative_inputs;
 pub mod state;
 mod status;
@@ -31,10 +33,15 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 pub mod workload;
+mod workload_limit;
+mod workload_map;
 pub mod workload_table;
 
+use std::sync::Arc;
+
 use tailfold_protocol::{
-    ConnectionId, LogIndex, MonotonicTime, codec::DecodeError, message::Message,
+    ConnectionId, LogIndex, MonotonicTime, codec::DecodeError, memory::MemoryCharge,
+    message::Message,
 };
 use tailfold_storage::{GroupStore, StorageError};
 
@@ -42,9 +49,13 @@ use self::{
     dispatch::DispatchConfig, leader::Leader, state::ShardState, workload_table::WorkloadTable,
 };
 use crate::{
+    isolation::Isolation,
     request::Requester,
     service::{Context, Service, Session},
 };
+
+/// Smaller changes are not worth a write to the counter that all lanes share.
+const CHARGE_RESOLUTION_BYTES: usize = 64 << 10;
 
 /// The [`Service`] of a shard.
 pub struct Shard {
@@ -53,6 +64,9 @@ pub struct Shard {
     leader: Option<Leader>,
     last_barrier_id: u64,
     dispatch_config: DispatchConfig,
+    isolation: Arc<Isolation>,
+    /// For the workload table, and for the records and queues.
+    memory_charges: [MemoryCharge; 2],
     seed: u64,
 }
 
@@ -63,11 +77,22 @@ impl Shard {
         state: Option<&[u8]>,
         workloads: WorkloadTable,
         dispatch_config: DispatchConfig,
+        isolation: Arc<Isolation>,
         seed: u64,
     ) -> Result<Self, DecodeError> {
         let state = state.map(|bytes| ShardState::decode_checkpoint(bytes, workloads));
         let state = state.transpose()?.unwrap_or_default();
-        Ok(Self { state, store, leader: None, last_barrier_id: 0, dispatch_config, seed })
+        let memory_charges = [isolation.workload_memory.charge(0), isolation.memory.charge(0)];
+        Ok(Self {
+            isolation,
+            memory_charges,
+            state,
+            store,
+            leader: None,
+            last_barrier_id: 0,
+            dispatch_config,
+            seed,
+        })
     }
 }
 
@@ -132,7 +157,14 @@ impl Service for Shard {
         }
         let term = context.consensus.get_leading_term();
         self.leader = term.map(|term| {
-            Leader::new(context, &self.state, self.dispatch_config, term, self.seed ^ term.0)
+            Leader::new(
+                context,
+                &self.state,
+                self.dispatch_config,
+                &self.isolation,
+                term,
+                self.seed ^ term.0,
+            )
         });
     }
 
@@ -144,5 +176,17 @@ impl Service for Shard {
 
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         self.leader.as_mut()?.poll(context, &self.state, &mut self.store, &mut self.last_barrier_id)
+    }
+
+    fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        let queued_bytes = self.leader.as_ref().map_or(0, Leader::get_size_bytes);
+        let sizes =
+            [self.state.workloads.get_size_bytes(), self.store.get_buffered_bytes() + queued_bytes];
+        for (charge, size_bytes) in self.memory_charges.iter_mut().zip(sizes) {
+            if charge.get_size_bytes().abs_diff(size_bytes) >= CHARGE_RESOLUTION_BYTES {
+                charge.resize(size_bytes);
+            }
+        }
+        self.leader.as_mut()?.poll_background(context, &self.state, &self.store)
     }
 }

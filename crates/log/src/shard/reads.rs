@@ -5,28 +5,30 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use tailfold_protocol::{
-    Error, MonotonicTime, Role, WorkloadIndex,
-    shard::{ShardRequest, ShardResponse, WorkloadQuery},
+    AppId, Error, MonotonicTime, Role, WorkloadIndex,
+    shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
 use tailfold_storage::{GroupStore, Query, ReadResult};
 
-use super::store_reader::StoreReader;
+use super::store_reader::TenantReader;
 use crate::{
+    isolation::{FairQueue, Isolation, Tenant, WorkClass, WorkSize},
     request::Requester,
     service::{Context, Session},
 };
 
+/// For each application, for the agents, and for the requests of no application.
 const MAX_PENDING_READS: usize = 16_384;
-/// Agents can add more, so that clients' reads never keep them from a module or a snapshot.
-const MAX_PENDING_READS_FOR_AGENTS: usize = 2 * MAX_PENDING_READS;
 /// Bounds the memory of results, each of which can reach about 2 MiB.
-const MAX_RUNNING_QUERIES: usize = 32;
-/// Agents can run more, so that queries that wait for the archive never delay a takeover.
-const MAX_RUNNING_QUERIES_FOR_AGENTS: usize = MAX_RUNNING_QUERIES + 16;
+const MAX_RUNNING_QUERIES_PER_TENANT: usize = 16;
+/// What a query counts for before the size of its result is known.
+const NOMINAL_RESULT_BYTES: usize = 1 << 10;
+const MAX_RESULT_BYTES_PER_POLL: usize = 512 << 10;
 const MAX_QUEUED_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_OUTPUT_WAIT: Duration = Duration::from_secs(60);
 
@@ -34,13 +36,30 @@ pub struct PendingRead {
     pub requester: Requester,
     pub session: Session,
     pub request: ShardRequest,
+    counter: Option<Arc<()>>,
 }
 
-struct QueuedQuery {
-    requester: Requester,
-    query: Query,
-    /// The query starts while fewer queries than this are running.
-    running_limit: usize,
+impl PendingRead {
+    pub fn new(requester: Requester, session: Session, request: ShardRequest) -> Self {
+        Self { requester, session, request, counter: None }
+    }
+
+    /// Takeovers wait for the reads of agents, so those belong to no application and have no rate limit.
+    pub fn get_tenant(&self, class: WorkClass) -> Tenant {
+        let app = match &self.request {
+            _ if self.session.peer.role == Role::Agent => None,
+            ShardRequest::Read { workload: WorkloadRef::Key { app, .. }, .. }
+            | ShardRequest::ListDeployments { app }
+            | ShardRequest::GetModule { app, .. }
+            | ShardRequest::ListWorkloads { app, .. }
+            | ShardRequest::Subscribe { app, .. } => Some(*app),
+            ShardRequest::FindKeys(queries) => {
+                queries.iter().find_map(|query| Some(query.ok()?.app))
+            }
+            _ => None,
+        };
+        Tenant { class, app, token_hash: self.session.token_hash }
+    }
 }
 
 #[derive(Default)]
@@ -54,33 +73,40 @@ pub struct Reads {
     waiting_by_condition: BTreeSet<(WaitCondition, MonotonicTime, Requester)>,
     /// Ready to be answered.
     ready: VecDeque<PendingRead>,
-    queued_queries: VecDeque<QueuedQuery>,
-    running_queries: BTreeSet<Requester>,
-    reader: StoreReader<Requester>,
+    queued_queries: FairQueue<(PendingRead, Query)>,
+    /// Dropping a value cancels its query.
+    running_queries: BTreeMap<Requester, Arc<()>>,
+    reader: TenantReader<Requester>,
+    /// By application and by whether agents sent the reads. Each pending read holds a reference.
+    counters: BTreeMap<(Option<AppId>, bool), Arc<()>>,
 }
 
-/// The next output of a workload, or the creation of any workload if the key has none yet.
-pub type WaitCondition = Option<WorkloadIndex>;
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WaitCondition {
+    Output(WorkloadIndex),
+    /// Of a workload with this fingerprint.
+    Creation(u64),
+}
 
 impl Reads {
     pub fn wait_for_barrier(&mut self, read: PendingRead) -> Result<(), Error> {
-        self.check_capacity(&read.session)?;
+        let read = self.admit_read(read)?;
         self.arrived.push(read);
         Ok(())
     }
 
-    pub fn check_capacity(&self, session: &Session) -> Result<(), Error> {
-        let pending_count = self.arrived.len()
-            + self.behind_barrier.len()
-            + self.waiting.len()
-            + self.ready.len()
-            + self.queued_queries.len();
-        let is_agent = session.peer.role == Role::Agent;
-        let limit = if is_agent { MAX_PENDING_READS_FOR_AGENTS } else { MAX_PENDING_READS };
-        if pending_count < limit {
-            return Ok(());
+    /// Counts `read` toward its application's limit until it is dropped.
+    pub fn admit_read(&mut self, mut read: PendingRead) -> Result<PendingRead, Error> {
+        let is_agent = read.session.peer.role == Role::Agent;
+        let counter =
+            self.counters.entry((read.get_tenant(WorkClass::Queries).app, is_agent)).or_default();
+        if Arc::strong_count(counter) > MAX_PENDING_READS {
+            return Err(Error::Overloaded(format!(
+                "the application has {MAX_PENDING_READS} reads waiting in the shard"
+            )));
         }
-        Err(Error::Overloaded(format!("the shard has {limit} reads waiting")))
+        read.counter = Some(counter.clone());
+        Ok(read)
     }
 
     /// Starts one barrier for all reads that arrived since the last one.
@@ -155,45 +181,63 @@ impl Reads {
         self.ready.push_back(read);
     }
 
-    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+    pub fn get_next_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        if !self.ready.is_empty() {
+            return Some(now);
+        }
         self.waiting.keys().next().map(|(deadline, _)| *deadline)
     }
 
-    /// Takeovers wait for the queries of agents, so those run first.
-    pub fn queue_query(&mut self, read: &PendingRead, query: Query) {
-        let queued =
-            QueuedQuery { requester: read.requester, query, running_limit: MAX_RUNNING_QUERIES };
-        if read.session.peer.role == Role::Agent {
-            let running_limit = MAX_RUNNING_QUERIES_FOR_AGENTS;
-            self.queued_queries.push_front(QueuedQuery { running_limit, ..queued });
-        } else {
-            self.queued_queries.push_back(queued);
-        }
+    pub fn queue_query(&mut self, read: PendingRead, query: Query) {
+        let tenant = read.get_tenant(match query {
+            Query::OutputsOfInput { .. } => WorkClass::LiveOutputs,
+            Query::Outputs { .. } => WorkClass::RecentOutputs,
+            _ => WorkClass::Queries,
+        });
+        self.queued_queries.push(tenant, (read, query), WorkSize::from_read(NOMINAL_RESULT_BYTES));
     }
 
-    fn can_start_query(&self) -> bool {
-        let running_count = self.reader.get_running_count();
-        self.queued_queries.front().is_some_and(|next| running_count < next.running_limit)
-    }
-
-    /// Starts queued queries and sends the completed results. Returns whether more can start.
-    pub fn poll_queries(&mut self, context: &mut Context<'_>, store: &GroupStore) -> bool {
-        while self.can_start_query()
-            && let Some(QueuedQuery { requester, query, .. }) = self.queued_queries.pop_front()
-        {
+    /// Starts queued queries and sends the completed results. Returns the time of the next call.
+    pub fn poll_queries(
+        &mut self,
+        context: &mut Context<'_>,
+        store: &GroupStore,
+        isolation: &Isolation,
+    ) -> Option<MonotonicTime> {
+        let (now, shares, mut result_bytes) = (context.now.monotonic, &isolation.shares, 0);
+        while result_bytes < MAX_RESULT_BYTES_PER_POLL {
+            if let Some((tenant, requester, result)) = self.reader.take_result() {
+                let size_bytes = result.as_ref().map_or(0, ReadResult::get_size_bytes);
+                shares.reserve_excess(
+                    now,
+                    tenant,
+                    WorkSize::from_read(NOMINAL_RESULT_BYTES),
+                    size_bytes,
+                );
+                result_bytes += size_bytes;
+                self.running_queries.remove(&requester);
+                requester.send_shard_result(context, result.and_then(convert_result));
+                continue;
+            }
+            let is_admitted = |tenant, _: &_| match self.reader.count_running(tenant) {
+                0 => true,
+                count => count < MAX_RUNNING_QUERIES_PER_TENANT && !isolation.is_memory_exhausted(),
+            };
+            let Some((tenant, (PendingRead { requester, .. }, query), _)) =
+                self.queued_queries.pop(now, shares, is_admitted)
+            else {
+                return self.queued_queries.find_ready_time(now, shares, is_admitted);
+            };
+            result_bytes += NOMINAL_RESULT_BYTES;
             if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_RESPONSE_BYTES {
                 let reason = "the connection does not read its responses".into();
                 requester.send_error(context, Error::Overloaded(reason));
-                continue;
+            } else {
+                let guard = self.running_queries.entry(requester).or_default();
+                self.reader.start_query(context, store, query, (tenant, guard), requester);
             }
-            self.running_queries.insert(requester);
-            self.reader.start_query(context, store, query, requester);
         }
-        while let Some((requester, result)) = self.reader.take_result() {
-            self.running_queries.remove(&requester);
-            requester.send_shard_result(context, result.and_then(convert_result));
-        }
-        self.can_start_query()
+        Some(now)
     }
 
     pub fn cancel_reads(&mut self, is_cancelled: impl Fn(Requester) -> bool) {
@@ -202,7 +246,8 @@ impl Reads {
         self.waiting.retain(|(_, requester), _| !is_cancelled(*requester));
         self.waiting_by_condition.retain(|(.., requester)| !is_cancelled(*requester));
         self.ready.retain(|read| !is_cancelled(read.requester));
-        self.queued_queries.retain(|queued| !is_cancelled(queued.requester));
+        self.queued_queries.retain(|(read, _)| !is_cancelled(read.requester));
+        self.running_queries.retain(|requester, _| !is_cancelled(*requester));
     }
 
     /// Returns every unanswered requester when the leadership ends.
@@ -212,8 +257,8 @@ impl Reads {
             .chain(self.waiting.into_values().map(|(_, read)| read))
             .chain(self.ready)
             .map(|read| read.requester)
-            .chain(self.queued_queries.into_iter().map(|queued| queued.requester))
-            .chain(self.running_queries)
+            .chain(self.queued_queries.into_items().map(|(read, _)| read.requester))
+            .chain(self.running_queries.into_keys())
     }
 }
 

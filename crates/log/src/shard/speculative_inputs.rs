@@ -11,13 +11,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tailfold_protocol::{
-    InputOffset, ProducerId, Timestamp, WorkloadIndex, records::InputRecord, shard::Append,
+    InputOffset, ProducerId, Timestamp, WorkloadIndex,
+    records::{InputRecord, hash_payload},
+    shard::Append,
 };
-use tailfold_storage::GroupStore;
 
 use super::{
-    apply::{compute_entry_time, hash_idempotency_key},
+    apply::compute_entry_time,
     command::Command,
+    keys::{FoundKeys, fingerprint_key, fingerprint_workload},
     state::ShardState,
     workload::Workload,
 };
@@ -25,7 +27,7 @@ use super::{
 struct ProposedEntry {
     time: Timestamp,
     /// The appends before the first command that can change the effect of later ones.
-    appends: Vec<Append>,
+    appends: Vec<(Append, FoundKeys)>,
     /// Whether the entry's effect on later appends is known.
     is_certain: bool,
 }
@@ -40,12 +42,15 @@ pub(super) struct SpeculativeInputs {
     blocked_until: Timestamp,
     /// The speculative inputs that are not applied, in order.
     inputs: VecDeque<(WorkloadIndex, InputOffset, Timestamp)>,
-    /// The input tail after the speculative inputs, by workload index. The applied tail can be higher.
-    input_tails: Vec<InputOffset>,
+    /// The input tail after the speculative inputs, by workload index.
+    input_tails: hashbrown::HashMap<WorkloadIndex, InputOffset>,
+    /// The fingerprints of the workloads that unapplied entries can create, and the last such entry's
+    /// time. Their inputs are skipped, because they change no other workload's offsets.
+    new_workloads: hashbrown::HashMap<u64, Timestamp>,
     /// The sequence after each producer's last speculative append, and the time of that append.
     next_sequences: BTreeMap<ProducerId, (u64, Timestamp)>,
-    /// The hashes of the speculative inputs' idempotency keys, and the time of each input.
-    key_hashes: hashbrown::HashMap<u128, Timestamp>,
+    /// The fingerprints of the speculative inputs' idempotency keys, and the time of each input.
+    key_fingerprints: hashbrown::HashMap<u64, Timestamp>,
 }
 
 impl SpeculativeInputs {
@@ -65,9 +70,17 @@ impl SpeculativeInputs {
     pub fn push_command(&mut self, command: Command) {
         let entry = self.entries.back_mut().expect("begin_entry precedes push_command");
         match command {
-            Command::Append(append) if entry.is_certain => entry.appends.push(append),
-            // A new session can expire others, and a deployment creates boundaries.
-            Command::OpenProducer | Command::Deploy { .. } => entry.is_certain = false,
+            Command::Append(append) if entry.is_certain => {
+                entry.appends.push((append, FoundKeys::new()))
+            }
+            Command::RetriedAppend { append, found_keys } if entry.is_certain => {
+                entry.appends.push((append, found_keys))
+            }
+            // A new session can expire others, a deployment creates boundaries, and a shorter
+            // lifetime expires keys.
+            Command::OpenProducer | Command::Deploy { .. } | Command::SetRetention { .. } => {
+                entry.is_certain = false
+            }
             Command::Append(_)
             | Command::AdvanceTime
             | Command::BeginBranch { .. }
@@ -75,7 +88,8 @@ impl SpeculativeInputs {
             | Command::Steps { .. }
             | Command::BacklogStep { .. }
             | Command::Snapshot { .. }
-            | Command::SetRetention { .. }
+            | Command::RetriedAppend { .. }
+            | Command::SetWorkloadLimit(_)
             | Command::SetPlacement(_) => {}
         }
     }
@@ -84,13 +98,12 @@ impl SpeculativeInputs {
     pub fn visit_new_inputs(
         &mut self,
         state: &ShardState,
-        store: &GroupStore,
         mut visit: impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
         let input_count = self.inputs.len();
         while let Some(entry) = self.entries.pop_front_if(|_| self.blocked_until <= state.time) {
             let predict_append =
-                |append| self.predict_append(state, store, entry.time, append, &mut visit);
+                |append| self.predict_append(state, entry.time, append, &mut visit);
             if !(entry.appends.iter().all(predict_append) && entry.is_certain) {
                 self.blocked_until = entry.time;
             }
@@ -102,9 +115,8 @@ impl SpeculativeInputs {
     fn predict_append(
         &mut self,
         state: &ShardState,
-        store: &GroupStore,
         timestamp: Timestamp,
-        append: &Append,
+        (append, found_keys): &(Append, FoundKeys),
         visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
         let next_sequence = self.next_sequences.get(&append.producer).map(|(next, _)| *next);
@@ -112,24 +124,34 @@ impl SpeculativeInputs {
             return false;
         }
         self.next_sequences.insert(append.producer, (append.sequence + 1, timestamp));
-        self.input_tails.resize(state.workloads.len(), InputOffset(0));
-        for record in append.records.iter() {
+        let lifetime = state.retention.idempotency_key_lifetime;
+        let key_expiry = state.key_expiry.max(timestamp.saturating_sub(lifetime));
+        for (record_index, record) in (0..).zip(append.records.iter()) {
             let record = record.expect("the leader validated the records before proposing them");
-            let Some(index) = state.find_workload(record.app, record.key) else { return false };
-            let workload = &state.workloads[index];
-            if workload.input_deployment != state.get_latest_deployment(record.app) {
-                return false;
-            }
-            if !record.idempotency_key.is_empty() {
-                let key_hash = hash_idempotency_key(index, record.idempotency_key);
-                if !matches!(store.find_key(key_hash, state.key_expiry), Ok(None))
-                    || self.key_hashes.insert(key_hash, timestamp).is_some()
-                {
+            let get_fingerprint = || fingerprint_workload(record.app, record.key);
+            let Some(index) = state.find_workload(record.app, record.key) else {
+                self.new_workloads.insert(get_fingerprint(), timestamp);
+                continue;
+            };
+            if let Some(found) =
+                found_keys.get(&record_index).filter(|found| found.timestamp >= key_expiry)
+            {
+                if append.stops_at_conflict && found.payload_hash != hash_payload(record.data) {
                     return false;
                 }
+                continue;
             }
-            let input_tail = &mut self.input_tails[index.0 as usize];
-            let offset = workload.input_tail.max(*input_tail);
+            let workload = &state.workloads[index];
+            let is_repeated = |key| self.key_fingerprints.insert(key, timestamp).is_some();
+            if workload.input_deployment != state.get_latest_deployment(record.app)
+                || (!self.new_workloads.is_empty()
+                    && self.new_workloads.contains_key(&get_fingerprint()))
+                || fingerprint_key(&record).is_some_and(is_repeated)
+            {
+                return false;
+            }
+            let input_tail = self.input_tails.entry(index).or_insert(workload.input_tail);
+            let offset = *input_tail;
             *input_tail = offset + 1;
             self.inputs.push_back((index, offset, timestamp));
             visit(index, workload, &InputRecord { offset, timestamp, data: record.data });
@@ -139,12 +161,12 @@ impl SpeculativeInputs {
 
     #[inline]
     pub fn record_applied_input(&mut self, index: WorkloadIndex, input: &InputRecord<'_>) {
-        if let Some(expected) = self.inputs.pop_front() {
-            assert_eq!(
-                expected,
-                (index, input.offset, input.timestamp),
-                "the applied input differs from the speculative one"
-            );
+        let is_speculative = |next: &mut (_, _, _)| (next.0, next.2) == (index, input.timestamp);
+        if let Some((_, offset, _)) = self.inputs.pop_front_if(is_speculative) {
+            assert_eq!(offset, input.offset, "the saved offset differs from the speculative one");
+            if self.input_tails[&index] == offset + 1 {
+                self.input_tails.remove(&index);
+            }
         }
     }
 
@@ -152,7 +174,12 @@ impl SpeculativeInputs {
     pub fn record_applied_entry(&mut self, time: Timestamp) {
         self.entries.pop_front_if(|entry| entry.time <= time);
         self.next_sequences.retain(|_, (_, append_time)| *append_time > time);
-        self.key_hashes.retain(|_, input_time| *input_time > time);
+        self.key_fingerprints.retain(|_, input_time| *input_time > time);
+        self.new_workloads.retain(|_, input_time| *input_time > time);
+        // `retain` takes time in proportion to the capacity.
+        for map in [&mut self.key_fingerprints, &mut self.new_workloads] {
+            map.shrink_to(4 * map.len().max(64));
+        }
         let unsaved = self.inputs.front().filter(|(.., timestamp)| *timestamp <= time);
         assert!(unsaved.is_none(), "a speculative input was not saved: {unsaved:?}");
     }

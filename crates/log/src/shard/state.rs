@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex, agent::Placement,
-    cluster::Retention, deployment::Deployment, version::FormatVersion,
+    cluster::Retention, deployment::Deployment, records::WorkloadRefusal, version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -13,6 +13,7 @@ use super::{
     output_times::OutputTimes,
     producers::Producers,
     workload::Workload,
+    workload_limit::WorkloadLimit,
     workload_table::WorkloadTable,
 };
 
@@ -25,6 +26,9 @@ pub struct ShardState {
     pub horizon_start: Timestamp,
     /// Idempotency keys stamped before this time have expired. Never decreases.
     pub key_expiry: Timestamp,
+    /// The workloads' key bounds lack the keys up to this time, which version 1 saved.
+    pub unbounded_key_time: Option<Timestamp>,
+    pub workload_limit: Option<WorkloadLimit>,
     pub retention: Retention,
     /// The version of the cluster map that `retention` came from.
     pub retention_map_version: u64,
@@ -75,6 +79,16 @@ impl ShardState {
         OutputRange { first, tail: self.next_output_sequence }
     }
 
+    /// Returns the earliest time of an unexpired use of `key`, or `None` if there can be none.
+    #[inline]
+    pub fn find_earliest_key_use(&self, index: WorkloadIndex, key: &[u8]) -> Option<Timestamp> {
+        if self.unbounded_key_time >= Some(self.key_expiry) {
+            return Some(self.key_expiry);
+        }
+        let time = self.workloads[index].key_bounds.as_ref()?.find_earliest_use(key)?;
+        Some(time.max(self.key_expiry))
+    }
+
     /// Returns the deployments of `app`, oldest first.
     #[inline]
     pub fn list_deployments(&self, app: AppId) -> &[Deployment] {
@@ -107,12 +121,19 @@ impl ShardState {
     }
 
     #[cold]
-    pub(super) fn find_or_create_workload(&mut self, app: AppId, key: &str) -> WorkloadIndex {
+    pub(super) fn find_or_create_workload(
+        &mut self,
+        app: AppId,
+        key: &str,
+    ) -> Result<WorkloadIndex, WorkloadRefusal> {
         if let Some(index) = self.find_workload(app, key) {
-            return index;
+            return Ok(index);
         }
+        let refusal =
+            self.workload_limit.and_then(|limit| limit.find_refusal(&self.workloads, app));
+        refusal.map_or(Ok(()), Err)?;
         let deployment = self.list_deployments(app).last();
         let deployment = deployment.expect("the leader proposes inputs of installed applications");
-        self.workloads.push(Workload::new(app, key, deployment, self.time))
+        Ok(self.workloads.push(Workload::new(app, key, deployment, self.time)))
     }
 }

@@ -1,21 +1,28 @@
 //! Descriptions of a shard and its workloads.
 
+use std::collections::BTreeSet;
+
 use tailfold_protocol::{
     AppId, Timestamp, WorkloadIndex,
     shard::{ShardStatus, WorkloadInfo},
+    throttle::{Throttle, ThrottledResource},
 };
 
 use super::{
-    dispatch::Dispatcher, latency::LatencyRecorder, state::ShardState, workload::Workload,
+    dispatch::Dispatcher, latency::LatencyRecorder, scans::WorkloadSummary, state::ShardState,
+    subscriptions::Subscriptions,
 };
-use crate::service::Context;
-
-const MAX_LAGGING_WORKLOADS: usize = 10;
-const MAX_LISTED_WORKLOADS: u32 = 4096;
+use crate::{
+    isolation::{Isolation, Tenant},
+    service::Context,
+};
 
 pub struct Describer<'a, 'b> {
     pub context: &'a Context<'b>,
     pub latency: &'a LatencyRecorder,
+    pub summary: &'a WorkloadSummary,
+    pub subscriptions: &'a Subscriptions,
+    pub isolation: &'a Isolation,
     pub state: &'a ShardState,
     pub dispatcher: &'a Dispatcher,
 }
@@ -50,29 +57,10 @@ impl Describer<'_, '_> {
         })
     }
 
-    pub fn list_workloads(
-        &self,
-        app: AppId,
-        key_prefix: &str,
-        start: WorkloadIndex,
-        limit: u32,
-    ) -> Vec<WorkloadInfo> {
-        (self.state.workloads.iter_from(start))
-            .filter(|(_, workload)| workload.app == app && workload.key.starts_with(key_prefix))
-            .take(limit.min(MAX_LISTED_WORKLOADS) as usize)
-            .filter_map(|(index, _)| self.describe_workload(index))
-            .collect()
-    }
-
     pub fn describe_shard(&self) -> ShardStatus {
         let (state, counters) = (self.state, self.state.counters);
         let apps = (0..state.deployments.len() as u32).map(AppId);
-        let get_snapshot_lag =
-            |w: &Workload| w.position.next_input_offset.0 - w.snapshots.latest_offset.0;
-        let oldest_snapshot_at = (self.enumerate_workloads().map(|(_, workload)| workload))
-            .filter(|workload| get_snapshot_lag(workload) > 0)
-            .map(|workload| workload.snapshots.latest_at)
-            .min();
+        let WorkloadSummary { max_snapshot_lag, oldest_snapshot_at, .. } = *self.summary;
         ShardStatus {
             shard_time: state.time,
             horizon_start: state.horizon_start,
@@ -88,37 +76,49 @@ impl Describer<'_, '_> {
             last_divergence_at: counters.last_divergence_at,
             failed_migration_count: counters.failed_migration_count,
             latency_counts: self.latency.bucket_counts.clone(),
-            max_snapshot_lag: self
-                .enumerate_workloads()
-                .map(|(_, w)| get_snapshot_lag(w))
-                .max()
-                .unwrap_or(0),
+            max_snapshot_lag,
             oldest_snapshot_age: state
                 .time
                 .duration_since(oldest_snapshot_at.unwrap_or(state.time)),
             agents: self.dispatcher.list_agents(),
             hedge_count: self.dispatcher.get_counters().hedge_count,
             move_count: self.dispatcher.get_counters().move_count,
-            throttles: self
-                .dispatcher
-                .throttles
-                .list_throttles(self.context.now.monotonic)
-                .collect(),
+            throttles: self.list_throttles(),
             lagging_workloads: self.list_lagging(),
         }
     }
 
     fn list_lagging(&self) -> Vec<WorkloadInfo> {
-        let mut lagging: Vec<_> = (self.enumerate_workloads())
-            .filter(|(_, workload)| workload.has_waiting_inputs())
-            .map(|(index, workload)| (workload.last_progress_at, index))
-            .collect();
-        lagging.sort_unstable();
-        lagging.truncate(MAX_LAGGING_WORKLOADS);
-        lagging.into_iter().filter_map(|(_, index)| self.describe_workload(index)).collect()
+        let indexes = self.summary.lagging.iter().map(|(_, index)| *index);
+        let waiting = indexes.filter(|index| self.state.workloads[*index].has_waiting_inputs());
+        let mut lagging: Vec<_> =
+            waiting.filter_map(|index| self.describe_workload(index)).collect();
+        lagging.sort_by_key(|info| info.last_progress_at);
+        lagging
     }
 
-    fn enumerate_workloads(&self) -> impl Iterator<Item = (WorkloadIndex, &Workload)> {
-        self.state.workloads.iter_from(WorkloadIndex(0))
+    fn list_throttles(&self) -> Vec<Throttle> {
+        let (now, node, state) = (self.context.now.monotonic, self.context.node, self.state);
+        let mut tenants: BTreeSet<_> = self.subscriptions.list_stalled_tenants(now).collect();
+        tenants.extend(self.isolation.shares.list_throttled_tenants(now));
+        let describe_tenant =
+            |tenant: Tenant| tenant.describe_throttle(node, self.context.cluster_map);
+        let mut throttles: BTreeSet<_> = tenants.into_iter().map(describe_tenant).collect();
+        throttles.extend(self.dispatcher.throttles.list_throttles(now));
+        let mut add_throttle =
+            |resource, app| throttles.insert(Throttle { resource, app, token: None, node });
+        for app in (0..state.deployments.len() as u32).map(AppId) {
+            if state
+                .workload_limit
+                .and_then(|limit| limit.find_refusal(&state.workloads, app))
+                .is_some()
+            {
+                add_throttle(ThrottledResource::Workloads, Some(app));
+            }
+        }
+        if self.isolation.is_memory_exhausted() {
+            add_throttle(ThrottledResource::Memory, None);
+        }
+        throttles.into_iter().collect()
     }
 }

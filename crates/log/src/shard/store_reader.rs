@@ -1,11 +1,17 @@
 //! Runs store queries without blocking the lane.
 
-use std::sync::mpsc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak, mpsc},
+};
 
 use tailfold_protocol::{Error, machine::JobClass};
-use tailfold_storage::{GroupStore, Query, ReadResult};
+use tailfold_storage::{GroupStore, Query, ReadPlan, ReadResult};
 
-use crate::service::Context;
+use crate::{
+    isolation::{Tenant, WorkClass},
+    service::Context,
+};
 
 type Completion<T> = (T, Result<ReadResult, Error>);
 
@@ -26,16 +32,19 @@ impl<T> Default for StoreReader<T> {
 impl<T: Send + 'static> StoreReader<T> {
     /// The result of a query that memory can answer is available at once.
     pub fn start_query(&mut self, context: &Context<'_>, store: &GroupStore, query: Query, tag: T) {
+        self.start_plan(context, store.plan_read(query), JobClass::Foreground, tag);
+    }
+
+    fn start_plan(&mut self, context: &Context<'_>, plan: ReadPlan, class: JobClass, tag: T) {
         let sender = self.sender.clone();
         // The receiver is gone after a change of leadership, which has answered the request.
         let complete =
             move |result: Result<_, _>| drop(sender.send((tag, result.map_err(Error::from))));
         self.running_count += 1;
-        let plan = store.plan_read(query);
         if plan.is_in_memory() {
             complete(plan.execute());
         } else {
-            plan.spawn(context.executor, JobClass::Foreground, complete);
+            plan.spawn(context.executor, class, complete);
         }
     }
 
@@ -48,5 +57,58 @@ impl<T: Send + 'static> StoreReader<T> {
 
     pub fn get_running_count(&self) -> usize {
         self.running_count
+    }
+}
+
+/// A [`StoreReader`] that counts each tenant's queries, and whose queries can be cancelled.
+pub struct TenantReader<T> {
+    reader: StoreReader<(Tenant, Weak<()>, T)>,
+    running_counts: BTreeMap<Tenant, usize>,
+}
+
+impl<T> Default for TenantReader<T> {
+    fn default() -> Self {
+        Self { reader: StoreReader::default(), running_counts: BTreeMap::new() }
+    }
+}
+
+impl<T: Send + 'static> TenantReader<T> {
+    /// Dropping `guard` cancels the query.
+    pub fn start_query(
+        &mut self,
+        context: &Context<'_>,
+        store: &GroupStore,
+        query: Query,
+        (tenant, guard): (Tenant, &Arc<()>),
+        tag: T,
+    ) {
+        *self.running_counts.entry(tenant).or_default() += 1;
+        let class = match tenant.class {
+            WorkClass::RecentOutputs | WorkClass::OldOutputs => JobClass::History,
+            _ => JobClass::Foreground,
+        };
+        let plan = store.plan_read(query).with_guard(Arc::downgrade(guard));
+        self.reader.start_plan(context, plan, class, (tenant, Arc::downgrade(guard), tag));
+    }
+
+    /// Skips the results of cancelled queries.
+    pub fn take_result(&mut self) -> Option<(Tenant, T, Result<ReadResult, Error>)> {
+        loop {
+            let ((tenant, guard, tag), result) = self.reader.take_result()?;
+            if let Some(count @ 2..) = self.running_counts.remove(&tenant) {
+                self.running_counts.insert(tenant, count - 1);
+            }
+            if guard.strong_count() > 0 {
+                return Some((tenant, tag, result));
+            }
+        }
+    }
+
+    pub fn count_running(&self, tenant: Tenant) -> usize {
+        self.running_counts.get(&tenant).copied().unwrap_or(0)
+    }
+
+    pub fn get_running_count(&self) -> usize {
+        self.reader.get_running_count()
     }
 }

@@ -25,11 +25,15 @@ use tailfold_storage::{
 use super::{
     apply::{ApplyObserver, CommandResult},
     command::Command,
+    proposals::append_queue::{AppendQueue, QueuedAppend},
     speculative_inputs::SpeculativeInputs,
     state::ShardState,
     workload::{SnapshotRefusal, Workload},
     workload_table::WorkloadTable,
 };
+use crate::{isolation::Isolation, request::Requester};
+
+mod keys;
 
 const APP: AppId = AppId(0);
 const AGENT: NodeId = NodeId::new(Role::Agent, 0);
@@ -75,6 +79,11 @@ impl ApplyObserver for Effects {
             self.append_result = Some(result.cloned());
         }
     }
+}
+
+fn push_append(queue: &mut AppendQueue, command: Command) {
+    let append = QueuedAppend::new(MonotonicTime(0), command, Requester::MIN, None);
+    queue.push(MonotonicTime(0), &Isolation::default(), append).unwrap();
 }
 
 fn encode_entry(time: Timestamp, command: &Command) -> Vec<u8> {
@@ -139,8 +148,30 @@ impl TestShard {
         (self.store, self.state) = open_store(&self.storage, &self.executor);
     }
 
+    /// Returns the command that a leader proposes for `command`.
+    fn look_up_keys(&self, command: Command) -> Command {
+        let mut queue = AppendQueue::default();
+        push_append(&mut queue, command);
+        loop {
+            if let Some(command) = self.take_appends(&mut queue).pop() {
+                return command;
+            }
+            self.executor.run_all_jobs();
+        }
+    }
+
+    fn take_appends(&self, queue: &mut AppendQueue) -> Vec<Command> {
+        let (shares, mut commands) = (Isolation::default().shares, Vec::new());
+        queue.collect_searches(|_, error| panic!("{error}"));
+        while let Some(append) = queue.pop(MonotonicTime(0), &shares, |_| true) {
+            let checked = queue.check_keys(&self.state, &self.store, &*self.executor, append);
+            commands.extend(checked.map(QueuedAppend::into_command));
+        }
+        commands
+    }
+
     fn apply_command(&mut self, command: Command) -> Effects {
-        let mut effects = Effects::default();
+        let (command, mut effects) = (self.look_up_keys(command), Effects::default());
         let entry = encode_entry(self.clock, &command);
         self.state.apply_entry(&entry, &mut self.store, &mut effects).unwrap();
         self.input_digests.append(&mut effects.input_digests);
@@ -471,7 +502,7 @@ fn predict_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec<
     let mut shard = TestShard::new();
     shard.apply_command(build_append(0, "merchant", &["saved"]));
     let time = shard.clock.saturating_add(delay);
-    let commands = [first, build_append(next_sequence, "merchant", &[""])];
+    let commands = [shard.look_up_keys(first), build_append(next_sequence, "merchant", &[""])];
     let mut checker = Checker(SpeculativeInputs::default());
     for command in &commands {
         checker.0.begin_entry(&shard.state, time);
@@ -479,9 +510,7 @@ fn predict_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec<
     }
     commands.map(|command| {
         let mut offsets = Vec::new();
-        checker.0.visit_new_inputs(&shard.state, &shard.store, |_, _, input| {
-            offsets.push(input.offset.0)
-        });
+        checker.0.visit_new_inputs(&shard.state, |_, _, input| offsets.push(input.offset.0));
         shard
             .state
             .apply_entry(&encode_entry(time, &command), &mut shard.store, &mut checker)
@@ -512,13 +541,13 @@ fn predicts_consecutive_entries_before_either_is_applied() {
 }
 
 #[test]
-fn speculation_waits_for_an_entry_with_an_uncertain_effect() {
+fn speculation_waits_only_for_an_entry_with_an_uncertain_effect() {
     let cases = [
         (build_append(0, "merchant", &["saved"]), 1, [vec![], vec![1]]),
         (build_append(5, "merchant", &[""]), 1, [vec![], vec![1]]),
-        (build_append(1, "merchant", &["saved", ""]), 2, [vec![], vec![2]]),
+        (build_append(1, "merchant", &["saved", ""]), 2, [vec![1, 2], vec![]]),
         (build_append(1, "merchant", &["new", "new"]), 2, [vec![1], vec![2]]),
-        (build_append(1, "new merchant", &[""]), 2, [vec![], vec![1]]),
+        (build_append(1, "new merchant", &[""]), 2, [vec![1], vec![]]),
         (Command::OpenProducer, 1, [vec![], vec![1]]),
     ];
     for (first, next_sequence, expected) in cases {

@@ -42,6 +42,8 @@ pub struct Workload {
     pub boundaries: Vec<Boundary>,
     /// Boxed to keep the fields that each record touches in few cache lines.
     pub snapshots: Box<SnapshotState>,
+    /// Covers the idempotency keys since format version 2 became active, if there were any.
+    pub key_bounds: Option<Box<super::keys::KeyBounds>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl Workload {
             initial_deployment: deployment.id,
             input_deployment: deployment.id,
             boundaries: Vec::new(),
+            key_bounds: None,
             snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
         }
     }

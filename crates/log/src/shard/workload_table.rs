@@ -8,7 +8,7 @@ use std::{hash::BuildHasher, ops::Index};
 use hashbrown::HashTable;
 use tailfold_protocol::{AppId, WorkloadIndex};
 
-use super::workload::Workload;
+use super::workload::{SnapshotState, Workload};
 
 const WORKLOADS_PER_PAGE: usize = 512;
 const KEY_INDEX_PART_COUNT: usize = 256;
@@ -37,13 +37,14 @@ pub struct WorkloadTable {
     /// By application id.
     application_counts: Vec<u64>,
     changed: Vec<WorkloadIndex>,
+    key_bytes: usize,
 }
 
 impl Default for WorkloadTable {
     fn default() -> Self {
-        let (pages, len, key_hasher, application_counts, changed) = Default::default();
+        let (pages, len, key_hasher, application_counts, changed, key_bytes) = Default::default();
         let key_index = vec![HashTable::new(); KEY_INDEX_PART_COUNT];
-        Self { pages, len, key_index, key_hasher, application_counts, changed }
+        Self { pages, len, key_index, key_hasher, application_counts, changed, key_bytes }
     }
 }
 
@@ -64,6 +65,14 @@ impl WorkloadTable {
 
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    /// Returns the memory that the workloads take in this table, in the store and on a leader.
+    pub fn get_size_bytes(&self) -> usize {
+        /// The index by key, the store's tails, and a leader's route and latency sample.
+        const EXTERNAL_BYTES: usize = 160;
+        self.len * (size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES)
+            + self.key_bytes
     }
 
     pub fn count_workloads(&self, app: AppId) -> u64 {
@@ -120,6 +129,7 @@ impl WorkloadTable {
         let (app, counts) = (workload.app.0 as usize, &mut self.application_counts);
         counts.resize(counts.len().max(app + 1), 0);
         counts[app] += 1;
+        self.key_bytes += workload.key.len();
         let (page_index, _) = split_index(index);
         if page_index == self.pages.len() {
             let capacity = if page_index == 0 { 0 } else { WORKLOADS_PER_PAGE };

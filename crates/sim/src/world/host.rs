@@ -121,6 +121,7 @@ impl Host {
                 let storage = Storage::new(config.store.clone(), Arc::new(self.disk.clone()));
                 let resources = Resources {
                     file_system: Arc::new(self.disk.clone()),
+                    isolation: Default::default(),
                     mark_file_system: Arc::new(self.mark_disk.clone()),
                     storage: config
                         .archive

@@ -222,6 +222,15 @@ impl GroupStore {
         self.durable_manifest.get_index()
     }
 
+    /// Returns the size of the records, keys and blobs that are not yet in files.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.list_memtables().map(Memtable::get_size_bytes).sum()
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        !self.sealed.is_empty()
+    }
+
     /// Returns whether too many sealed memtables wait for the disk. Refuse new inputs while true.
     pub fn is_backlogged(&self) -> bool {
         self.sealed.len() >= MAX_SEALED_COUNT

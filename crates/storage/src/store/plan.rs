@@ -1,6 +1,6 @@
 //! Splits a read into its part on the lane and its part in a job.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tailfold_protocol::{
     InputOffset, WorkloadIndex,
@@ -38,6 +38,7 @@ struct DeferredRead {
     /// The start of the active memtable's part of the result. For inputs it saves a takeover one
     /// round trip. For outputs it is the result if all earlier ones were trimmed.
     suffix: Option<ReadResult>,
+    guard: Option<Weak<()>>,
 }
 
 impl GroupStore {
@@ -67,6 +68,7 @@ impl GroupStore {
             flushed_tails,
             sealed: self.sealed.iter().cloned().collect(),
             suffix: self.copy_suffix(query),
+            guard: None,
         }))
     }
 
@@ -136,6 +138,14 @@ impl GroupStore {
 }
 
 impl ReadPlan {
+    /// Makes the read fail with `Cancelled` if `guard` is dropped before the read starts.
+    pub fn with_guard(mut self, guard: Weak<()>) -> Self {
+        if let Plan::Deferred(read) = &mut self.0 {
+            read.guard = Some(guard);
+        }
+        self
+    }
+
     pub fn is_in_memory(&self) -> bool {
         matches!(self.0, Plan::Complete(_))
     }
@@ -173,6 +183,9 @@ impl ReadPlan {
 
 impl DeferredRead {
     fn execute(&self, access: Access) -> Result<ReadResult, StorageError> {
+        if self.guard.as_ref().is_some_and(|guard| guard.strong_count() == 0) {
+            return Err(StorageError::Cancelled);
+        }
         if let Query::Blob { digest } = self.query {
             let blob = self.manifest.find_blob(&digest).expect("plan_read found the blob");
             let content =

@@ -3,8 +3,8 @@
 //! # Invariants
 //!
 //! - `epoch` increases whenever the result of a selection can change.
-//! - A link is dialed, or its index reused, only while its status is `Down`. The dispatcher
-//!   removes the assignments of such a link before that.
+//! - A link is dialed, or its index reused, only while its status is `Down`. Its assignments end
+//!   then, and each route drops them at its next use.
 
 use std::collections::BTreeMap;
 
@@ -82,6 +82,9 @@ impl AgentTable {
         }
         let mut is_changed = false;
         for (link, status) in self.links.iter_mut().zip(statuses) {
+            if link.status == Status::Down {
+                link.lease_epoch = self.epoch + 1;
+            }
             is_changed |= std::mem::replace(&mut link.status, status) != status;
         }
         self.epoch += u32::from(is_changed);

@@ -10,6 +10,7 @@ use crate::shard::state::ShardState;
 
 /// Bounds the restores that one tick can cause.
 const MAX_REQUESTS_PER_TICK: usize = 32;
+const MAX_SCANNED_PER_TICK: usize = 8192;
 
 #[derive(Default)]
 pub(super) struct DormancyScanner {
@@ -32,19 +33,19 @@ impl DormancyScanner {
             return;
         }
         let cutoff = state.time.saturating_sub(max_age);
-        let mut request_count = 0;
+        let (mut request_count, end_index) = (0, self.next_index + MAX_SCANNED_PER_TICK);
         while let Some(workload) = state.workloads.get(WorkloadIndex(self.next_index as u32)) {
-            if request_count == MAX_REQUESTS_PER_TICK {
+            if request_count == MAX_REQUESTS_PER_TICK || self.next_index == end_index {
                 return;
             }
-            let (index, route) =
-                (WorkloadIndex(self.next_index as u32), &mut router.routes[self.next_index]);
+            let index = WorkloadIndex(self.next_index as u32);
             self.next_index += 1;
             let snapshots = &workload.snapshots;
             if snapshots.latest_at <= cutoff
                 && snapshots.latest_offset < workload.position.next_input_offset
             {
                 request_count += 1;
+                let route = router.routes.get_route(&router.agent_table, index);
                 route.reconcile(&mut router.agent_table, index, workload);
                 for feed in route.feeds.iter_mut().filter(|feed| feed.role.is_owner) {
                     let request = FeedItem::SnapshotRequest(index);

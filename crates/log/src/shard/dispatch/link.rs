@@ -65,6 +65,8 @@ pub(super) struct Link {
     pub is_draining: bool,
     /// Changes in `AgentTable::update_statuses` only.
     pub status: Status,
+    /// The epoch at which `status` last left `Down`.
+    pub lease_epoch: u32,
     pub health: Health,
     pub channel: Channel,
     pub redial_at: MonotonicTime,
@@ -79,6 +81,7 @@ impl Link {
             is_home: false,
             is_draining: false,
             status: Status::Down,
+            lease_epoch: 0,
             health: Health::default(),
             channel: Channel::default(),
             redial_at: MonotonicTime(0),

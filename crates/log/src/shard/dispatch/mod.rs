@@ -6,6 +6,7 @@
 mod affinity;
 mod agent_table;
 mod backlog_digests;
+mod backlogs;
 mod balancer;
 mod config;
 mod connector;
@@ -17,12 +18,13 @@ mod link;
 mod route;
 mod router;
 mod supervision;
+mod sweep;
 
 use std::time::Duration;
 
 pub use config::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::{
-    ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
+    AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
     agent::{AgentMessage, FeedItem, Notice, Placement, Report},
     limits::MAX_CHUNK_BYTES,
     live_query::LiveQuery,
@@ -36,6 +38,7 @@ use tailfold_storage::GroupStore;
 use self::{
     agent_table::{AgentTable, LinkIndex},
     backlog_digests::BacklogDigests,
+    backlogs::{AgentPressure, MAX_SATURATED_BACKLOG_COUNT},
     balancer::Balancer,
     connector::AgentConnector,
     detector::{FailureDetector, get_confirmation_delay},
@@ -43,6 +46,7 @@ use self::{
     history::{HistoryReader, HistoryRequest},
     link::Urgency,
     router::Router,
+    sweep::Sweeper,
 };
 use crate::{
     service::{Context, Session},
@@ -55,10 +59,6 @@ use crate::{
     },
 };
 
-/// Appends wait while more inputs than this wait for the agents.
-const MAX_BACKLOG_COUNT: u64 = 32_768;
-/// The limit while an agent is saturated, for which every waiting input counts.
-const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
 /// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
 const MAX_QUEUED_AGENT_BYTES: usize = 256 << 20;
 
@@ -110,7 +110,7 @@ pub struct Dispatcher {
     deployment_count: usize,
     /// The shard time at the last poll.
     committed_time: Timestamp,
-    admission: Admission,
+    sweeper: Sweeper,
 }
 
 impl Dispatcher {
@@ -126,9 +126,11 @@ impl Dispatcher {
         let connector =
             AgentConnector::new(context, &mut agent_table, &state.placement, term, seed);
         agent_table.update_statuses(now);
+        let (router, mut sweeper) = (Router::new(agent_table, now), Sweeper::default());
+        sweeper.start_full_sweep(now, &router);
         Self {
             throttles: ThrottleLog::default(),
-            router: Router::new(agent_table, state, now),
+            router,
             connector,
             detector: FailureDetector::default(),
             balancer: Balancer::new(now, seed),
@@ -141,7 +143,7 @@ impl Dispatcher {
             outage_since: None,
             deployment_count: 0,
             committed_time: state.time,
-            admission: Admission::Open,
+            sweeper,
         }
     }
 
@@ -304,20 +306,20 @@ impl Dispatcher {
             self.next_check_at = self.next_check_at.min(now + first_stage);
         }
         let waiting_count = state.counters.input_count - state.counters.processed_input_count;
-        let is_backlogged = has_full_window
-            || self.router.backlog_count > MAX_BACKLOG_COUNT
-            || (is_saturated && waiting_count > MAX_SATURATED_BACKLOG_COUNT);
-        self.admission = match (has_agent && is_backlogged, is_saturated) {
-            (true, _) => Admission::Closed,
-            (false, true) => Admission::Serial,
-            (false, false) => Admission::Open,
-        };
+        let exceeds_saturated_backlog = waiting_count > MAX_SATURATED_BACKLOG_COUNT;
+        let pressure =
+            AgentPressure { has_agent, has_full_window, is_saturated, exceeds_saturated_backlog };
+        self.router.backlogs.update_admissions(pressure);
         deadline
     }
 
-    /// Returns how many appends the agents can take. No limit applies while none holds a lease.
-    pub fn get_admission(&self) -> Admission {
-        self.admission
+    /// Returns how many appends of `app` the agents can take. No limit applies while none holds a lease.
+    pub fn get_admission(&self, app: AppId) -> Admission {
+        self.router.backlogs.get_admission(app)
+    }
+
+    pub fn has_backpressure(&self) -> bool {
+        self.router.backlogs.has_backpressure()
     }
 
     pub fn is_early_dispatch_enabled(&self) -> bool {
@@ -362,11 +364,10 @@ impl Dispatcher {
     /// Returns the workload's owner and standby.
     pub fn get_assignment(&self, workload: WorkloadIndex) -> (Option<NodeId>, Option<NodeId>) {
         let agent_table = &self.router.agent_table;
-        let feeds =
-            self.router.routes.get(workload.0 as usize).map_or(&[][..], |route| &route.feeds);
         let find_assignee = |is_owner: bool| {
+            let feeds = self.router.routes.get(workload)?.list_feeds(agent_table);
             let mut links =
-                feeds.iter().filter(|feed| feed.role.is_owner == is_owner).map(|feed| feed.link);
+                feeds.filter(|feed| feed.role.is_owner == is_owner).map(|feed| feed.link);
             links.find(|link| agent_table.get_link(*link).status.is_responsive())
         };
         let owner = find_assignee(true).or_else(|| agent_table.select_owner(workload));

@@ -4,6 +4,8 @@
 //! the owner when it reports that it is ready. After a failure the successor owns at once, and a
 //! suspected owner keeps its assignment until the successor is ready.
 
+use std::collections::VecDeque;
+
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
     InputOffset, WorkloadIndex,
@@ -16,7 +18,7 @@ use super::{
     health::Status,
     link::Urgency,
 };
-use crate::shard::workload::Workload;
+use crate::shard::{workload::Workload, workload_map::WorkloadMap};
 
 /// An acting owner, the intended owner and a standby.
 const MAX_FEEDS: usize = 3;
@@ -39,6 +41,8 @@ pub(super) struct Route {
     pub routed_tail: InputOffset,
     /// The epoch of the agent table that `feeds` reflects.
     pub epoch: u32,
+    /// The epoch at which `feeds` had no assignment of a link that had been down.
+    checked_epoch: u32,
     /// The number of boundaries in the latest assignments.
     pub boundary_count: u32,
     /// The tick of the last step, or of the input that ended the last idle period.
@@ -48,6 +52,7 @@ pub(super) struct Route {
     pub is_slow_to_restore: bool,
     /// Whether inputs have waited for long although the owner responds.
     pub is_stalled: bool,
+    pub is_watched: bool,
 }
 
 type Plan = ArrayVec<(LinkIndex, AssignmentRole), MAX_FEEDS>;
@@ -105,7 +110,45 @@ impl Feed {
     }
 }
 
+impl WorkloadMap<Route> {
+    /// Returns the route, without the assignments that ended with their agent's lease.
+    #[inline]
+    pub(super) fn get_route(
+        &mut self,
+        agent_table: &AgentTable,
+        index: WorkloadIndex,
+    ) -> &mut Route {
+        let route = self.get_or_default(index);
+        if route.checked_epoch != agent_table.epoch {
+            route.feeds = route.list_feeds(agent_table).copied().collect();
+            route.checked_epoch = agent_table.epoch;
+        }
+        route
+    }
+}
+
 impl Route {
+    /// Returns the assignments whose agent still has the lease under which it received them.
+    pub fn list_feeds(&self, agent_table: &AgentTable) -> impl Iterator<Item = &Feed> {
+        self.feeds.iter().filter(|feed| {
+            let link = agent_table.get_link(feed.link);
+            link.status != Status::Down && link.lease_epoch <= self.checked_epoch
+        })
+    }
+
+    /// Returns whether the workload needs an agent before its next input.
+    #[inline]
+    pub fn is_needed(&self) -> bool {
+        self.backlog_count > 0 || self.is_slow_to_restore
+    }
+
+    #[inline]
+    pub fn watch_if_needed(&mut self, index: WorkloadIndex, watched: &mut VecDeque<WorkloadIndex>) {
+        if self.is_needed() && !std::mem::replace(&mut self.is_watched, true) {
+            watched.push_back(index);
+        }
+    }
+
     pub fn find_feed(&mut self, link: LinkIndex) -> Option<&mut Feed> {
         self.feeds.iter_mut().find(|feed| feed.link == link)
     }

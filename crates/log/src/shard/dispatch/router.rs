@@ -1,6 +1,6 @@
 //! Delivers each workload's inputs and verdicts to its agents, and tracks its progress.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tailfold_protocol::{
     InputOffset, MonotonicTime, NodeId, WorkloadIndex,
@@ -11,39 +11,31 @@ use tailfold_protocol::{
 
 use super::{
     agent_table::{AgentTable, LinkIndex},
-    health::Status,
+    backlogs::Backlogs,
     link::Urgency,
     route::Route,
 };
-use crate::shard::{state::ShardState, workload::Workload};
+use crate::shard::{state::ShardState, workload::Workload, workload_map::WorkloadMap};
 
 /// The resolution of progress times.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(250);
-/// A workload gets a second owner when its inputs have waited for this long.
-const STALL_TICK_COUNT: u32 = 8;
-const MAX_STALL_HEDGES_PER_SWEEP: u32 = 16;
-/// A workload without progress for this long leaves an agent without a handover.
-const IDLE_TICK_COUNT: u32 = 8;
 /// Limits what one workload adds to the backlog, so that it cannot throttle its neighbours.
 const MAX_BACKLOG_PER_WORKLOAD: u64 = 2048;
 
 pub(super) struct Router {
     pub agent_table: AgentTable,
-    /// By workload index.
-    pub routes: Vec<Route>,
-    /// The sum of `backlog_count` over the routes that are not stalled.
-    pub backlog_count: u64,
-    tick: u32,
+    pub routes: WorkloadMap<Route>,
+    /// The routes with `is_watched`, which include all that are needed.
+    pub watched: VecDeque<WorkloadIndex>,
+    pub backlogs: Backlogs,
+    pub tick: u32,
 }
 
 impl Router {
-    pub fn new(agent_table: AgentTable, state: &ShardState, now: MonotonicTime) -> Self {
-        let mut router = Self { agent_table, routes: Vec::new(), backlog_count: 0, tick: 0 };
+    pub fn new(agent_table: AgentTable, now: MonotonicTime) -> Self {
+        let (routes, watched, backlogs, tick) = Default::default();
+        let mut router = Self { agent_table, routes, watched, backlogs, tick };
         router.set_time(now);
-        for (index, workload) in state.workloads.iter_from(WorkloadIndex(0)) {
-            router.routes.push(Route::default());
-            router.record_backlog(index, workload, true);
-        }
         router
     }
 
@@ -58,9 +50,7 @@ impl Router {
         workload: &Workload,
         input: &InputRecord<'_>,
     ) {
-        if index.0 as usize >= self.routes.len() {
-            self.routes.resize_with(index.0 as usize + 1, Route::default);
-        }
+        self.backlogs.record_input(workload.app, input.data.len());
         self.record_backlog(index, workload, input.offset == workload.position.next_input_offset);
         self.push_input(index, workload, input);
     }
@@ -74,7 +64,7 @@ impl Router {
         workload: &Workload,
         input: &InputRecord<'_>,
     ) {
-        let route = &self.routes[index.0 as usize];
+        let route = self.routes.get_or_default(index);
         if !route.is_slow_to_restore && input.offset == route.routed_tail.max(workload.input_tail) {
             self.push_input(index, workload, input);
         }
@@ -83,7 +73,7 @@ impl Router {
     /// Updates the workload's assignments, and sends `input` unless it was sent before its commit.
     #[inline]
     fn push_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
-        let route = &mut self.routes[index.0 as usize];
+        let route = self.routes.get_route(&self.agent_table, index);
         if route.boundary_count as usize != workload.boundaries.len() {
             route.boundary_count = workload.boundaries.len() as u32;
             for feed in &mut route.feeds {
@@ -114,7 +104,7 @@ impl Router {
         let (index, position) = (step.workload, workload.position);
         let is_committed = verdict == StepVerdict::Committed;
         self.record_backlog(index, workload, is_committed);
-        let route = &mut self.routes[index.0 as usize];
+        let route = self.routes.get_route(&self.agent_table, index);
         for feed in &mut route.feeds {
             let is_author = self.agent_table.get_link(feed.link).node == agent;
             let (item, urgency) = match (is_committed, is_author) {
@@ -149,37 +139,34 @@ impl Router {
             );
         }
         if is_committed && route.is_stalled {
-            route.is_stalled = false;
-            self.backlog_count += u64::from(route.backlog_count);
+            self.backlogs.update_route(workload.app, route, |route| route.is_stalled = false);
             route.reconcile(&mut self.agent_table, index, workload);
         }
     }
 
     #[inline]
-    fn record_backlog(&mut self, index: WorkloadIndex, workload: &Workload, is_progress: bool) {
-        let route = &mut self.routes[index.0 as usize];
+    pub fn record_backlog(&mut self, index: WorkloadIndex, workload: &Workload, is_progress: bool) {
+        let route = self.routes.get_route(&self.agent_table, index);
         let waiting_count = workload.input_tail.0 - workload.position.next_input_offset.0;
         let backlog_count = waiting_count.min(MAX_BACKLOG_PER_WORKLOAD);
-        if !route.is_stalled {
-            self.backlog_count =
-                self.backlog_count + backlog_count - u64::from(route.backlog_count);
-        }
-        route.backlog_count = backlog_count as u16;
-        if is_progress {
+        self.backlogs
+            .update_route(workload.app, route, |route| route.backlog_count = backlog_count as u16);
+        route.watch_if_needed(index, &mut self.watched);
+        if is_progress || route.progress_tick == 0 {
             route.progress_tick = self.tick;
         }
     }
 
     /// Returns a workload's input tail, including the inputs that were sent before their commit.
     pub fn get_input_tail(&self, state: &ShardState, index: WorkloadIndex) -> InputOffset {
-        let routed_tail = self.routes.get(index.0 as usize).map(|route| route.routed_tail);
+        let routed_tail = self.routes.get(index).map(|route| route.routed_tail);
         let applied_tail = state.get_workload(index).map(|workload| workload.input_tail);
         routed_tail.max(applied_tail).unwrap_or_default()
     }
 
     /// Assigns the workload if it is dormant, and returns a responsive owner, preferably a ready one.
     pub fn assign_owner(&mut self, state: &ShardState, index: WorkloadIndex) -> Option<LinkIndex> {
-        let route = &mut self.routes[index.0 as usize];
+        let route = self.routes.get_route(&self.agent_table, index);
         if route.epoch != self.agent_table.epoch {
             route.reconcile(&mut self.agent_table, index, state.get_workload(index)?);
         }
@@ -198,10 +185,12 @@ impl Router {
         index: WorkloadIndex,
         update: impl FnOnce(&mut Route),
     ) {
-        if let Some(route) = self.routes.get_mut(index.0 as usize)
+        if self.routes.get(index).is_some()
+            && let route = self.routes.get_route(&self.agent_table, index)
             && !route.feeds.is_empty()
         {
             update(route);
+            route.watch_if_needed(index, &mut self.watched);
             route.reconcile(&mut self.agent_table, index, &state.workloads[index]);
         }
     }
@@ -213,7 +202,7 @@ impl Router {
             && channel.get_unacknowledged_bytes() <= limit_bytes
             && let Some(index) = channel.stale_workloads.pop_front()
         {
-            let route = &mut self.routes[index.0 as usize];
+            let route = self.routes.get_route(&self.agent_table, index);
             let routed_tail = route.routed_tail;
             if let Some(feed) = route.find_feed(link) {
                 feed.is_stale = false;
@@ -221,66 +210,5 @@ impl Router {
                 feed.push_assignment(&mut self.agent_table, index, workload, routed_tail);
             }
         }
-    }
-
-    /// Reconciles the routes that cannot wait for their next input, and hedges stalled workloads.
-    /// Returns the number of assignments of each link.
-    pub fn sweep_routes(&mut self, state: &ShardState) -> Vec<u32> {
-        let agent_table = &mut self.agent_table;
-        let mut feed_counts = vec![0; agent_table.links.len()];
-        let has_substitute = agent_table.has_responsive_agent();
-        let can_hedge = agent_table.config.takeover_policy.is_hedging();
-        let mut hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_SWEEP } else { 0 };
-        for ((index, workload), route) in
-            state.workloads.iter_from(WorkloadIndex(0)).zip(&mut self.routes)
-        {
-            let idle_tick_count = self.tick.wrapping_sub(route.progress_tick);
-            let is_needed = route.backlog_count > 0 || route.is_slow_to_restore;
-            let mut is_leaving = false;
-            route.feeds.retain(|feed| match agent_table.get_link(feed.link).status {
-                Status::Down => false,
-                Status::Leaving if !is_needed && idle_tick_count >= IDLE_TICK_COUNT => {
-                    feed.push_release(agent_table, index);
-                    route.epoch = 0;
-                    false
-                }
-                status => {
-                    is_leaving |= status == Status::Leaving;
-                    // The agent must report again that it is ready after it recovers.
-                    if status == Status::Suspected && has_substitute && !feed.is_stale {
-                        (feed.is_ready, feed.is_stale) = (false, true);
-                        agent_table
-                            .get_link_mut(feed.link)
-                            .channel
-                            .stale_workloads
-                            .push_back(index);
-                    }
-                    true
-                }
-            });
-            if route.epoch != agent_table.epoch && (is_needed || is_leaving) {
-                route.reconcile(agent_table, index, workload);
-                if !route.is_stalled {
-                    route.progress_tick = self.tick;
-                }
-            } else if route.backlog_count > 0
-                && idle_tick_count >= STALL_TICK_COUNT
-                && !route.is_stalled
-                && hedge_budget > 0
-            {
-                hedge_budget -= 1;
-                route.is_stalled = true;
-                self.backlog_count -= u64::from(route.backlog_count);
-                for feed in &mut route.feeds {
-                    feed.is_ready = false;
-                    feed.push_assignment(agent_table, index, workload, route.routed_tail);
-                }
-                route.reconcile(agent_table, index, workload);
-            }
-            for feed in &route.feeds {
-                feed_counts[usize::from(feed.link)] += 1;
-            }
-        }
-        feed_counts
     }
 }

@@ -29,12 +29,19 @@ impl Dispatcher {
         let has_waiting_inputs = state.counters.processed_input_count < state.counters.input_count;
         let is_handover =
             self.router.agent_table.links.iter().any(|link| link.status == Status::Leaving);
-        if is_changed || is_handover || (is_tick && has_waiting_inputs) {
-            let feed_counts = self.router.sweep_routes(state);
+        if is_changed || (is_handover && self.sweeper.get_deadline().is_none()) {
+            self.sweeper.start_full_sweep(now, &self.router);
+        } else if is_tick && has_waiting_inputs {
+            self.sweeper.start_sweep(now, &self.router);
+        }
+        let is_throttled = |app| shard.proposals.has_delayed_steps(now, app);
+        if let Some(feed_counts) =
+            self.sweeper.sweep_slice(now, state, &mut self.router, is_throttled)
+        {
             self.dismiss_agents(context, &feed_counts);
-            // A link must be down, without assignments, before it is dialed again.
+            // A link must be down before it is dialed again.
             if self.router.agent_table.update_statuses(now) {
-                self.router.sweep_routes(state);
+                self.sweeper.start_full_sweep(now, &self.router);
             }
         }
         if is_tick {
@@ -42,6 +49,7 @@ impl Dispatcher {
             let interval_us = TICK_INTERVAL.as_micros() as u64;
             self.next_tick_at = MonotonicTime((now.0 + 1).next_multiple_of(interval_us));
             self.dormancy_scanner.request_snapshots(now, state, &mut self.router);
+            self.router.backlogs.tick();
             self.balancer.balance_load(now, &mut self.router.agent_table);
             self.replicate_placement(shard.proposals);
         }
@@ -61,7 +69,8 @@ impl Dispatcher {
         self.outage_since = is_outage.then(|| self.outage_since.unwrap_or(now));
         let failure_deadline = self.detector.get_deadline(now, agent_table);
         let handover_deadline = is_handover.then(|| now + HANDOVER_CHECK_INTERVAL);
-        let deadlines = [dial_deadline, failure_deadline, handover_deadline];
+        let deadlines =
+            [dial_deadline, failure_deadline, handover_deadline, self.sweeper.get_deadline()];
         self.next_check_at = deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min);
     }
 

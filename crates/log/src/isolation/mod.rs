@@ -1,0 +1,71 @@
+//! What keeps one application or token from delaying the others on a log node.
+//!
+//! Each shard queues its work by tenant in a [`FairQueue`]. The queues of all shards draw on the
+//! node's [`Shares`], and charge what they hold to its memory budget.
+
+mod fair_queue;
+mod shares;
+
+use std::{num::NonZeroU64, time::Duration};
+
+pub use fair_queue::FairQueue;
+use serde::Deserialize;
+pub use shares::{Shares, Tenant, WorkClass, WorkSize};
+use tailfold_protocol::{memory::MemoryBudget, text::deserialize_duration};
+
+/// New workloads are refused once the workload tables take this part of the memory budget.
+pub const WORKLOAD_MEMORY_PERCENT: usize = 50;
+
+/// The table `[tuning.isolation]` of a node's configuration file.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct IsolationConfig {
+    /// The rate below which the node never throttles a tenant, in the units of [`WorkSize`].
+    pub min_share_bytes_per_second: NonZeroU64,
+    /// The shares grow while commits take at most this much longer than the fastest recent one.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub target_commit_delay: Duration,
+    /// In the whole cluster. Each shard enforces an equal part.
+    pub max_workloads_per_application: u64,
+    /// In each shard.
+    pub max_subscriptions_per_application: usize,
+}
+
+impl Default for IsolationConfig {
+    fn default() -> Self {
+        Self {
+            min_share_bytes_per_second: const { NonZeroU64::new(16 << 20).unwrap() },
+            target_commit_delay: Duration::from_millis(4),
+            max_workloads_per_application: 100_000_000,
+            max_subscriptions_per_application: 4096,
+        }
+    }
+}
+
+/// The limits that the shards of one node share.
+pub struct Isolation {
+    pub(crate) config: IsolationConfig,
+    pub(crate) shares: Shares,
+    pub(crate) memory: MemoryBudget,
+    /// A share of `memory`.
+    pub(crate) workload_memory: MemoryBudget,
+}
+
+impl Isolation {
+    pub fn new(config: IsolationConfig, memory: MemoryBudget) -> Self {
+        let workload_memory = memory.create_share(WORKLOAD_MEMORY_PERCENT);
+        Self { config, shares: Shares::new(&config), memory, workload_memory }
+    }
+
+    /// While this is true, each tenant gets only the memory that it needs to make progress.
+    pub(crate) fn is_memory_exhausted(&self) -> bool {
+        self.memory.get_available_bytes() == 0
+    }
+}
+
+impl Default for Isolation {
+    /// Has no memory limit.
+    fn default() -> Self {
+        Self::new(IsolationConfig::default(), MemoryBudget::new(usize::MAX))
+    }
+}

@@ -1,0 +1,110 @@
+//! Looks up the idempotency keys of one request: in memory on the lane, and in files in a job.
+
+use std::{collections::BTreeMap, sync::mpsc};
+
+use tailfold_protocol::{
+    AppId, LogIndex,
+    machine::{Executor, JobClass},
+};
+use tailfold_storage::{GroupStore, KeyFiles, KeyRecord, KeySearch, StorageError};
+
+use super::hash_idempotency_key;
+use crate::shard::state::ShardState;
+
+/// The lane consults the filters for this many keys of a request, and leaves the others to the job.
+const MAX_FILTERED_KEY_COUNT: usize = 512;
+/// Above either limit, a job must not delay the reads of a takeover.
+const MAX_FOREGROUND_KEY_COUNT: usize = 16;
+const MAX_FOREGROUND_JOB_COUNT: usize = 4;
+
+/// The newest record of each key that has one, by the index of its record or query.
+pub type FoundKeys = BTreeMap<u32, KeyRecord>;
+
+/// The progress of one request's lookup.
+#[derive(Default)]
+pub struct KeyLookup {
+    pub found: FoundKeys,
+    /// `found` covers every key that was inserted up to this index.
+    searched_index: LogIndex,
+}
+
+/// The part of a lookup that blocks.
+pub struct FileSearch {
+    files: KeyFiles,
+    searches: Vec<(u32, KeySearch)>,
+}
+
+impl KeyLookup {
+    /// Returns `None` if `found` now covers every applied entry. Otherwise extend `found` with the
+    /// result of the search and call this again. `keys` has the application, the workload key and
+    /// the idempotency key of each record.
+    pub fn search_memory<'a>(
+        &mut self,
+        state: &ShardState,
+        store: &GroupStore,
+        keys: impl Iterator<Item = (AppId, &'a str, &'a [u8])>,
+    ) -> Option<FileSearch> {
+        let (files, mut searches, mut unresolved_count) = (store.get_key_files(), Vec::new(), 0);
+        let after_index = std::mem::replace(&mut self.searched_index, files.get_last_index());
+        for (index, (app, key, idempotency_key)) in (0..).zip(keys) {
+            if !idempotency_key.is_empty()
+                && let Some(workload) = state.find_workload(app, key)
+                && let Some(not_before) = state.find_earliest_key_use(workload, idempotency_key)
+            {
+                let hash = hash_idempotency_key(workload, idempotency_key);
+                if let Some(record) = store.find_unflushed_key(hash) {
+                    self.found.insert(index, record);
+                    continue;
+                }
+                unresolved_count += 1;
+                let search = KeySearch { hash, not_before, after_index };
+                let has_new_files = after_index < self.searched_index;
+                if has_new_files
+                    && (unresolved_count > MAX_FILTERED_KEY_COUNT || files.may_contain(search))
+                {
+                    searches.push((index, search));
+                }
+            }
+        }
+        (!searches.is_empty()).then_some(FileSearch { files, searches })
+    }
+}
+
+type Completion<T> = (T, Result<FoundKeys, StorageError>);
+
+/// Runs file searches, and pairs each result with the tag of its search.
+pub struct KeyReader<T> {
+    sender: mpsc::Sender<Completion<T>>,
+    receiver: mpsc::Receiver<Completion<T>>,
+    running_count: usize,
+}
+
+impl<T> Default for KeyReader<T> {
+    fn default() -> Self {
+        let (sender, receiver) = mpsc::channel();
+        Self { sender, receiver, running_count: 0 }
+    }
+}
+
+impl<T: Send + 'static> KeyReader<T> {
+    pub fn start_search(&mut self, executor: &dyn Executor, search: FileSearch, tag: T) {
+        let (FileSearch { files, searches }, sender) = (search, self.sender.clone());
+        self.running_count += 1;
+        let is_small = searches.len() <= MAX_FOREGROUND_KEY_COUNT
+            && self.running_count <= MAX_FOREGROUND_JOB_COUNT;
+        let job = move || {
+            let results = searches.into_iter().filter_map(|(index, search)| {
+                Some(files.find_key(search).transpose()?.map(|record| (index, record)))
+            });
+            // The receiver is gone after a change of leadership, which has answered the request.
+            drop(sender.send((tag, results.collect())));
+        };
+        executor
+            .spawn(if is_small { JobClass::Foreground } else { JobClass::History }, Box::new(job));
+    }
+
+    pub fn take_result(&mut self) -> Option<Completion<T>> {
+        (self.running_count > 0).then_some(())?;
+        self.receiver.try_recv().ok().inspect(|_| self.running_count -= 1)
+    }
+}

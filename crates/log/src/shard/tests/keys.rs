@@ -1,0 +1,88 @@
+//! The leader's lookup of idempotency keys.
+
+use super::*;
+
+fn build_append_of(producer: u64, sequence: u64, idempotency_keys: &[&str]) -> Command {
+    let Command::Append(append) = build_append(sequence, "merchant", idempotency_keys) else {
+        unreachable!("build_append returns an append");
+    };
+    Command::Append(Append { producer: ProducerId(producer), ..append })
+}
+
+impl TestShard {
+    /// Returns whether each record was a duplicate.
+    fn apply_proposed(&mut self, commands: Vec<Command>) -> Vec<bool> {
+        let outcomes = commands.iter().flat_map(|command| {
+            let (entry, mut effects) = (encode_entry(self.clock, command), Effects::default());
+            self.state.apply_entry(&entry, &mut self.store, &mut effects).unwrap();
+            effects.append_result.unwrap().unwrap().outcomes
+        });
+        outcomes.map(|outcome| matches!(outcome, AppendOutcome::Duplicate { .. })).collect()
+    }
+}
+
+#[test]
+fn reads_a_stored_key_in_a_job_while_other_producers_continue() {
+    let (mut shard, mut queue) = (TestShard::new(), AppendQueue::default());
+    shard.apply_command(Command::OpenProducer);
+    shard.apply_command(build_append_of(0, 0, &["id-1"]));
+    shard.restart_from_checkpoint();
+    push_append(&mut queue, build_append_of(0, 1, &["id-1"]));
+    push_append(&mut queue, build_append_of(0, 2, &["", "id-2"]));
+    // No filter is loaded, and only the order of the keys shows that this one is new.
+    push_append(&mut queue, build_append_of(1, 0, &["id-2"]));
+    assert_eq!(shard.apply_proposed(shard.take_appends(&mut queue)), [false]);
+
+    // This runs the job, and moves the second key to a file that the job has not searched.
+    shard.write_checkpoint();
+    assert_eq!(shard.apply_proposed(shard.take_appends(&mut queue)), [true]);
+    shard.executor.run_all_jobs();
+    assert_eq!(shard.apply_proposed(shard.take_appends(&mut queue)), [false, true]);
+    assert_eq!(queue.get_size_bytes(), 0);
+}
+
+#[test]
+fn finds_a_key_that_was_saved_and_flushed_during_its_search() {
+    let (mut shard, mut queue) = (TestShard::new(), AppendQueue::default());
+    shard.apply_command(Command::OpenProducer);
+    shard.apply_command(build_append_of(0, 0, &["id-1"]));
+    shard.write_checkpoint();
+    push_append(&mut queue, build_append_of(0, 1, &["id-1", "id-2"]));
+    assert!(shard.take_appends(&mut queue).is_empty());
+    shard.apply_command(build_append_of(1, 0, &["id-2"]));
+    shard.write_checkpoint();
+    assert!(shard.take_appends(&mut queue).is_empty());
+    shard.executor.run_all_jobs();
+    assert_eq!(shard.apply_proposed(shard.take_appends(&mut queue)), [true, true]);
+}
+
+#[test]
+fn holds_a_key_until_the_entry_that_has_it_is_applied() {
+    let (mut shard, mut queue) = (TestShard::new(), AppendQueue::default());
+    push_append(&mut queue, build_append_of(0, 0, &["id-1", "id-1"]));
+    let first_entry = shard.take_appends(&mut queue);
+    queue.record_proposed_entry();
+    push_append(&mut queue, build_append_of(0, 1, &["id-1"]));
+    assert!(shard.take_appends(&mut queue).is_empty());
+    assert_eq!(shard.apply_proposed(first_entry), [false, true]);
+    queue.record_applied_entry();
+    let second_entry = shard.take_appends(&mut queue);
+
+    // A replica that replays the second entry after a restart has none of the keys in memory.
+    shard.restart_from_checkpoint();
+    assert_eq!(shard.apply_proposed(second_entry), [true]);
+}
+
+#[test]
+fn finds_a_key_that_format_version_1_saved() {
+    let mut shard = TestShard::new();
+    shard.state.active_version = FormatVersion::V1;
+    let entry =
+        encode_stored_in(FormatVersion::V1, &(shard.clock, build_append_of(0, 0, &["id-9"])));
+    shard.state.apply_entry(&entry.unwrap(), &mut shard.store, &mut ()).unwrap();
+    shard.restart_from_checkpoint();
+    shard.apply_command(build_append_of(0, 1, &["id-1"]));
+    shard.restart_from_checkpoint();
+    let retry = shard.look_up_keys(build_append_of(0, 2, &["id-9"]));
+    assert_eq!(shard.apply_proposed(vec![retry]), [true]);
+}

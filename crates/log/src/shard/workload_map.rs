@@ -1,0 +1,29 @@
+//! A leader's value for each workload, in pages that are allocated at their first use.
+
+use tailfold_protocol::WorkloadIndex;
+
+const VALUES_PER_PAGE: usize = 64;
+
+/// Creating, growing or filling it never takes time in proportion to the number of workloads.
+#[derive(Default)]
+pub struct WorkloadMap<T>(Vec<Option<Box<[T; VALUES_PER_PAGE]>>>);
+
+impl<T: Default> WorkloadMap<T> {
+    /// `None` stands for the default value.
+    #[inline]
+    pub fn get(&self, index: WorkloadIndex) -> Option<&T> {
+        let page = self.0.get(index.0 as usize / VALUES_PER_PAGE)?.as_ref()?;
+        Some(&page[index.0 as usize % VALUES_PER_PAGE])
+    }
+
+    /// `index` must be that of an existing workload.
+    #[inline]
+    pub fn get_or_default(&mut self, index: WorkloadIndex) -> &mut T {
+        let page_index = index.0 as usize / VALUES_PER_PAGE;
+        if page_index >= self.0.len() {
+            self.0.resize_with(page_index + 1, || None);
+        }
+        let create_page = || Box::new(std::array::from_fn(|_| T::default()));
+        &mut self.0[page_index].get_or_insert_with(create_page)[index.0 as usize % VALUES_PER_PAGE]
+    }
+}
