@@ -149,7 +149,7 @@ class Cluster:
     def advance_archive(self) -> bool:
         """Writes the later records that end a segment. Returns whether each shard archived one."""
         self.run_load(self.old)
-        return len({path.parent for path in self.directory.glob("archive/**/*.segment")}) == 2
+        return all(any(self.directory.glob(f"archive/*/shard-{i}/*.segment")) for i in range(2))
 
 
 def upgrade_nodes(cluster: Cluster) -> None:

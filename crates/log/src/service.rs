@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tailfold_protocol::{
     ConnectionId, Digest, GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     cluster::ClusterMap,
+    codec::DecodeError,
     machine::{Executor, Network},
     message::Message,
 };
@@ -71,10 +72,23 @@ pub struct Context<'a> {
     pub stored_application_count: usize,
 }
 
+/// A checkpoint whose state does not decode. It hands the store back to the caller.
+pub struct RestoreError {
+    pub store: Box<GroupStore>,
+    pub cause: DecodeError,
+}
+
+impl std::fmt::Debug for RestoreError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.cause.fmt(formatter)
+    }
+}
+
 /// The replicated state of one group and the handling of its requests.
 pub trait Service: Send {
     /// Applies a committed entry that a service proposed. Entries arrive in index order. After an
-    /// error the lane drops the service and restores it from a checkpoint.
+    /// error the lane drops the service and restores it from a checkpoint, except that
+    /// `StorageError::Malformed`, for an entry that does not decode, stops the replica.
     fn apply_entry(
         &mut self,
         context: &mut Context<'_>,

@@ -15,9 +15,9 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 use tailfold_storage::{
-    ManualExecutor, Storage, StoreConfig,
+    Checkpoint, GroupStore, ManualExecutor, Storage, StoreConfig,
     fs::{DiskImage, MemoryFileSystem},
-    wal::WalConfig,
+    wal::{Record, Wal, WalConfig},
 };
 
 const NODE: NodeId = NodeId::new(Role::Log, 0);
@@ -184,6 +184,71 @@ fn keeps_a_corrupt_wal_that_no_peer_can_replace() {
     let error = Node::start(&disk, "a").err();
     assert!(matches!(error, Some(NodeError::Irreparable(_))), "{error:?}");
     assert_eq!(disk.list_files(), files);
+}
+
+/// The start of a stored value of format version 99.
+const FUTURE_VALUE: &[u8] = &[0x80, 0, b'V', 99];
+
+fn open_wal(disk: &MemoryFileSystem) -> (Wal, Vec<tailfold_storage::wal::Entry>) {
+    let config = WalConfig::new(Path::new(DATA_DIRECTORY).join("wal"));
+    let (wal, mut recovery) = Wal::open(config, Arc::new(disk.clone()), 2).unwrap();
+    (wal, recovery.groups.remove(&GroupId(0)).unwrap().entries)
+}
+
+fn assert_only_the_shard_stops(disk: &MemoryFileSystem, subject: &str) {
+    let mut node = Node::start(disk, "a").unwrap();
+    assert!(node.lanes.iter_mut().all(|lane| lane.take_failure().is_none()));
+    let reason = node.get_shard_status().decode_failure.unwrap();
+    assert!(
+        reason.starts_with(&format!("cannot decode {subject}: unknown format version 99")),
+        "{reason}"
+    );
+    let result =
+        node.send_request(AUDITOR_TOKEN, GroupId(0), Request::Shard(ShardRequest::GetStatus));
+    assert!(matches!(result, Err(Error::NotLeader { .. })), "{result:?}");
+    let metadata = node.lanes[1].build_lane_status().replicas.remove(0);
+    assert_eq!((metadata.leader, metadata.decode_failure), (Some(NODE), None));
+}
+
+#[test]
+fn an_undecodable_entry_stops_only_its_group() {
+    let (disk, executor) = (create_disk(), ManualExecutor::new());
+    Node::start(&disk, "a").unwrap();
+    let (wal, mut entries) = open_wal(&disk);
+    let mut entry = entries.pop().unwrap();
+    entry.data = FUTURE_VALUE.into();
+    let (subject, mut writer) =
+        (format!("entry {}", entry.index), wal.create_writer(executor.clone()));
+    let ticket = writer.submit(vec![Record::Entries { group: GroupId(0), entries: vec![entry] }]);
+    while writer.poll(Default::default()).unwrap() < ticket {
+        assert!(executor.run_all_jobs() > 0);
+    }
+    assert_only_the_shard_stops(&disk, &subject);
+}
+
+#[test]
+fn an_undecodable_checkpoint_stops_only_its_group_and_is_kept() {
+    let (disk, executor) = (create_disk(), ManualExecutor::new());
+    Node::start(&disk, "a").unwrap();
+    let last = open_wal(&disk).1.pop().unwrap();
+    let storage = Storage::new(StoreConfig::default(), Arc::new(disk.clone()));
+    let path = tailfold_log::get_group_directory(DATA_DIRECTORY.as_ref(), GroupId(0));
+    let mut store =
+        GroupStore::open_empty(&storage, &path, GroupId(0), executor.clone(), 2).unwrap();
+    let membership = tailfold_protocol::replication::Membership::default();
+    let consensus_state =
+        [vec![1], tailfold_protocol::codec::encode_stored(&membership)].concat().into();
+    store.seal(Checkpoint {
+        index: last.index,
+        term: last.term,
+        consensus_state,
+        service_state: FUTURE_VALUE.into(),
+    });
+    while store.poll(Default::default()).is_ok() && store.get_durable_index() < last.index {
+        assert!(executor.run_all_jobs() > 0);
+    }
+    assert_only_the_shard_stops(&disk, "its checkpoint");
+    assert_only_the_shard_stops(&disk, "its checkpoint");
 }
 
 #[test]

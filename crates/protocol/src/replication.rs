@@ -273,4 +273,7 @@ pub struct ReplicaStatus {
     pub unconfirmed_reason: Option<String>,
     /// A damaged file that the replica is fetching from a peer.
     pub corruption: Option<String>,
+    /// The entry or checkpoint that the replica cannot decode, and that has stopped it.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub decode_failure: Option<String>,
 }

@@ -277,6 +277,7 @@ mod tests {
                 applied_index: LogIndex(applied_index),
                 unconfirmed_reason: None,
                 corruption: None,
+                decode_failure: None,
             };
             let lanes = vec![LaneStatus {
                 available_disk_bytes: 0,

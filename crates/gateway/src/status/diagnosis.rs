@@ -207,6 +207,15 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
         ));
     }
     let replicas = answer.lanes.iter().flat_map(|lane| &lane.replicas);
+    let stopped: Vec<_> =
+        replicas.clone().filter(|replica| replica.decode_failure.is_some()).collect();
+    if let Some(reason) = stopped.first().and_then(|replica| replica.decode_failure.as_ref()) {
+        let groups: Vec<_> = stopped.iter().map(|replica| replica.group).collect();
+        problems.push(Problem::new(
+            format!("{node} has stopped its replica of group {}, because it {reason}.", format_list(&groups)),
+            "Restart the node with the release that wrote the data. Its files are intact; do not delete them.",
+        ));
+    }
     if let Some(corruption) = replicas.clone().find_map(|replica| replica.corruption.as_ref()) {
         problems.push(Problem::new(
             format!("{node} has a damaged file: {corruption}"),

@@ -15,9 +15,7 @@ use tailfold_protocol::{
     WorkloadIndex,
     access::{Action, Scope},
     cluster::ClusterMap,
-    codec::{
-        DecodeError, decode_stored, decode_value, encode_stored, encode_stored_in, encode_value,
-    },
+    codec::{decode_stored, decode_value, encode_stored, encode_stored_in, encode_value},
     limits::MAX_MODULE_BYTES,
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
@@ -29,7 +27,7 @@ use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
 use self::{recovery::Recovery, state::MetadataState};
 use crate::{
     request::Requester,
-    service::{Context, Service, Session},
+    service::{Context, RestoreError, Service, Session},
 };
 
 /// The administration log is the input log of this workload in the group's store.
@@ -85,9 +83,13 @@ impl Metadata {
         store: GroupStore,
         state: Option<&[u8]>,
         initial_map: Arc<ClusterMap>,
-    ) -> Result<Self, DecodeError> {
+    ) -> Result<Self, RestoreError> {
+        let state = match state.map(decode_stored).transpose() {
+            Ok(state) => state.unwrap_or_default(),
+            Err(cause) => return Err(RestoreError { store: store.into(), cause }),
+        };
         Ok(Self {
-            state: state.map(decode_stored).transpose()?.unwrap_or_default(),
+            state,
             store,
             initial_map,
             has_proposed_initialization: false,
@@ -316,7 +318,7 @@ impl Service for Metadata {
         index: LogIndex,
         data: &[u8],
     ) -> Result<(), StorageError> {
-        match decode_stored(data).expect("entries are checksummed, and the leader encoded them") {
+        match decode_stored(data).map_err(StorageError::Malformed)? {
             Command::Initialize(map) => {
                 self.state.metadata.get_or_insert_with(|| MetadataState::new(map));
             }

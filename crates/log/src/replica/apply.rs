@@ -15,6 +15,7 @@ use tailfold_storage::StorageError;
 
 use super::{
     Replica,
+    checkpoints::report_decode_failure,
     clock::{GroupClock, list_node_times},
 };
 use crate::{
@@ -228,6 +229,13 @@ impl Replica {
                     self.close_service(lane, network);
                     break;
                 }
+                Err(NodeError::Storage(StorageError::Malformed(cause))) => {
+                    let reason =
+                        report_decode_failure(self.group, &format!("entry {index}"), &cause);
+                    self.checkpoints.decode_failure = Some(reason);
+                    self.close_service(lane, network);
+                    break;
+                }
                 Err(error) => return Err(error),
             }
             applied_bytes += entry.data.len() + size_of::<LogEntry>();
@@ -266,10 +274,7 @@ impl Replica {
                 })?;
             }
             EntryKind::Membership => {
-                let membership = decode_stored(&entry.data).map_err(|source| {
-                    let name = format!("entry {index} of group {}", self.group);
-                    NodeError::Undecodable { name, source }
-                })?;
+                let membership = decode_stored(&entry.data).map_err(StorageError::Malformed)?;
                 tracing::debug!(group = %self.group, ?membership, "applying a membership");
                 self.raft.set_membership(membership);
                 self.leadership.membership_tick = self.tick_count;

@@ -7,7 +7,8 @@
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    LogIndex, MonotonicTime, NodeId, Term,
+    GroupId, LogIndex, MonotonicTime, NodeId, Term,
+    codec::DecodeError,
     machine::Network,
     replication::{EntryKind, GroupMessage, LogPosition, Membership},
 };
@@ -39,12 +40,15 @@ pub struct CheckpointState {
     required_index: LogIndex,
     /// Why an entry failed to apply. The service's state is unusable while this is set.
     apply_failure: Option<String>,
+    /// What the replica cannot decode. It keeps its log and its vote, and applies nothing until the
+    /// process restarts.
+    pub decode_failure: Option<String>,
     /// A peer's checkpoint that the service has adopted and that is not durable yet.
     installing: Option<(LogPosition, Membership)>,
 }
 
 impl CheckpointState {
-    pub fn new(sealed_index: LogIndex, now: MonotonicTime) -> Self {
+    pub fn new(sealed_index: LogIndex, now: MonotonicTime, decode_failure: Option<String>) -> Self {
         Self {
             sealed_index,
             sealed_at: now,
@@ -53,12 +57,13 @@ impl CheckpointState {
             stalled_since: None,
             required_index: LogIndex(0),
             apply_failure: None,
+            decode_failure,
             installing: None,
         }
     }
 
     pub fn can_apply(&self) -> bool {
-        self.apply_failure.is_none() && self.installing.is_none()
+        self.apply_failure.is_none() && self.decode_failure.is_none() && self.installing.is_none()
     }
 
     pub fn require_checkpoint(&mut self, index: LogIndex, commit_index: LogIndex) {
@@ -72,6 +77,13 @@ impl CheckpointState {
     pub fn abandon_state(&mut self, reason: String) {
         self.apply_failure = Some(reason);
     }
+}
+
+/// Logs that the replica of `group` stops, and returns the reason for its status.
+pub(super) fn report_decode_failure(group: GroupId, subject: &str, cause: &DecodeError) -> String {
+    let reason = format!("cannot decode {subject}: {cause}");
+    tracing::error!(%group, "stopping the replica: {reason}; run the release that wrote it");
+    reason
 }
 
 impl Replica {
@@ -175,7 +187,7 @@ impl Replica {
 
     /// Returns the lowest index of a useful checkpoint, if the replica needs one from a peer.
     pub fn get_needed_checkpoint_index(&mut self) -> Option<LogIndex> {
-        if self.checkpoints.installing.is_some() {
+        if self.checkpoints.installing.is_some() || self.checkpoints.decode_failure.is_some() {
             return None;
         }
         self.get_replacement_index().or_else(|| {
@@ -233,11 +245,12 @@ impl Replica {
         self.close_service(lane, network);
         let mut store = self.service.take().expect("a replica has a service").into_store();
         let checkpoint = store.install_checkpoint(import);
-        self.service =
-            Some(restore_service(lane, self.group, (store, workloads), Some(&checkpoint))?);
+        let (service, decode_failure) =
+            restore_service(lane, self.group, (store, workloads), Some(&checkpoint));
+        self.service = Some(service);
         self.checkpoints = CheckpointState {
             installing: Some(decode_checkpoint(self.group, &checkpoint)?),
-            ..CheckpointState::new(checkpoint.index, lane.now.monotonic)
+            ..CheckpointState::new(checkpoint.index, lane.now.monotonic, decode_failure)
         };
         Ok(true)
     }

@@ -108,6 +108,7 @@ impl Replica {
             applied_index: self.raft.get_applied_index(),
             unconfirmed_reason: self.explain_unconfirmed_state(),
             corruption: self.describe_corruption(),
+            decode_failure: self.checkpoints.decode_failure.clone(),
         }
     }
 

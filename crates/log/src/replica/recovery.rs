@@ -14,15 +14,18 @@ use tailfold_protocol::{
 use tailfold_storage::{Checkpoint, GroupStore, StorageError, wal::Entry};
 
 use super::{
-    HardState, Replica, checkpoints::CheckpointState, confirmation::Confirmation,
-    generate_replica_id, hard_state::INITIAL_POSITION,
+    HardState, Replica,
+    checkpoints::{CheckpointState, report_decode_failure},
+    confirmation::Confirmation,
+    generate_replica_id,
+    hard_state::INITIAL_POSITION,
 };
 use crate::{
     consensus::{LogTail, RaftNode},
     lane::{LaneState, Mark},
     metadata::Metadata,
     server::{NodeError, NodeState, decode_versioned},
-    service::Service,
+    service::{RestoreError, Service},
     shard::{Shard, workload_table::WorkloadTable},
 };
 
@@ -60,12 +63,14 @@ pub fn open_store(
     }
 }
 
+/// Returns the service, and why the checkpoint does not decode. In that case the service is empty
+/// and must not apply entries.
 pub(super) fn restore_service(
     lane: &mut LaneState,
     group: GroupId,
     (store, workloads): (GroupStore, WorkloadTable),
     checkpoint: Option<&Checkpoint>,
-) -> Result<Box<dyn Service>, NodeError> {
+) -> (Box<dyn Service>, Option<String>) {
     let state = checkpoint.map(|checkpoint| &checkpoint.service_state[..]);
     let service = if group == GroupId::METADATA {
         let initial_map = lane.node.config.initial_map.clone();
@@ -82,8 +87,13 @@ pub(super) fn restore_service(
         )
         .map(|service| Box::new(service) as Box<_>)
     };
-    let name = format!("the checkpoint of group {group}");
-    service.map_err(|source| NodeError::Undecodable { name, source })
+    match service {
+        Ok(service) => (service, None),
+        Err(RestoreError { store, cause }) => {
+            let (service, _) = restore_service(lane, group, (*store, Default::default()), None);
+            (service, Some(report_decode_failure(group, "its checkpoint", &cause)))
+        }
+    }
 }
 
 pub(super) fn decode_checkpoint(
@@ -167,10 +177,11 @@ impl Replica {
             let (base, membership) = start.unwrap_or_default();
             (HardState::new(generate_replica_id(lane)), membership, (LogTail::new(base), true))
         });
+        let (service, decode_failure) = restore_service(lane, group, store, checkpoint.as_ref());
         let raft = RaftNode::new(state.voting, state.commit_index, log, membership);
         let mut replica = Self {
             group,
-            service: Some(restore_service(lane, group, store, checkpoint.as_ref())?),
+            service: Some(service),
             service_term: None,
             confirmation: Confirmation::Confirmed,
             generation: state.generation,
@@ -180,7 +191,11 @@ impl Replica {
             is_dirty: false,
             membership_write_sequence: None,
             must_discard_entries,
-            checkpoints: CheckpointState::new(raft.get_applied_index(), lane.now.monotonic),
+            checkpoints: CheckpointState::new(
+                raft.get_applied_index(),
+                lane.now.monotonic,
+                decode_failure,
+            ),
             leadership: Default::default(),
             clock: Default::default(),
             tick_count: 0,

@@ -1,7 +1,7 @@
 //! Applies committed entries to a shard's state and store.
 //!
-//! The result depends only on the entries, so every replica computes the same one. The only error
-//! is a failed read in format version 1, after which the replica's state must be discarded.
+//! The result depends only on the entries, so every replica computes the same one. The only errors
+//! are an undecodable entry and, in format version 1, a failed read. Either leaves the state unusable.
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
@@ -75,7 +75,6 @@ impl ApplyObserver for () {}
 
 /// Workloads are looked up in groups of this size, so that their cache misses overlap.
 const LOOKUP_GROUP_SIZE: usize = 32;
-const VALIDATED: &str = "entries are checksummed, and the leader validated them before proposing";
 
 impl ShardState {
     pub fn apply_entry(
@@ -84,14 +83,14 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<(), StorageError> {
-        let version = read_version_marker(&mut entry).expect(VALIDATED);
+        let version = read_version_marker(&mut entry).map_err(StorageError::Malformed)?;
         if self.active_version == FormatVersion::V1 && !self.workloads.is_empty() {
             self.unbounded_key_time = Some(self.time);
         }
         self.active_version = self.active_version.max(version);
-        self.advance_time(decode_prefix(&mut entry).expect(VALIDATED), store);
+        self.advance_time(decode_prefix(&mut entry).map_err(StorageError::Malformed)?, store);
         for command in decode_sequence_in(version, entry) {
-            match command.expect(VALIDATED) {
+            match command.map_err(StorageError::Malformed)? {
                 Command::AdvanceTime => observer.handle_result(CommandResult::TimeAdvanced),
                 Command::OpenProducer => {
                     let producer = self.producers.open_session(self.time);
@@ -190,10 +189,13 @@ impl ShardState {
     ) -> Result<Vec<AppendOutcome>, StorageError> {
         let mut outcomes = Vec::new();
         let mut is_stopped = self.producers.is_stopped(append.producer);
-        let mut records = append.records.iter().map(|record| record.expect(VALIDATED)).peekable();
+        let mut records = append.records.iter().peekable();
         while records.peek().is_some() {
-            let group: ArrayVec<_, LOOKUP_GROUP_SIZE> =
-                records.by_ref().take(LOOKUP_GROUP_SIZE).collect();
+            let group: ArrayVec<_, LOOKUP_GROUP_SIZE> = records
+                .by_ref()
+                .take(LOOKUP_GROUP_SIZE)
+                .collect::<Result<_, _>>()
+                .map_err(StorageError::Malformed)?;
             let indexes: ArrayVec<_, LOOKUP_GROUP_SIZE> =
                 group.iter().map(|record| self.find_workload(record.app, record.key)).collect();
             self.preload_workloads(indexes.iter().flatten().copied());

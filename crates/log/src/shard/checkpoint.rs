@@ -43,6 +43,7 @@ impl ShardState {
         mut bytes: &[u8],
         workloads: WorkloadTable,
     ) -> Result<Self, DecodeError> {
+        workloads.load_error.clone().map_or(Ok(()), Err)?;
         let version = read_version_marker(&mut bytes)?;
         Ok(match version {
             FormatVersion::V1 => decode_value_in::<CheckpointV1>(version, bytes)?.into(),
@@ -52,13 +53,16 @@ impl ShardState {
 }
 
 impl WorkloadTable {
-    /// Adds the next workload that a store passes to its visitor.
+    /// Adds the next workload that a store passes to its visitor. An undecodable one does not fail
+    /// the store, whose files are intact, but [`ShardState::decode_checkpoint`].
     pub fn load_workload(&mut self, index: WorkloadIndex, state: &[u8]) -> Result<(), DecodeError> {
-        assert_eq!(
-            self.push_stored(decode_stored(state)?),
-            index,
-            "a checkpoint has every workload"
-        );
+        match decode_stored(state) {
+            _ if self.load_error.is_some() => {}
+            Ok(workload) => {
+                assert_eq!(self.push_stored(workload), index, "a checkpoint has every workload")
+            }
+            Err(error) => self.load_error = Some(error),
+        }
         Ok(())
     }
 }

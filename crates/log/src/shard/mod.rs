@@ -40,8 +40,7 @@ pub mod workload_table;
 use std::sync::Arc;
 
 use tailfold_protocol::{
-    ConnectionId, LogIndex, MonotonicTime, codec::DecodeError, memory::MemoryCharge,
-    message::Message,
+    ConnectionId, LogIndex, MonotonicTime, memory::MemoryCharge, message::Message,
 };
 use tailfold_storage::{GroupStore, StorageError};
 
@@ -51,7 +50,7 @@ use self::{
 use crate::{
     isolation::Isolation,
     request::Requester,
-    service::{Context, Service, Session},
+    service::{Context, RestoreError, Service, Session},
 };
 
 /// Smaller changes are not worth a write to the counter that all lanes share.
@@ -79,9 +78,12 @@ impl Shard {
         dispatch_config: DispatchConfig,
         isolation: Arc<Isolation>,
         seed: u64,
-    ) -> Result<Self, DecodeError> {
+    ) -> Result<Self, RestoreError> {
         let state = state.map(|bytes| ShardState::decode_checkpoint(bytes, workloads));
-        let state = state.transpose()?.unwrap_or_default();
+        let state = match state.transpose() {
+            Ok(state) => state.unwrap_or_default(),
+            Err(cause) => return Err(RestoreError { store: store.into(), cause }),
+        };
         let memory_charges = [isolation.workload_memory.charge(0), isolation.memory.charge(0)];
         Ok(Self {
             isolation,

@@ -6,7 +6,7 @@
 use std::{hash::BuildHasher, ops::Index};
 
 use hashbrown::HashTable;
-use tailfold_protocol::{AppId, WorkloadIndex};
+use tailfold_protocol::{AppId, WorkloadIndex, codec::DecodeError};
 
 use super::workload::{SnapshotState, Workload};
 
@@ -38,13 +38,24 @@ pub struct WorkloadTable {
     application_counts: Vec<u64>,
     changed: Vec<WorkloadIndex>,
     key_bytes: usize,
+    /// Why a stored workload did not decode. The table lacks that workload and all later ones.
+    pub(super) load_error: Option<DecodeError>,
 }
 
 impl Default for WorkloadTable {
     fn default() -> Self {
         let (pages, len, key_hasher, application_counts, changed, key_bytes) = Default::default();
         let key_index = vec![HashTable::new(); KEY_INDEX_PART_COUNT];
-        Self { pages, len, key_index, key_hasher, application_counts, changed, key_bytes }
+        Self {
+            pages,
+            len,
+            key_index,
+            key_hasher,
+            application_counts,
+            changed,
+            key_bytes,
+            load_error: None,
+        }
     }
 }
 
