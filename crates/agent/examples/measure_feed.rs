@@ -132,7 +132,7 @@ fn commit_steps(outbox: &mut Outbox, batch: &mut FeedBatch) -> u64 {
                 message: AgentMessage::Upload { part: SnapshotPart::Chunk(chunk), .. },
                 ..
             } => {
-                batch.push(&FeedItem::ChunkStored { size_bytes: chunk.len() as u32 });
+                batch.push(&FeedItem::ChunkStored { size_bytes: chunk.len() as u32, app: None });
             }
             _ => {}
         }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct AgentConfig {
     /// An instance without inputs for this long is evicted, and restored on its next input.
     pub idle_timeout_ms: u64,
-    /// The total size of linear memories above which the least recently used are evicted.
+    /// Limits the total size of linear memories and buffered inputs, besides the memory budget.
     pub max_instance_bytes: u64,
-    /// The inputs that the agent buffers per shard. It reads further ones from the shard later.
+    /// The inputs that the agent buffers per shard and application. It reads further ones later.
     pub max_buffered_input_bytes: usize,
     /// A workload that takes longer than this to restore and replay asks for a standby.
     pub standby_threshold_us: u64,
@@ -18,8 +18,10 @@ pub struct AgentConfig {
     pub min_snapshot_interval_inputs: u64,
     /// Snapshots are due after this many inputs, whatever their replay cost.
     pub max_snapshot_interval_inputs: u64,
-    /// An input that is estimated to take longer moves its workload to a background thread.
+    /// The gas allowance of an input on the event loop, as estimated time.
     pub heavy_input_us: u64,
+    /// Concurrent guest jobs of each tier. With 0, a node uses a quarter of its cores, from 2 to 8.
+    pub guest_thread_count: usize,
     #[serde(skip)]
     pub defect_for_tests: Option<SpeculationDefect>,
 }
@@ -37,12 +39,13 @@ impl Default for AgentConfig {
     fn default() -> Self {
         Self {
             idle_timeout_ms: 10 * 60 * 1000,
-            max_instance_bytes: 16 << 30,
+            max_instance_bytes: i64::MAX as u64,
             max_buffered_input_bytes: 32 << 20,
             standby_threshold_us: 50_000,
             min_snapshot_interval_inputs: 1,
             max_snapshot_interval_inputs: u32::MAX.into(),
             heavy_input_us: 200,
+            guest_thread_count: 0,
             defect_for_tests: None,
         }
     }

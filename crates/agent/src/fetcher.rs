@@ -14,9 +14,9 @@ use tailfold_protocol::{
     shard::{ShardRequest, WorkloadQuery, WorkloadRef},
 };
 
-use crate::port::Port;
+use crate::{application_table::ApplicationTable, port::Port};
 
-/// Bounds the concurrent restores in a shard.
+/// Bounds an application's concurrent restores in a shard.
 const MAX_HISTORY_REQUESTS: usize = 64;
 const MAX_CHUNK_REQUESTS: usize = 16;
 /// The answer size on the main connection. Longer histories continue on the bulk connection.
@@ -28,10 +28,18 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resource {
     Module { app: AppId, deployment: DeploymentId },
-    Chunk { workload: WorkloadIndex, offset: ChunkOffset },
+    Chunk { app: AppId, workload: WorkloadIndex, offset: ChunkOffset },
+}
+
+impl Resource {
+    fn get_app(&self) -> AppId {
+        let (Self::Module { app, .. } | Self::Chunk { app, .. }) = self;
+        *app
+    }
 }
 
 pub struct HistoryRequest {
+    app: AppId,
     connection: ConnectionId,
     sent_at: MonotonicTime,
     pub from: Option<InputOffset>,
@@ -40,8 +48,9 @@ pub struct HistoryRequest {
 #[derive(Default)]
 pub struct Fetcher {
     histories: BTreeMap<WorkloadIndex, HistoryRequest>,
+    history_counts: ApplicationTable<usize>,
     /// Not yet sent. Modules precede chunks.
-    queued: VecDeque<Resource>,
+    queued: BTreeMap<AppId, VecDeque<Resource>>,
     sent: BTreeMap<RequestId, (Resource, MonotonicTime)>,
     last_request_id: RequestId,
 }
@@ -52,8 +61,8 @@ impl Fetcher {
     }
 
     /// Standbys use half of the capacity, so that a takeover never waits behind them.
-    pub fn has_capacity(&self, is_owner: bool) -> bool {
-        self.histories.len()
+    pub fn has_capacity(&self, app: AppId, is_owner: bool) -> bool {
+        self.history_counts.get(app)
             < if is_owner { MAX_HISTORY_REQUESTS } else { MAX_HISTORY_REQUESTS / 2 }
     }
 
@@ -61,7 +70,7 @@ impl Fetcher {
         &mut self,
         now: MonotonicTime,
         (port, network): (&mut Port, &mut dyn Network),
-        workload: WorkloadIndex,
+        (app, workload): (AppId, WorkloadIndex),
         (from, end): (Option<InputOffset>, InputOffset),
     ) {
         let is_long = from.is_some_and(|from| end.0 - from.0 > u64::from(FIRST_PAGE_BYTES) / 128);
@@ -70,7 +79,8 @@ impl Fetcher {
                 Some(bulk) => (bulk, BULK_PAGE_BYTES),
                 None => (port.main, FIRST_PAGE_BYTES),
             };
-        self.histories.insert(workload, HistoryRequest { connection, sent_at: now, from });
+        *self.history_counts.get_mut(app) += 1;
+        self.histories.insert(workload, HistoryRequest { app, connection, sent_at: now, from });
         let request = AgentMessage::HistoryRequest { workload, from, end, limit_bytes };
         port.send_message(network, connection, request);
     }
@@ -82,23 +92,28 @@ impl Fetcher {
         workload: WorkloadIndex,
     ) -> Option<HistoryRequest> {
         self.histories.get(&workload).filter(|request| request.connection == connection)?;
-        self.histories.remove(&workload)
+        self.histories
+            .remove(&workload)
+            .inspect(|request| *self.history_counts.get_mut(request.app) -= 1)
     }
 
     pub fn request_resource(&mut self, resource: Resource) {
+        let queue = self.queued.entry(resource.get_app()).or_default();
         if let Resource::Chunk { .. } = resource {
-            self.queued.push_back(resource);
-        } else if !self.queued.contains(&resource)
+            queue.push_back(resource);
+        } else if !queue.contains(&resource)
             && !self.sent.values().any(|(sent, _)| *sent == resource)
         {
-            self.queued.push_front(resource);
+            queue.push_front(resource);
         }
     }
 
-    pub fn cancel_chunks(&mut self, index: WorkloadIndex) {
-        self.queued.retain(
-            |queued| !matches!(queued, Resource::Chunk { workload, .. } if *workload == index),
-        );
+    pub fn cancel_chunks(&mut self, app: AppId, index: WorkloadIndex) {
+        if let Some(queue) = self.queued.get_mut(&app) {
+            queue.retain(
+                |queued| !matches!(queued, Resource::Chunk { workload, .. } if *workload == index),
+            );
+        }
     }
 
     pub fn take_resource(&mut self, id: RequestId) -> Option<Resource> {
@@ -111,23 +126,29 @@ impl Fetcher {
         port: &mut Port,
         network: &mut dyn Network,
     ) {
-        while !self.queued.is_empty()
-            && self.sent.len() < MAX_CHUNK_REQUESTS
-            && let Some(connection) = port.open_bulk(now, network)
-            && let Some(resource) = self.queued.pop_front()
-        {
-            let request = match resource {
-                Resource::Module { app, deployment } => ShardRequest::GetModule { app, deployment },
-                Resource::Chunk { workload, offset } => ShardRequest::Read {
-                    workload: WorkloadRef::Index(workload),
-                    query: WorkloadQuery::Chunk { offset },
-                },
-            };
-            self.last_request_id = self.last_request_id + 1;
-            let (id, request) = (self.last_request_id, Request::Shard(request));
-            self.sent.insert(id, (resource, now));
-            network.send(connection, &Message::Request { id, group: port.shard, request });
+        for (app, queue) in &mut self.queued {
+            while !queue.is_empty()
+                && self.sent.values().filter(|(sent, _)| sent.get_app() == *app).count()
+                    < MAX_CHUNK_REQUESTS
+                && let Some(connection) = port.open_bulk(now, network)
+                && let Some(resource) = queue.pop_front()
+            {
+                let request = match resource {
+                    Resource::Module { app, deployment } => {
+                        ShardRequest::GetModule { app, deployment }
+                    }
+                    Resource::Chunk { workload, offset, .. } => ShardRequest::Read {
+                        workload: WorkloadRef::Index(workload),
+                        query: WorkloadQuery::Chunk { offset },
+                    },
+                };
+                self.last_request_id = self.last_request_id + 1;
+                let (id, request) = (self.last_request_id, Request::Shard(request));
+                self.sent.insert(id, (resource, now));
+                network.send(connection, &Message::Request { id, group: port.shard, request });
+            }
         }
+        self.queued.retain(|_, queue| !queue.is_empty());
     }
 
     /// Returns whether a request on `bulk` has timed out.
@@ -142,10 +163,11 @@ impl Fetcher {
     /// whose history requests are lost. Requests on `surviving` remain.
     pub fn reset_requests(&mut self, surviving: Option<ConnectionId>) -> Vec<WorkloadIndex> {
         for (resource, _) in std::mem::take(&mut self.sent).into_values().rev() {
-            self.queued.push_front(resource);
+            self.queued.entry(resource.get_app()).or_default().push_front(resource);
         }
         let lost =
             self.histories.extract_if(.., |_, request| Some(request.connection) != surviving);
+        let lost = lost.inspect(|(_, request)| *self.history_counts.get_mut(request.app) -= 1);
         lost.map(|(workload, _)| workload).collect()
     }
 

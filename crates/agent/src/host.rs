@@ -1,4 +1,4 @@
-//! The resources that all shards of an agent share: jobs, compiled modules and metrics.
+//! The resources that all shards of an agent share: time, memory, jobs, compiled modules and metrics.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use metrics::{Counter, counter};
 use tailfold_protocol::{
-    Digest, GroupId, WorkloadIndex,
+    AppId, Digest, GroupId, WorkloadIndex,
     deployment::Deployment,
     machine::{Executor, JobClass},
 };
@@ -16,8 +16,11 @@ use tailfold_runtime::{EncodedSnapshot, Program, Runtime, RuntimeError};
 
 use crate::{
     AgentConfig,
+    guest_pool::{FlowKey, GuestPool},
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
+    loop_time::LoopTime,
+    memory::MemoryAccounts,
 };
 
 /// The result of a job.
@@ -30,6 +33,7 @@ pub enum JobResult {
     /// A restore or a fold has ended. A fold returns its remaining inputs.
     Returned {
         job_id: u64,
+        flow: FlowKey,
         result: Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>,
     },
     Encoded(EncodedSnapshot),
@@ -50,8 +54,11 @@ pub struct Host {
     /// The estimated fold time and the input count since the last tick.
     pub fold_ns: u64,
     pub input_count: u64,
-    /// The value of `fold_ns` from which arriving inputs are queued until the next poll.
-    pub inline_limit_ns: u64,
+    pub loop_time: LoopTime,
+    pub guest_pool: GuestPool,
+    pub memory: MemoryAccounts,
+    /// Waits for [`Self::free_instances`].
+    pub discarded_instances: Vec<WorkloadInstance>,
     runtime: Runtime,
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
@@ -85,7 +92,10 @@ impl Host {
             metrics,
             fold_ns: 0,
             input_count: 0,
-            inline_limit_ns: 0,
+            loop_time: LoopTime::default(),
+            guest_pool: GuestPool::new(config.guest_thread_count),
+            memory: MemoryAccounts::new(config.max_instance_bytes as usize),
+            discarded_instances: Vec::new(),
             runtime,
             executor,
             programs: BTreeMap::new(),
@@ -120,10 +130,19 @@ impl Host {
         self.receiver.try_recv().ok().inspect(|_| self.running_job_count -= 1)
     }
 
-    /// Frees a large memory on another thread, because unmapping it takes milliseconds.
-    pub fn drop_instance(&self, instance: Box<WorkloadInstance>) {
-        if instance.workload.get_memory_bytes() > 4 << 20 {
-            self.executor.spawn(JobClass::Background, Box::new(move || drop(instance)));
+    /// Records useful work that `app` has done on the event loop.
+    #[inline]
+    pub fn charge_loop_time(&mut self, app: AppId, duration_ns: u64) {
+        self.loop_time.charge_time(app, duration_ns);
+        self.fold_ns += duration_ns;
+    }
+
+    /// Frees large or many memories on another thread, because unmapping them takes milliseconds.
+    pub fn free_instances(&mut self) {
+        let instances = std::mem::take(&mut self.discarded_instances);
+        let sizes = instances.iter().map(|instance| instance.workload.get_memory_bytes());
+        if sizes.sum::<usize>() > 1 << 20 {
+            self.executor.spawn(JobClass::Foreground, Box::new(move || drop(instances)));
         }
     }
 

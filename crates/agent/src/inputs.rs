@@ -33,18 +33,18 @@ impl InputRun {
         self.end
     }
 
-    /// Removes the inputs up to and including the one at `offset`, and returns that one.
+    /// Removes the inputs before the one at `offset`, and returns that one.
     #[inline]
-    pub fn take_input(&mut self, offset: InputOffset) -> Option<InputRecord<'_>> {
+    pub fn seek_input(&mut self, offset: InputOffset) -> Option<InputRecord<'_>> {
         while self.start <= offset && self.start < self.end {
             let mut remainder = &self.batch.0[self.head..];
             let input: InputRecord<'_> =
                 decode_prefix(&mut remainder).expect("a run is well-formed");
-            self.head = self.batch.0.len() - remainder.len();
-            self.start = self.start + 1;
             if input.offset == offset {
                 return Some(input);
             }
+            self.head = self.batch.0.len() - remainder.len();
+            self.start = self.start + 1;
         }
         None
     }
@@ -155,7 +155,7 @@ mod tests {
 
         for offset in 2..9 {
             let mut run = queue.take_run(InputOffset(offset)).unwrap();
-            assert_eq!(run.take_input(InputOffset(offset)), Some(create_input(offset)));
+            assert_eq!(run.seek_input(InputOffset(offset)), Some(create_input(offset)));
             queue.insert_run(run);
         }
         assert!(queue.take_run(InputOffset(9)).is_none());

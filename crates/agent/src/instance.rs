@@ -11,9 +11,16 @@ use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
 use crate::{inputs::InputRun, journal::Journal, schedule::SnapshotSchedule};
 
 /// A workload stops folding while its journal is larger.
-pub const MAX_JOURNAL_BYTES: usize = 4 << 20;
+pub const MAX_JOURNAL_BYTES: usize = 1 << 20;
 /// The cost of a trap and its rollback, which gas does not include.
 const REJECTION_NS: u64 = 20_000;
+
+/// The gas that a guest uses in a microsecond, as in [`ReplayCost::estimate_duration`].
+pub const GAS_PER_US: u64 = 5000;
+
+pub fn estimate_gas_ns(gas: u64) -> u64 {
+    gas / (GAS_PER_US / 1000)
+}
 
 pub struct WorkloadInstance {
     pub workload: Workload,
@@ -32,8 +39,8 @@ pub struct FoldTask {
     /// The task stops before the input at this offset, which is after the next input.
     pub limit: InputOffset,
     pub budget_ns: u64,
-    /// The task stops after an input that takes longer.
-    pub max_input_ns: u64,
+    /// The task stops before an input that needs more gas, unless that input follows `migrations`.
+    pub gas_allowance: u64,
 }
 
 /// Estimated fold time.
@@ -42,6 +49,8 @@ pub struct FoldCost {
     pub input_count: u64,
     pub total_ns: u64,
     pub max_input_ns: u64,
+    /// The time of a last input that exhausted its allowance and was rolled back, or 0.
+    pub wasted_ns: u64,
 }
 
 impl WorkloadInstance {
@@ -63,23 +72,30 @@ impl WorkloadInstance {
         self.journal.get_end()
     }
 
-    /// Folds the next input. After an error the instance must be discarded.
+    /// Folds the next input within `gas_allowance`. After an error the instance must be discarded.
     #[inline]
-    pub fn apply_input(&mut self, input: &InputRecord<'_>) -> Result<FoldCost, RuntimeError> {
-        let outcome = self.workload.apply_input(input, 0, self.journal.get_output_buffer())?;
-        self.journal.record_input(self.workload.get_position(), InputDigest::from_input(input));
-        let cost = ReplayCost {
-            input_count: 1,
-            input_bytes: input.data.len() as u64,
-            gas: outcome.gas_used,
+    pub fn try_input(
+        &mut self,
+        input: &InputRecord<'_>,
+        gas_allowance: u64,
+    ) -> Result<FoldCost, RuntimeError> {
+        let outputs = self.journal.get_output_buffer();
+        let previous_bytes = outputs.len();
+        let Some(outcome) = self.workload.try_apply_input(input, 0, outputs, gas_allowance)? else {
+            let wasted_ns = estimate_gas_ns(gas_allowance) + REJECTION_NS;
+            return Ok(FoldCost { wasted_ns, ..FoldCost::default() });
         };
+        // An output is hashed and copied as an input is.
+        let input_bytes = (input.data.len() + outputs.len() - previous_bytes) as u64;
+        self.journal.record_input(self.workload.get_position(), InputDigest::from_input(input));
+        let cost = ReplayCost { input_count: 1, input_bytes, gas: outcome.gas_used };
         let fold_ns = cost.estimate_duration().as_nanos() as u64
             + u64::from(outcome.is_rejected) * REJECTION_NS;
         self.schedule.record_input(fold_ns);
-        Ok(FoldCost { input_count: 1, total_ns: fold_ns, max_input_ns: fold_ns })
+        Ok(FoldCost { input_count: 1, total_ns: fold_ns, max_input_ns: fold_ns, wasted_ns: 0 })
     }
 
-    /// Runs the task's migrations and at least one input, so that the instance is never left
+    /// Runs the task's migrations together with the next input, so that the instance is never left
     /// between the two. The task's run must contain the next input.
     pub fn run_task(&mut self, task: &mut FoldTask) -> Result<FoldCost, RuntimeError> {
         let mut cost = FoldCost::default();
@@ -87,19 +103,25 @@ impl WorkloadInstance {
             cost.total_ns += self.workload.estimate_snapshot_duration().as_nanos() as u64;
             self.journal.record_migration(self.workload.migrate_to(program)?);
         }
-        while let Some(input) = task.run.take_input(self.get_offset()) {
-            let input_ns = self.apply_input(&input)?.total_ns;
-            cost.input_count += 1;
-            cost.total_ns += input_ns;
-            cost.max_input_ns = cost.max_input_ns.max(input_ns);
+        let mut gas_allowance =
+            if task.migrations.is_empty() { task.gas_allowance } else { u64::MAX };
+        while let Some(input) = task.run.seek_input(self.get_offset()) {
+            let added = self.try_input(&input, gas_allowance)?;
+            gas_allowance = task.gas_allowance;
+            cost.input_count += added.input_count;
+            cost.total_ns += added.total_ns;
+            cost.max_input_ns = cost.max_input_ns.max(added.total_ns);
+            cost.wasted_ns = added.wasted_ns;
             if self.get_offset() >= task.limit
                 || cost.total_ns >= task.budget_ns
-                || input_ns > task.max_input_ns
+                || cost.wasted_ns > 0
                 || self.journal.get_size_bytes() >= MAX_JOURNAL_BYTES
             {
                 break;
             }
         }
+        // Frees a run that has no further input.
+        task.run.seek_input(self.get_offset());
         Ok(cost)
     }
 }

@@ -20,6 +20,9 @@ use tailfold_runtime::prefetch_range;
 /// A step ends with the input whose outputs reach this size.
 const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;
 
+/// A trim frees more unused capacity than this at once.
+const MAX_UNUSED_OUTPUT_BYTES: usize = 128 << 10;
+
 struct Entry {
     position: Position,
     input_digest: InputDigest,
@@ -119,6 +122,9 @@ impl Journal {
             self.outputs.drain(..(outputs_start - self.outputs_start) as usize);
             self.migrations.retain(|(input_offset, _)| *input_offset >= offset);
             (self.base, self.outputs_start) = (base, outputs_start);
+            if self.outputs.capacity() > MAX_UNUSED_OUTPUT_BYTES + 4 * self.outputs.len() {
+                self.shrink_buffers();
+            }
         }
     }
 

@@ -4,18 +4,23 @@
 //! it folds them and answers with conditional steps. [`Agent`] is the state machine without I/O,
 //! and [`run_node`] drives it with real sockets.
 
+mod application_table;
 mod config;
 mod fetcher;
+mod guest_pool;
 mod host;
 mod inputs;
 mod instance;
 mod journal;
+mod loop_time;
 mod machine;
+mod memory;
 mod node;
 mod port;
 mod schedule;
 mod shard;
 mod slot;
+mod sweeper;
 mod uploader;
 
 pub use config::{AgentConfig, SpeculationDefect};

@@ -3,31 +3,32 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
-    ConnectionId, Digest, GroupId, MonotonicTime, NodeId, Now, Role, Term, WorkloadIndex,
+    AppId, ConnectionId, Digest, GroupId, MonotonicTime, NodeId, Now, Role, Term, WorkloadIndex,
     agent::{AgentMessage, LEASE_RENEWAL_INTERVAL, Notice},
     machine::{Event, Executor, Network, StateMachine, Target},
+    memory::MemoryBudget,
     message::Message,
     step::Position,
+    throttle::ThrottledResource,
     time::select_earliest,
 };
 use tailfold_runtime::Runtime;
 
 use crate::{
     AgentConfig,
-    host::{Completion, Host},
+    host::{Completion, Host, JobResult},
+    loop_time::Phase,
     port::Port,
     shard::{Environment, Shard},
+    sweeper::Sweeper,
 };
 
-/// The estimated time after which the queued work of all shards yields to the network.
-const RUN_BUDGET_NS: u64 = 2_000_000;
-/// The estimated time for which inputs are folded on arrival between two polls. Queuing the rest
-/// lets an overloaded agent keep reporting, so that its leaders do not take it for frozen.
-const INLINE_BUDGET_NS: u64 = 4_000_000;
-/// The agent is saturated after more than one workload has lagged for this long. A single hot
-/// workload therefore never delays the appends of its neighbours.
+/// Bounds the workloads that one poll takes from the queues of the guest pool.
+const MAX_GRANTS_PER_POLL: usize = 256;
+/// An application is saturated after more than one of its workloads has lagged for this long. A
+/// single hot workload therefore never delays the appends of its neighbours.
 const SATURATION_DELAY: Duration = Duration::from_millis(50);
-/// The interval of load reports and of eviction.
+/// The interval of load reports and of the eviction of programs.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Programs of old deployments are forgotten while more than this many are compiled.
 const MAX_CACHED_PROGRAMS: usize = 64;
@@ -40,10 +41,11 @@ pub struct Agent {
     shards: BTreeMap<GroupId, Shard>,
     next_tick_at: MonotonicTime,
     last_maintenance_at: MonotonicTime,
-    /// Idle instances that were last used before this time are evicted to free memory.
-    eviction_cutoff: MonotonicTime,
-    /// The first of the consecutive polls that left more than one workload lagging.
-    busy_since: Option<MonotonicTime>,
+    sweeper: Sweeper,
+    /// The shard with which the next poll starts.
+    first_shard: GroupId,
+    /// For each application, the first of the consecutive polls that left several workloads lagging.
+    lagging_since: BTreeMap<AppId, MonotonicTime>,
     stop_deadline: Option<MonotonicTime>,
 }
 
@@ -59,10 +61,21 @@ impl Agent {
             shards: BTreeMap::new(),
             next_tick_at: MonotonicTime(0),
             last_maintenance_at: MonotonicTime(0),
-            eviction_cutoff: MonotonicTime(0),
-            busy_since: None,
+            sweeper: Sweeper::default(),
+            first_shard: GroupId(0),
+            lagging_since: BTreeMap::new(),
             stop_deadline: None,
         }
+    }
+
+    /// Keeps the result of `read_resident_bytes` within `budget`.
+    pub fn set_memory_budget(&mut self, budget: MemoryBudget, read_resident_bytes: fn() -> usize) {
+        self.host.memory.set_budget(budget, read_resident_bytes);
+    }
+
+    /// Returns the resident size, or without a budget the size of the instances and buffers.
+    pub fn get_used_memory_bytes(&self) -> usize {
+        self.host.memory.get_used_bytes()
     }
 
     /// Returns the position and the state digest of a live instance, or `None` if the agent has
@@ -140,6 +153,9 @@ impl Agent {
                     }
                 }
                 Completion::Workload { shard, workload, result } => {
+                    if let JobResult::Returned { flow, .. } = result {
+                        self.host.guest_pool.record_end(now, flow);
+                    }
                     if let Some(shard) = self.shards.get_mut(&shard) {
                         let environment = &mut Environment { now, host: &mut self.host, network };
                         shard.handle_job_result(environment, workload, result);
@@ -149,18 +165,62 @@ impl Agent {
         }
     }
 
+    /// Gives free threads to waiting workloads. Returns whether it stopped at its limit.
+    fn grant_threads(&mut self, now: MonotonicTime, network: &mut dyn Network) -> bool {
+        for _ in 0..MAX_GRANTS_PER_POLL {
+            let Some((tier, (shard, workload))) = self.host.guest_pool.grant_next() else {
+                return false;
+            };
+            let shard = self.shards.get_mut(&shard).expect("a shard is never removed");
+            shard.handle_grant(
+                &mut Environment { now, host: &mut self.host, network },
+                workload,
+                tier,
+            );
+        }
+        true
+    }
+
+    fn list_saturated_applications(&self, now: MonotonicTime) -> Vec<AppId> {
+        let saturated =
+            self.lagging_since.iter().filter(|(_, since)| **since + SATURATION_DELAY <= now);
+        saturated.map(|(app, _)| *app).collect()
+    }
+
+    fn record_lagging_applications(&mut self, now: MonotonicTime) {
+        let mut counts = BTreeMap::new();
+        self.shards.values_mut().for_each(|shard| shard.count_lagging(&mut counts));
+        self.lagging_since = (counts.into_iter().filter(|(_, count)| *count > 1))
+            .map(|(app, _)| (app, self.lagging_since.get(&app).copied().unwrap_or(now)))
+            .collect();
+    }
+
+    fn handle_tick(&mut self, now: MonotonicTime, network: &mut dyn Network) {
+        self.next_tick_at = now + LEASE_RENEWAL_INTERVAL;
+        self.host.metrics.inputs.increment(std::mem::take(&mut self.host.input_count));
+        self.host.loop_time.handle_tick();
+        if self.last_maintenance_at + MAINTENANCE_INTERVAL <= now {
+            self.run_maintenance(now, network);
+        }
+        let saturated = self.list_saturated_applications(now).into_iter().map(|app| (app, true));
+        let busy: Vec<_> = (saturated.chain(self.host.guest_pool.list_busy_flows(now)))
+            .map(|(app, is_throttled)| (app, is_throttled.then_some(ThrottledResource::Compute)))
+            .collect();
+        for shard in self.shards.values_mut() {
+            shard.report_busy_applications(network, &busy);
+            shard.handle_tick(&mut Environment { now, host: &mut self.host, network });
+        }
+    }
+
     fn run_maintenance(&mut self, now: MonotonicTime, network: &mut dyn Network) {
         let period = now.duration_since(std::mem::replace(&mut self.last_maintenance_at, now));
         let fold_ns = std::mem::take(&mut self.host.fold_ns);
-        let mut instances = Vec::new();
         for shard in self.shards.values_mut() {
             shard.report_load(period, fold_ns);
-            let environment = &mut Environment { now, host: &mut self.host, network };
-            shard.release_resources(environment, self.eviction_cutoff, &mut instances);
+            shard.release_resources(network);
         }
-        metrics::gauge!("tailfold_agent_instances").set(instances.len() as f64);
-        self.eviction_cutoff =
-            compute_eviction_cutoff(instances, self.host.config.max_instance_bytes);
+        metrics::gauge!("tailfold_agent_instances").set(self.host.memory.count_instances() as f64);
+        metrics::gauge!("tailfold_memory_used_bytes").set(self.get_used_memory_bytes() as f64);
         self.host.evict_programs(MAX_CACHED_PROGRAMS, |key| {
             self.shards.values().any(|shard| shard.is_recent_deployment(key))
         });
@@ -173,25 +233,6 @@ fn find_shard(
 ) -> Option<&mut Shard> {
     let has_connection = |port: &Port| port.main == connection || port.bulk == Some(connection);
     shards.values_mut().find(|shard| shard.has_leader && has_connection(&shard.port))
-}
-
-/// Returns the time before which instances must go for the rest to fit in `limit_bytes`.
-fn compute_eviction_cutoff(
-    mut instances: Vec<(MonotonicTime, u64)>,
-    limit_bytes: u64,
-) -> MonotonicTime {
-    let mut total_bytes: u64 = instances.iter().map(|(_, size_bytes)| size_bytes).sum();
-    let mut cutoff = MonotonicTime(0);
-    if total_bytes > limit_bytes {
-        instances.sort_unstable();
-        for (used_at, size_bytes) in instances {
-            if total_bytes <= limit_bytes {
-                break;
-            }
-            (total_bytes, cutoff) = (total_bytes - size_bytes, MonotonicTime(used_at.0 + 1));
-        }
-    }
-    cutoff
 }
 
 impl StateMachine for Agent {
@@ -223,33 +264,35 @@ impl StateMachine for Agent {
 
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
+        let budget_ns =
+            self.host.loop_time.begin_phase(Phase::Poll) / self.shards.len().max(2) as u64;
+        self.host.memory.update_limit(now);
         self.collect_jobs(now, network);
+        let mut deadline = self.grant_threads(now, network).then_some(now);
         let is_tick = self.next_tick_at <= now;
         if is_tick {
-            self.next_tick_at = now + LEASE_RENEWAL_INTERVAL;
-            self.host.metrics.inputs.increment(std::mem::take(&mut self.host.input_count));
-            if self.last_maintenance_at + MAINTENANCE_INTERVAL <= now {
-                self.run_maintenance(now, network);
-            }
+            self.handle_tick(now, network);
         }
+        let saturated_apps = self.list_saturated_applications(now);
         let environment = &mut Environment { now, host: &mut self.host, network };
-        let mut deadline = Some(self.next_tick_at);
-        let is_saturated = self.busy_since.is_some_and(|since| since + SATURATION_DELAY <= now);
-        let budget_ns = RUN_BUDGET_NS / self.shards.len().max(2) as u64;
-        for shard in self.shards.values_mut() {
-            if self.stop_deadline.is_some_and(|stop_deadline| stop_deadline <= now) {
-                shard.detach_leader(environment);
+        let mut first_skipped = None;
+        for range in [self.first_shard..GroupId::METADATA, GroupId(0)..self.first_shard] {
+            for (id, shard) in self.shards.range_mut(range) {
+                if self.stop_deadline.is_some_and(|stop_deadline| stop_deadline <= now) {
+                    shard.detach_leader(environment);
+                }
+                shard.port.report.is_saturated = !saturated_apps.is_empty();
+                shard.port.report.saturated_apps.clone_from(&saturated_apps);
+                deadline = select_earliest(deadline, shard.poll(environment, budget_ns.max(1)));
+                first_skipped = first_skipped.or(shard.has_skipped_work().then_some(*id));
             }
-            if is_tick {
-                shard.handle_tick(environment);
-            }
-            shard.port.report.is_saturated = is_saturated;
-            deadline = select_earliest(deadline, shard.poll(environment, budget_ns));
         }
-        let lagging_count: usize = self.shards.values_mut().map(Shard::count_lagging).sum();
-        self.busy_since = (lagging_count > 1).then(|| self.busy_since.unwrap_or(now));
-        self.host.inline_limit_ns = self.host.fold_ns + INLINE_BUDGET_NS;
-        deadline
+        self.first_shard = first_skipped.unwrap_or(self.first_shard);
+        let sweep_deadline = self.sweeper.poll(environment, &mut self.shards, is_tick);
+        self.host.free_instances();
+        self.record_lagging_applications(now);
+        self.host.loop_time.begin_phase(Phase::Arrival);
+        [deadline, sweep_deadline, Some(self.next_tick_at)].into_iter().flatten().min()
     }
 
     fn begin_shutdown(&mut self, now: Now) {

@@ -3,9 +3,11 @@
 use std::hash::{BuildHasher, RandomState};
 
 use tailfold_runtime::{Runtime, RuntimeConfig, RuntimeError};
-use tailfold_transport::{Endpoint, JobPools, NodeConfig, TransportError, stop_on_signal};
+use tailfold_transport::{
+    Endpoint, JobPools, NodeConfig, TransportError, read_private_memory_bytes, stop_on_signal,
+};
 
-use crate::Agent;
+use crate::{Agent, AgentConfig};
 
 /// Why an agent stops or cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -18,11 +20,20 @@ pub enum NodeError {
 
 /// Serves shard leaders until SIGINT or SIGTERM, then hands over the workloads and returns.
 pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
-    let agent_config = config.get_tuning("agent")?;
+    let mut agent_config: AgentConfig = config.get_tuning("agent")?;
+    if agent_config.guest_thread_count == 0 {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        agent_config.guest_thread_count = (core_count / 4).clamp(2, 8);
+    }
+    let memory_budget = config.create_memory_budget()?;
     let runtime = Runtime::new(RuntimeConfig::default())?;
     let event_loop = Endpoint::open(&config)?.listen(&config.listen_address, 1)?.remove(0);
     stop_on_signal(vec![event_loop.get_handle()])?;
     let executor = JobPools::new().create_executor(event_loop.get_waker());
     let seed = RandomState::new().hash_one(config.id);
-    Ok(event_loop.run(&mut Agent::new(agent_config, runtime, executor, seed))?)
+    let mut agent = Agent::new(agent_config, runtime, executor, seed);
+    agent.set_memory_budget(memory_budget, || {
+        read_private_memory_bytes(std::process::id()).unwrap_or(0) as usize
+    });
+    Ok(event_loop.run(&mut agent)?)
 }

@@ -1,12 +1,13 @@
 //! An agent's two connections to a shard's leader, and the report that it is about to send.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
-    ConnectionId, GroupId, MonotonicTime, Timestamp,
+    ConnectionId, GroupId, MonotonicTime, Timestamp, WorkloadIndex,
     agent::{AgentMessage, Notice, Report},
     machine::{Network, Target},
     message::Message,
+    version::FormatVersion,
 };
 
 const BULK_REDIAL_DELAY: Duration = Duration::from_millis(100);
@@ -24,6 +25,9 @@ pub struct Port {
     pub is_report_due: bool,
     /// Reused for the outputs of each step.
     pub scratch: Vec<u8>,
+    /// The workloads whose assignment was requested and has not arrived, and whether the leader
+    /// has asked for their snapshot.
+    pub requested_assignments: BTreeMap<WorkloadIndex, bool>,
     leader: Target,
     bulk_redial_at: MonotonicTime,
 }
@@ -39,6 +43,7 @@ impl Port {
             report,
             is_report_due: true,
             scratch,
+            requested_assignments: BTreeMap::new(),
             leader,
             bulk_redial_at,
         }
@@ -84,6 +89,17 @@ impl Port {
 
     pub fn push_notice(&mut self, notice: Notice) {
         self.report.notices.push(notice);
+    }
+
+    /// Asks for an assignment that was evicted, which happens only under a leader that repeats it.
+    #[cold]
+    pub fn request_assignment(&mut self, network: &dyn Network, workload: WorkloadIndex) {
+        if network.get_wire_version(self.main) >= FormatVersion::V2
+            && !self.requested_assignments.contains_key(&workload)
+        {
+            self.requested_assignments.insert(workload, false);
+            self.push_notice(Notice::AssignmentNeeded(workload));
+        }
     }
 
     /// Sends the report unless it is empty and not due.

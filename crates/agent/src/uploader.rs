@@ -1,9 +1,12 @@
 //! Sends snapshots to a shard at a rate that leaves room for its inputs and steps.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use tailfold_protocol::{
-    MonotonicTime, WorkloadIndex, agent::AgentMessage, machine::Network, step::SnapshotPart,
+    AppId, MonotonicTime, WorkloadIndex, agent::AgentMessage, machine::Network, step::SnapshotPart,
 };
 use tailfold_runtime::EncodedSnapshot;
 
@@ -49,7 +52,7 @@ impl UploadQueue {
 }
 
 #[derive(Default)]
-pub struct Uploader {
+struct ApplicationUploads {
     small: UploadQueue,
     large: UploadQueue,
     unstored_bytes: usize,
@@ -58,13 +61,13 @@ pub struct Uploader {
     progress_at: MonotonicTime,
 }
 
-impl Uploader {
-    pub fn has_capacity(&self, is_small: bool) -> bool {
+impl ApplicationUploads {
+    fn has_capacity(&self, is_small: bool) -> bool {
         self.small.size_bytes < MAX_QUEUED_SMALL_BYTES
             && (is_small || self.large.size_bytes < MAX_QUEUED_LARGE_BYTES)
     }
 
-    pub fn push_snapshot(&mut self, workload: WorkloadIndex, snapshot: EncodedSnapshot) {
+    fn push_snapshot(&mut self, workload: WorkloadIndex, snapshot: EncodedSnapshot) {
         let size_bytes = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();
         let queue =
             if size_bytes <= MAX_SMALL_SNAPSHOT_BYTES { &mut self.small } else { &mut self.large };
@@ -72,18 +75,13 @@ impl Uploader {
         queue.uploads.push_back(Upload { workload, snapshot, size_bytes, sent_chunk_count: 0 });
     }
 
-    pub fn record_stored_chunk(&mut self, now: MonotonicTime, size_bytes: usize) {
-        self.unstored_bytes = self.unstored_bytes.saturating_sub(size_bytes);
-        self.progress_at = now;
-    }
-
     /// Returns whether sent chunks have waited for so long that they are probably lost.
-    pub fn has_timed_out(&self, now: MonotonicTime) -> bool {
+    fn has_timed_out(&self, now: MonotonicTime) -> bool {
         self.unstored_bytes > 0 && self.progress_at + Duration::from_secs(5) <= now
     }
 
     /// Starts the unfinished uploads again, after chunks may have been lost.
-    pub fn restart_uploads(&mut self) {
+    fn restart_uploads(&mut self) {
         self.unstored_bytes = 0;
         for upload in [&mut self.small, &mut self.large]
             .into_iter()
@@ -94,7 +92,7 @@ impl Uploader {
     }
 
     /// Sends what the window and the rate allow, and returns the time of the next send.
-    pub fn send_parts(
+    fn send_parts(
         &mut self,
         now: MonotonicTime,
         port: &mut Port,
@@ -122,7 +120,65 @@ impl Uploader {
         None
     }
 
-    pub fn is_idle(&self) -> bool {
+    fn is_idle(&self) -> bool {
         self.unstored_bytes == 0 && self.small.uploads.is_empty() && self.large.uploads.is_empty()
+    }
+}
+
+/// Each application has its own queues, window and rate, because the leader can delay its chunks.
+#[derive(Default)]
+pub struct Uploader(BTreeMap<AppId, ApplicationUploads>);
+
+impl Uploader {
+    pub fn has_capacity(&self, app: AppId, is_small: bool) -> bool {
+        self.0.get(&app).is_none_or(|uploads| uploads.has_capacity(is_small))
+    }
+
+    pub fn push_snapshot(
+        &mut self,
+        app: AppId,
+        workload: WorkloadIndex,
+        snapshot: EncodedSnapshot,
+    ) {
+        self.0.entry(app).or_default().push_snapshot(workload, snapshot);
+    }
+
+    /// A leader of version 1 names no `app`, so its chunk counts for any application.
+    pub fn record_stored_chunk(
+        &mut self,
+        now: MonotonicTime,
+        app: Option<AppId>,
+        mut size_bytes: usize,
+    ) {
+        for (_, uploads) in
+            self.0.iter_mut().filter(|(other, _)| app.is_none_or(|app| app == **other))
+        {
+            let stored_bytes = size_bytes.min(uploads.unstored_bytes);
+            uploads.unstored_bytes -= stored_bytes;
+            (uploads.progress_at, size_bytes) = (now, size_bytes - stored_bytes);
+        }
+    }
+
+    pub fn has_timed_out(&self, now: MonotonicTime) -> bool {
+        self.0.values().any(|uploads| uploads.has_timed_out(now))
+    }
+
+    pub fn restart_uploads(&mut self) {
+        self.0.values_mut().for_each(ApplicationUploads::restart_uploads);
+    }
+
+    /// Returns the time of the next send.
+    pub fn send_parts(
+        &mut self,
+        now: MonotonicTime,
+        port: &mut Port,
+        network: &mut dyn Network,
+    ) -> Option<MonotonicTime> {
+        self.0.retain(|_, uploads| !uploads.is_idle());
+        self.0.values_mut().filter_map(|uploads| uploads.send_parts(now, port, network)).min()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.is_empty()
     }
 }

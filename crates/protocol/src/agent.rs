@@ -97,6 +97,8 @@ pub enum FeedItem<'a> {
     /// One of the recipient's snapshot chunks committed.
     ChunkStored {
         size_bytes: u32,
+        #[serde(default, with = "crate::version::since_v2")]
+        app: Option<AppId>,
     },
     /// Every input on this connection that is stamped at or before this time is committed.
     CommittedThrough(Timestamp),
@@ -150,6 +152,9 @@ pub struct Report {
     pub is_saturated: bool,
     pub steps: StepBatch,
     pub notices: Vec<Notice>,
+    /// The applications that `is_saturated` applies to. Version 1 omits them, and means all.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub saturated_apps: Vec<AppId>,
 }
 
 /// An event that an agent reports to a leader.
@@ -162,6 +167,14 @@ pub enum Notice {
     Load(Load),
     /// The agent stops when the leader closes the connection.
     Stopping,
+    /// Inputs of `app` are late because they are expensive or exceed its share of the resource
+    /// `throttled`, so a second owner would not help. Repeated with each lease renewal.
+    Busy {
+        app: AppId,
+        throttled: Option<crate::throttle::ThrottledResource>,
+    },
+    /// The agent has evicted the assignment, and has discarded an item of the workload.
+    AssignmentNeeded(WorkloadIndex),
 }
 
 /// Fold time in microseconds per second.

@@ -94,6 +94,10 @@ pub enum JobClass {
     Maintenance,
     /// Requests to the archive, which can block until a timeout.
     Archive,
+    /// Guest calls that are too expensive for an event loop.
+    Guest,
+    /// Guest calls that can take seconds.
+    LongGuest,
 }
 
 /// Blocking work for an [`Executor`].

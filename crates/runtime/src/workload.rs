@@ -60,6 +60,7 @@ pub struct Workload {
     program: Program,
     position: Position,
     replay_cost: ReplayCost,
+    query_gas: u64,
     capture: Option<Box<Capture>>,
     fault_detail: Option<Box<str>>,
 }
@@ -90,6 +91,7 @@ impl Workload {
             replay_cost,
             capture: None,
             fault_detail: None,
+            query_gas: 0,
         }
     }
 
@@ -252,6 +254,7 @@ impl Workload {
         let mut call = Call::new(&[], argument, budget)?;
         let result = self.instance.run_call(&mut call, entry, 0, 0)?;
         self.instance.roll_back(&mut call)?;
+        self.query_gas = result.gas_used;
         if entry == Entry::ExportState {
             self.replay_cost.gas += result.gas_used;
         }
@@ -284,6 +287,11 @@ impl Workload {
             Err(fault) if budget.is_allowance_fault(&full, &fault) => Ok(None),
             Err(fault) => Err(QueryError::Failed { reason: fault.to_string() }),
         }
+    }
+
+    /// Returns the gas that the last query or export used.
+    pub fn get_query_gas(&self) -> u64 {
+        self.query_gas
     }
 
     /// Hashes the module, the memory and the globals. Equals a snapshot's `state_digest`.

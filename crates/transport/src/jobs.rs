@@ -23,6 +23,8 @@ pub struct JobPools {
     background: Arc<Pool>,
     maintenance: Arc<Pool>,
     archive: Arc<Pool>,
+    guest: Arc<Pool>,
+    long_guest: Arc<Pool>,
 }
 
 impl Default for JobPools {
@@ -41,6 +43,9 @@ impl JobPools {
             background: Pool::new("background", (core_count / 4).clamp(2, 8), 5),
             maintenance: Pool::new("maintenance", (core_count / 8).clamp(2, 4), 10),
             archive: Pool::new("archive", 8, 0),
+            // The agent limits these jobs, to at least one for each application.
+            guest: Pool::new("guest", 256, 5),
+            long_guest: Pool::new("long-guest", 256, 10),
         }
     }
 
@@ -57,6 +62,8 @@ impl JobPools {
             JobClass::Background => &self.background,
             JobClass::Maintenance => &self.maintenance,
             JobClass::Archive => &self.archive,
+            JobClass::Guest => &self.guest,
+            JobClass::LongGuest => &self.long_guest,
         };
         pool.submit_job(job, waker);
     }

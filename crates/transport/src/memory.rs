@@ -56,3 +56,11 @@ fn read_memory_limit_bytes() -> Result<u64, TransportError> {
     let limits = system.process(pid).and_then(|process| process.cgroup_limits());
     Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
+
+/// Returns the resident memory of process `pid` that no file backs, or `None` if it has exited.
+pub fn read_private_memory_bytes(pid: u32) -> Option<u64> {
+    let statm = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    let mut page_counts = statm.split(' ').skip(1).map_while(|field| field.parse::<u64>().ok());
+    let private_page_count = page_counts.next()?.saturating_sub(page_counts.next()?);
+    Some(private_page_count * rustix::param::page_size() as u64)
+}

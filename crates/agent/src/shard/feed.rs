@@ -8,10 +8,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::prefetch_value;
 
-use super::{
-    Scope,
-    table::{Queues, Slots},
-};
+use super::{Scope, queues::Queues, table::Slots};
 
 /// The number of items whose cache misses overlap.
 const GROUP_SIZE: usize = 16;
@@ -74,7 +71,9 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
     let slot = match item {
         FeedItem::Input { workload, input } => {
             scope.port.is_report_due = true;
-            let Some(slot) = slots.find_slot(workload) else { return };
+            let Some(slot) = slots.find_slot(workload) else {
+                return scope.port.request_assignment(scope.network, workload);
+            };
             if slot.handle_input(scope, &input) {
                 queues.mark_dirty(slot);
                 return;
@@ -101,17 +100,29 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         FeedItem::Assign(assignment) => {
             scope.port.is_report_due = true;
             let slot = slots.find_or_add_slot(&assignment);
+            if scope.port.requested_assignments.remove(&assignment.workload) == Some(true) {
+                slot.request_snapshot();
+            }
             slot.handle_assignment(scope, *assignment);
             slot
         }
         FeedItem::SnapshotRequest(workload) => {
-            let Some(slot) = slots.find_slot(workload) else { return };
+            let Some(slot) = slots.find_slot(workload) else {
+                scope.port.request_assignment(scope.network, workload);
+                scope.port.requested_assignments.insert(workload, true);
+                return;
+            };
             slot.request_snapshot();
             slot
         }
         FeedItem::Query(query) => {
             scope.port.is_report_due = true;
-            let Some(slot) = slots.find_slot(query.workload) else { return };
+            let Some(slot) = slots.find_slot(query.workload) else {
+                scope.port.request_assignment(scope.network, query.workload);
+                // The leader must repeat the assignment before the query.
+                scope.port.send_report(scope.network);
+                return crate::slot::send_reply(scope, &query, None);
+            };
             slot.handle_query(scope, query);
             slot
         }
@@ -123,8 +134,8 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             scope.port.committed_time = time;
             return;
         }
-        FeedItem::ChunkStored { size_bytes } => {
-            scope.uploader.record_stored_chunk(scope.now, size_bytes as usize);
+        FeedItem::ChunkStored { size_bytes, app } => {
+            scope.uploader.record_stored_chunk(scope.now, app, size_bytes as usize);
             return;
         }
     };

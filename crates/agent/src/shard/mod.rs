@@ -1,34 +1,41 @@
 //! An agent's work for one shard: it routes the leader's messages to the slots.
 
 mod feed;
-mod maintenance;
+mod queues;
 mod scope;
 mod table;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 pub use scope::Scope;
 use tailfold_protocol::{
-    ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
+    AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
     agent::{AgentMessage, Load, Notice},
     machine::Network,
     message::Response,
     shard::ShardResponse,
     step::Position,
+    throttle::ThrottledResource,
     time::select_earliest,
+    version::FormatVersion,
 };
 
 use self::{
     feed::handle_feed,
-    scope::{Catalog, Usage},
-    table::{Queues, Slots},
+    queues::Queues,
+    scope::{Catalog, HotWorkloads, Usage},
+    table::Slots,
 };
 use crate::{
+    application_table::ApplicationTable,
     fetcher::{Fetcher, Resource},
+    guest_pool::Tier,
     host::{Host, JobResult},
     port::Port,
     uploader::Uploader,
 };
+
+const MAX_REPORTED_WORKLOADS: usize = 4;
 
 /// The parameters that every handler needs.
 pub struct Environment<'a> {
@@ -47,7 +54,8 @@ pub struct Shard {
     queues: Queues,
     fetcher: Fetcher,
     uploader: Uploader,
-    usage: Usage,
+    usage: ApplicationTable<Usage>,
+    hot_workloads: HotWorkloads,
     catalog: Catalog,
 }
 
@@ -64,6 +72,7 @@ impl Shard {
             fetcher,
             uploader,
             usage,
+            hot_workloads: HotWorkloads::default(),
             catalog,
         }
     }
@@ -72,10 +81,15 @@ impl Shard {
         &'a mut self,
         environment: &'a mut Environment<'_>,
     ) -> (Scope<'a>, &'a mut Slots, &'a mut Queues) {
-        let Self { port, slots, queues, fetcher, uploader, usage, catalog, .. } = self;
+        let Self { port, slots, queues, fetcher, uploader, usage, hot_workloads, catalog, .. } =
+            self;
         let (now, host, network) =
             (environment.now, &mut *environment.host, &mut *environment.network);
-        (Scope { now, host, network, port, fetcher, uploader, usage, catalog }, slots, queues)
+        (
+            Scope { now, host, network, port, fetcher, uploader, usage, hot_workloads, catalog },
+            slots,
+            queues,
+        )
     }
 
     /// Closes the connections and ends every assignment.
@@ -172,7 +186,7 @@ impl Shard {
                 scope.fetcher.request_resource(resource);
                 self.reset_bulk(environment);
             }
-            (Some(Resource::Chunk { workload, offset }), result) => {
+            (Some(Resource::Chunk { workload, offset, .. }), result) => {
                 if let Some(slot) = slots.find_slot(workload)
                     && slot.handle_chunk(&mut scope, offset, result)
                 {
@@ -210,8 +224,8 @@ impl Shard {
             return None;
         }
         let (mut scope, slots, queues) = self.enter_scope(environment);
-        slots.flush_dirty_slots(&mut scope, queues);
-        let run_deadline = slots.run_slots(&mut scope, queues, budget_ns);
+        queues.flush_dirty_slots(&mut scope, slots);
+        let run_deadline = queues.run_slots(&mut scope, slots, budget_ns);
         let Scope { now, network, port, fetcher, uploader, .. } = scope;
         port.send_report(network);
         fetcher.send_requests(now, port, network);
@@ -222,8 +236,43 @@ impl Shard {
         )
     }
 
-    pub fn count_lagging(&mut self) -> usize {
-        if self.has_leader { self.slots.count_lagging(&self.queues) } else { 0 }
+    /// Runs a workload that the guest pool has granted a thread of `tier`.
+    pub fn handle_grant(
+        &mut self,
+        environment: &mut Environment<'_>,
+        workload: WorkloadIndex,
+        tier: Tier,
+    ) {
+        let (mut scope, slots, queues) = self.enter_scope(environment);
+        if let Some(slot) = slots.find_slot(workload) {
+            slot.flags.awaits_thread[tier as usize] = false;
+            queues.run_slot(&mut scope, slot);
+        }
+    }
+
+    pub fn has_skipped_work(&self) -> bool {
+        self.has_leader && self.queues.has_skipped_work
+    }
+
+    pub fn count_lagging(&mut self, counts: &mut BTreeMap<AppId, usize>) {
+        if self.has_leader {
+            self.queues.count_lagging(&mut self.slots, counts);
+        }
+    }
+
+    /// Tells the leader about the applications in `busy`, and those that this shard throttles.
+    pub fn report_busy_applications(
+        &mut self,
+        network: &dyn Network,
+        busy: &[(AppId, Option<ThrottledResource>)],
+    ) {
+        if self.has_leader && network.get_wire_version(self.port.main) >= FormatVersion::V2 {
+            let throttles =
+                self.queues.list_throttles().map(|(app, resource)| (app, Some(resource)));
+            for (app, throttled) in busy.iter().copied().chain(throttles) {
+                self.port.push_notice(Notice::Busy { app, throttled });
+            }
+        }
     }
 
     /// Renews the lease, and resets transfers that have stopped.
@@ -243,26 +292,53 @@ impl Shard {
         let to_load = |fold_ns: u64| {
             u32::try_from(fold_ns.saturating_mul(1000) / period_us).unwrap_or(u32::MAX)
         };
-        let hottest = if total_ns > 0 { self.slots.take_hottest() } else { Vec::new() };
-        let hottest =
-            hottest.into_iter().map(|(index, load_ns)| (index, to_load(load_ns))).collect();
+        self.hot_workloads.period_number += 1;
+        let mut hottest: Vec<_> = (self.hot_workloads.indexes.drain(..))
+            .filter_map(|index| {
+                let slot = self.slots.find_slot(index).filter(|slot| slot.is_owner())?;
+                Some((index, to_load(slot.load_ns)))
+            })
+            .collect();
+        hottest.sort_unstable_by_key(|(index, load)| (std::cmp::Reverse(*load), *index));
+        hottest.truncate(MAX_REPORTED_WORKLOADS);
         if self.has_leader {
             self.port.push_notice(Notice::Load(Load { total: to_load(total_ns), hottest }));
         }
     }
 
-    /// See [`Slots::evict_instances`]. Also closes an unused bulk connection.
-    pub fn release_resources(
+    /// Frees empty queues and an unused bulk connection.
+    pub fn release_resources(&mut self, network: &mut dyn Network) {
+        self.queues.remove_empty_queues();
+        self.port.requested_assignments.clear();
+        if self.fetcher.is_idle() && self.uploader.is_idle() {
+            self.port.close_idle_bulk(network);
+        }
+    }
+
+    /// Sweeps about `remaining_count` further slots, and subtracts their number. Returns whether
+    /// the sweep has passed the last slot.
+    pub fn sweep_slots(
         &mut self,
         environment: &mut Environment<'_>,
-        cutoff: MonotonicTime,
-        instances: &mut Vec<(MonotonicTime, u64)>,
-    ) {
-        let (mut scope, slots, _) = self.enter_scope(environment);
-        slots.evict_instances(&mut scope, cutoff, instances);
-        if scope.fetcher.is_idle() && scope.uploader.is_idle() {
-            scope.port.close_idle_bulk(scope.network);
+        victim: Option<AppId>,
+        remaining_count: &mut usize,
+    ) -> bool {
+        let (mut scope, slots, queues) = self.enter_scope(environment);
+        while *remaining_count > 0 {
+            let has_page = slots.sweep_page(|slot| {
+                *remaining_count = remaining_count.saturating_sub(1);
+                let had_instance = slot.get_instance().is_some();
+                let is_kept = slot.sweep(&mut scope, victim);
+                if is_kept && had_instance && slot.get_instance().is_none() && !slot.is_idle() {
+                    queues.mark_runnable(slot);
+                }
+                is_kept
+            });
+            if !has_page {
+                return true;
+            }
         }
+        false
     }
 
     /// Returns whether `key` identifies one of an application's two latest deployments.
@@ -273,6 +349,6 @@ impl Shard {
     }
 
     pub fn inspect_instance(&mut self, workload: WorkloadIndex) -> Option<(Position, Digest)> {
-        self.slots.0.get_mut(workload.0 as usize)?.as_mut()?.inspect_instance()
+        self.slots.find_slot(workload)?.inspect_instance()
     }
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use tailfold_protocol::{
-    AppId, DeploymentId, Digest, MonotonicTime, deployment::Deployment, machine::Network,
+    AppId, DeploymentId, Digest, MonotonicTime, WorkloadIndex, deployment::Deployment,
+    machine::Network,
 };
 use tailfold_runtime::Program;
 
 use crate::{
+    application_table::ApplicationTable,
     fetcher::{Fetcher, Resource},
     host::Host,
     port::Port,
@@ -17,11 +19,29 @@ use crate::{
 /// Each deployment with its digest, which identifies its compiled program.
 pub type Catalog = BTreeMap<(AppId, DeploymentId), (Deployment, Digest)>;
 
-/// The sums over a shard's slots.
-#[derive(Default)]
+/// An application's workloads stop folding while their uncommitted results in a shard are larger.
+const MAX_JOURNAL_SHARE_BYTES: usize = 2 << 20;
+
+/// The sums over an application's slots in a shard.
+#[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub input_bytes: usize,
     pub journal_bytes: usize,
+}
+
+impl Usage {
+    /// Workloads with cheap inputs have twice the limit, so that they do not wait for large outputs.
+    #[inline]
+    pub fn has_journal_space(&self, has_cheap_inputs: bool) -> bool {
+        self.journal_bytes < MAX_JOURNAL_SHARE_BYTES << u8::from(has_cheap_inputs)
+    }
+}
+
+/// The workloads whose fold time in the current period is high enough for a load report.
+#[derive(Default)]
+pub struct HotWorkloads {
+    pub period_number: u32,
+    pub indexes: Vec<WorkloadIndex>,
 }
 
 pub struct Scope<'a> {
@@ -31,7 +51,8 @@ pub struct Scope<'a> {
     pub port: &'a mut Port,
     pub fetcher: &'a mut Fetcher,
     pub uploader: &'a mut Uploader,
-    pub usage: &'a mut Usage,
+    pub usage: &'a mut ApplicationTable<Usage>,
+    pub hot_workloads: &'a mut HotWorkloads,
     pub catalog: &'a mut Catalog,
 }
 

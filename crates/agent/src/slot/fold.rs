@@ -1,32 +1,33 @@
 //! Advances a workload's instance over its inputs.
 //!
-//! A cheap input is folded on the event loop as it arrives. Other inputs wait in the queue and
-//! are folded one quantum at a time, in a background job if the workload is heavy, so that no
-//! workload delays its neighbours for long.
+//! An input is first tried on the event loop with a small gas allowance, if possible as it arrives.
+//! If it exhausts that, it is rolled back and repeated in a job with a larger allowance, and then in
+//! one with the deployment's limit. A guest cannot read its gas, so each attempt has the same result.
 
 use std::time::Duration;
 
-use tailfold_protocol::{InputOffset, machine::JobClass, records::InputRecord};
+use tailfold_protocol::{InputOffset, MonotonicTime, records::InputRecord};
 use tailfold_runtime::RuntimeError;
 
 use super::{InstanceState, Slot, WakeCondition};
 use crate::{
-    host::{Completion, JobResult},
-    inputs::InputRun,
-    instance::{FoldCost, FoldTask, MAX_JOURNAL_BYTES, WorkloadInstance},
+    guest_pool::Tier,
+    instance::{FoldCost, FoldTask, GAS_PER_US, MAX_JOURNAL_BYTES},
     shard::Scope,
 };
 
 const INLINE_QUANTUM_NS: u64 = 500_000;
 const JOB_QUANTUM_NS: u64 = 10_000_000;
-/// How long a workload stays heavy after an expensive input.
-const HEAVY_DURATION: Duration = Duration::from_secs(10);
-/// One workload buffers at most this fraction of the shard's inputs.
+const JOB_GAS_ALLOWANCE: u64 = JOB_QUANTUM_NS / 1000 * GAS_PER_US;
+/// How long a workload stays off the event loop after an expensive input.
+const HEAVY_DURATION: Duration = Duration::from_secs(1);
+/// One workload buffers at most this fraction of its application's inputs in the shard.
 const INPUT_SHARE_DIVISOR: usize = 4;
-/// No workload folds while the shard's uncommitted results are larger.
-const MAX_SHARD_JOURNAL_BYTES: usize = 16 << 20;
-/// A larger instance migrates in a job.
-const MAX_INLINE_MIGRATION_BYTES: usize = 1 << 20;
+/// In a larger memory, cache misses and page faults can make gas far slower than estimated.
+const MAX_SMALL_INSTANCE_BYTES: usize = 4 << 20;
+const REDUCED_ALLOWANCE_DIVISOR: u64 = 16;
+/// The fold time in one period from which a workload can be in a load report.
+const HOT_LOAD_NS: u64 = 10_000_000;
 
 impl Slot {
     /// Returns whether the input was folded at once.
@@ -34,30 +35,44 @@ impl Slot {
     pub fn handle_input(&mut self, scope: &mut Scope<'_>, input: &InputRecord<'_>) -> bool {
         (self.input_tail, self.used_at) = (self.input_tail.max(input.offset + 1), scope.now);
         self.last_input_time = input.timestamp;
-        let is_owner = self.is_owner();
+        let (is_owner, gas_allowance) = (self.is_owner(), self.get_inline_gas(scope));
         if let InstanceState::Present(instance) = &mut self.instance
             && is_owner
             && input.offset == instance.get_offset()
             && input.offset < self.next_boundary_offset
             && self.inline_ns < INLINE_QUANTUM_NS
-            && scope.host.fold_ns < scope.host.inline_limit_ns
+            && scope.host.loop_time.has_budget(self.app)
             && self.heavy_until <= scope.now
             && self.accounted_journal_bytes < MAX_JOURNAL_BYTES
-            && scope.usage.journal_bytes < MAX_SHARD_JOURNAL_BYTES
+            && scope.usage.get(self.app).has_journal_space(self.has_cheap_inputs)
         {
-            let result = instance.apply_input(input);
-            let is_folded = result.is_ok();
-            self.record_fold(scope, result);
-            return is_folded;
+            let result = instance.try_input(input, gas_allowance);
+            let is_folded = result.as_ref().is_ok_and(|cost| cost.input_count > 0);
+            self.record_inline_fold(scope, result);
+            if is_folded {
+                return true;
+            }
         }
         let limit_bytes = scope.host.config.max_buffered_input_bytes;
-        if scope.usage.input_bytes < limit_bytes
+        let memory = &scope.host.memory;
+        if scope.usage.get(self.app).input_bytes < limit_bytes
+            && memory.get_footprint(self.app).input_bytes < memory.get_input_limit_bytes()
             && self.inputs.get_size_bytes() < limit_bytes / INPUT_SHARE_DIVISOR
         {
             self.inputs.push_input(input);
             self.account_bytes(scope);
         }
         false
+    }
+
+    /// Returns the gas allowance of a call on the event loop. A workload without a record of cheap
+    /// inputs has the record of its application.
+    #[inline]
+    pub(super) fn get_inline_gas(&self, scope: &Scope<'_>) -> u64 {
+        let gas = scope.host.config.heavy_input_us.saturating_mul(GAS_PER_US);
+        let is_reduced = self.footprint.instance_bytes > MAX_SMALL_INSTANCE_BYTES
+            || (!self.has_cheap_inputs && scope.host.loop_time.is_wasteful(scope.now, self.app));
+        if is_reduced { gas / REDUCED_ALLOWANCE_DIVISOR } else { gas }
     }
 
     /// Does one quantum of the work that is not done when an input arrives.
@@ -68,23 +83,15 @@ impl Slot {
         if scope.now < self.retry_at {
             return WakeCondition::Retry;
         }
-        let conditions =
-            [self.restore_instance(scope), self.answer_queries(scope), self.fold_inputs(scope)];
+        let condition = self
+            .restore_instance(scope)
+            .min(self.answer_queries(scope))
+            .min(self.fold_inputs(scope));
         let had_instance = !matches!(self.instance, InstanceState::Absent);
         self.flush_results(scope);
         let is_discarded = had_instance && matches!(self.instance, InstanceState::Absent);
-        let conditions = [
-            conditions[0],
-            conditions[1],
-            conditions[2],
-            self.advance_snapshot(scope),
-            self.fetch_history(scope),
-        ];
         let fallback = if is_discarded { WakeCondition::Retry } else { WakeCondition::Event };
-        [WakeCondition::Run, WakeCondition::Fetch, WakeCondition::Retry]
-            .into_iter()
-            .find(|condition| conditions.contains(condition))
-            .unwrap_or(fallback)
+        condition.min(self.advance_snapshot(scope)).min(self.fetch_history(scope)).min(fallback)
     }
 
     /// Returns whether [`Self::run`] can have work after [`Self::flush_results`].
@@ -130,38 +137,47 @@ impl Slot {
         }
         let migrations: Vec<_> =
             due.iter().filter_map(|next| scope.load_program(self.app, next.deployment)).collect();
-        if migrations.len() < due.len() || scope.usage.journal_bytes >= MAX_SHARD_JOURNAL_BYTES {
+        if migrations.len() < due.len() {
             self.inputs.insert_run(run);
             return WakeCondition::Retry;
         }
-        let is_heavy = scope.now < self.heavy_until
-            || (!due.is_empty()
-                && instance.workload.get_memory_bytes() > MAX_INLINE_MIGRATION_BYTES);
-        let mut task = FoldTask {
-            run,
-            migrations,
-            limit: later.first().map_or(limit, |next| next.input_offset.min(limit)),
-            budget_ns: if is_heavy { JOB_QUANTUM_NS } else { INLINE_QUANTUM_NS },
-            max_input_ns: if is_heavy { u64::MAX } else { scope.host.config.heavy_input_us * 1000 },
-        };
-        if is_heavy {
-            // The results so far must not wait for the job.
-            self.flush_results(scope);
-            let end = task.run.get_end();
-            if let InstanceState::Present(mut instance) =
-                std::mem::replace(&mut self.instance, InstanceState::Absent)
-            {
-                self.spawn_job(scope, JobClass::Background, end, move || {
-                    let cost = instance.run_task(&mut task)?;
-                    Ok((instance, cost, Some(task.run)))
-                });
-            }
+        if self.is_owner() && !scope.usage.get(self.app).has_journal_space(self.has_cheap_inputs) {
+            self.inputs.insert_run(run);
+            return WakeCondition::JournalSpace;
+        }
+        let limit = later.first().map_or(limit, |next| next.input_offset.min(limit));
+        let (budget_ns, gas_allowance) = (INLINE_QUANTUM_NS, self.get_inline_gas(scope));
+        let mut task = FoldTask { run, migrations, limit, budget_ns, gas_allowance };
+        // A migration has no allowance, because its gas limit grows with the state.
+        if scope.now < self.heavy_until || !task.migrations.is_empty() {
+            self.fold_in_job(scope, task);
             return WakeCondition::Event;
         }
-        let result = instance.run_task(&mut task);
+        let result = self.get_instance().expect("the instance is present").run_task(&mut task);
         self.inputs.insert_run(task.run);
-        self.record_fold(scope, result);
+        self.record_inline_fold(scope, result);
         WakeCondition::Run
+    }
+
+    fn fold_in_job(&mut self, scope: &mut Scope<'_>, mut task: FoldTask) {
+        let tier;
+        (tier, task.budget_ns, task.gas_allowance) = match self.is_next_input_long {
+            true => (Tier::Long, 0, u64::MAX),
+            false => (Tier::Short, JOB_QUANTUM_NS, JOB_GAS_ALLOWANCE),
+        };
+        if !self.request_thread(scope, tier) {
+            return self.inputs.insert_run(task.run);
+        }
+        // The results so far must not wait for the job.
+        self.flush_results(scope);
+        if let InstanceState::Present(mut instance) =
+            std::mem::replace(&mut self.instance, InstanceState::Absent)
+        {
+            self.spawn_job(scope, tier, task.run.get_end(), move || {
+                let cost = instance.run_task(&mut task)?;
+                Ok((instance, cost, Some(task.run)))
+            });
+        }
     }
 
     /// Takes the buffered inputs from `offset` for a replay that ends before the next boundary.
@@ -176,67 +192,64 @@ impl Slot {
             migrations: Vec::new(),
             limit,
             budget_ns: JOB_QUANTUM_NS,
-            max_input_ns: u64::MAX,
+            gas_allowance: JOB_GAS_ALLOWANCE,
         })
     }
 
-    /// Runs `job`, which owns the instance and the inputs below `end` until it returns.
-    pub(super) fn spawn_job(
+    #[inline]
+    fn record_inline_fold(
         &mut self,
         scope: &mut Scope<'_>,
-        class: JobClass,
-        end: InputOffset,
-        job: impl FnOnce() -> Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>
-        + Send
-        + 'static,
+        result: Result<FoldCost, RuntimeError>,
     ) {
-        let (shard, workload, job_id) =
-            (scope.port.shard, self.index, scope.host.allocate_job_id());
-        self.instance =
-            InstanceState::InJob { job_id, end, committed_at_start: self.committed_offset };
-        scope.host.spawn_job(class, move || {
-            let result = JobResult::Returned { job_id, result: job() };
-            Completion::Workload { shard, workload, result }
-        });
-    }
-
-    pub fn handle_job_result(&mut self, scope: &mut Scope<'_>, result: JobResult) {
-        match (result, &self.instance) {
-            (JobResult::Encoded(snapshot), _) => self.upload_snapshot(scope, snapshot),
-            (
-                JobResult::Returned { job_id, result },
-                InstanceState::InJob { job_id: expected_id, committed_at_start, .. },
-            ) if job_id == *expected_id => {
-                let committed_at_start = *committed_at_start;
-                let result = result.map(|(instance, cost, run)| {
-                    // A busy standby is always one job behind the committed position.
-                    if run.is_some() && instance.get_offset() >= committed_at_start {
-                        self.send_ready_notice(scope);
-                    }
-                    self.instance = InstanceState::Present(instance);
-                    run.into_iter().for_each(|run| self.inputs.insert_run(run));
-                    cost
-                });
-                self.record_fold(scope, result);
+        if let Ok(cost) = &result {
+            self.inline_ns += cost.total_ns;
+            scope.host.loop_time.charge_time(self.app, cost.total_ns);
+            if cost.wasted_ns > 0 {
+                scope.host.loop_time.charge_waste(scope.now, self.app, cost.wasted_ns);
             }
-            (JobResult::Returned { .. }, _) => {}
         }
+        self.record_fold(scope, result);
     }
 
     #[inline]
-    fn record_fold(&mut self, scope: &mut Scope<'_>, result: Result<FoldCost, RuntimeError>) {
+    pub(super) fn record_fold(
+        &mut self,
+        scope: &mut Scope<'_>,
+        result: Result<FoldCost, RuntimeError>,
+    ) {
         match result {
             Ok(cost) => {
-                self.inline_ns += cost.total_ns;
-                self.load_ns += cost.total_ns;
-                scope.host.fold_ns += cost.total_ns;
                 scope.host.input_count += cost.input_count;
-                if cost.max_input_ns > scope.host.config.heavy_input_us * 1000 {
-                    self.heavy_until = scope.now + HEAVY_DURATION;
+                // An input that takes long has a thread of its own, so a move would gain nothing.
+                if cost.max_input_ns <= JOB_QUANTUM_NS {
+                    self.record_load(scope, cost.total_ns);
+                }
+                if cost.wasted_ns > 0 {
+                    (self.has_cheap_inputs, self.heavy_until) = (false, MonotonicTime(u64::MAX));
+                } else if cost.max_input_ns / 1000 >= scope.host.config.heavy_input_us {
+                    (self.has_cheap_inputs, self.heavy_until) = (false, scope.now + HEAVY_DURATION);
+                } else if cost.input_count > 0
+                    && !std::mem::replace(&mut self.has_cheap_inputs, true)
+                {
+                    self.heavy_until = self.heavy_until.min(scope.now + HEAVY_DURATION);
                 }
             }
             Err(error) => self.handle_failure(scope, error),
         }
         self.account_bytes(scope);
+    }
+
+    #[inline]
+    fn record_load(&mut self, scope: &mut Scope<'_>, duration_ns: u64) {
+        let hot = &mut *scope.hot_workloads;
+        if std::mem::replace(&mut self.load_period_number, hot.period_number) != hot.period_number {
+            self.load_ns = 0;
+        }
+        if (self.load_ns..self.load_ns + duration_ns).contains(&HOT_LOAD_NS) {
+            hot.indexes.push(self.index);
+        }
+        self.load_ns += duration_ns;
+        scope.host.fold_ns += duration_ns;
     }
 }

@@ -1,7 +1,8 @@
 //! Everything that an agent holds for one workload.
 //!
-//! This module tracks the committed position and sends steps. `fold` advances the instance,
-//! `restore` obtains it and its missing inputs, and `snapshot` captures it.
+//! This module tracks the committed position and sends steps. `fold` advances the instance, `job`
+//! lends it to another thread, `restore` obtains it and its missing inputs, `snapshot` captures it,
+//! `query` reads it, and `eviction` frees it.
 //!
 //! # Invariants
 //!
@@ -11,7 +12,9 @@
 //!   offset. A refusal alone never discards it.
 //! - Nothing that depends on an uncommitted input outlives the connection that delivered it.
 
+mod eviction;
 mod fold;
+mod job;
 mod query;
 mod restore;
 mod snapshot;
@@ -26,8 +29,12 @@ use tailfold_protocol::{
     step::{Position, StepVerdict},
 };
 
+pub use self::query::send_reply;
 use self::{restore::Restore, snapshot::SnapshotState};
-use crate::{SpeculationDefect, inputs::InputQueue, instance::WorkloadInstance, shard::Scope};
+use crate::{
+    SpeculationDefect, inputs::InputQueue, instance::WorkloadInstance, memory::Footprint,
+    shard::Scope,
+};
 
 /// A report is sent early when its steps reach this size.
 const MAX_REPORT_BYTES: usize = 512 << 10;
@@ -46,35 +53,56 @@ enum InstanceState {
     Present(Box<WorkloadInstance>),
 }
 
-/// What a slot waits for after a call of [`Slot::run`].
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What a slot waits for after a call of [`Slot::run`]. Of several conditions, the least applies.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WakeCondition {
-    /// A message or a job's result.
-    Event,
+    /// Its next quantum.
     Run,
     /// A free history request.
-    Fetch,
+    OwnerFetch,
+    StandbyFetch,
+    /// The commit of its application's results in the shard.
+    JournalSpace,
+    /// Memory for an instance.
+    Memory,
     /// A module, buffer space or the end of a delay.
     Retry,
+    /// A message, a thread or a job's result.
+    Event,
 }
 
-/// Which of its shard's queues hold the slot.
+impl WakeCondition {
+    pub const QUEUED: [Self; 6] = [
+        Self::Run,
+        Self::OwnerFetch,
+        Self::StandbyFetch,
+        Self::JournalSpace,
+        Self::Memory,
+        Self::Retry,
+    ];
+}
+
+/// Which queues hold the slot.
 #[derive(Default)]
 pub struct QueueFlags {
     pub is_dirty: bool,
-    pub is_runnable: bool,
-    pub is_fetch_queued: bool,
-    pub is_retry_queued: bool,
+    /// By [`WakeCondition`].
+    pub is_queued: [bool; WakeCondition::QUEUED.len()],
+    /// By tier of the guest pool.
+    pub awaits_thread: [bool; 3],
 }
 
 pub struct Slot {
     pub index: WorkloadIndex,
+    pub app: AppId,
     /// `None` while the workload is not assigned. The instance remains as a cache.
     pub role: Option<AssignmentRole>,
     pub flags: QueueFlags,
     pub used_at: MonotonicTime,
-    /// The estimated fold time since the shard last reset it.
+    swept_at: MonotonicTime,
+    /// The estimated fold time in the shard's period `load_period_number`.
     pub load_ns: u64,
+    load_period_number: u32,
     instance: InstanceState,
     inputs: InputQueue,
     input_tail: InputOffset,
@@ -95,13 +123,18 @@ pub struct Slot {
     /// Inputs are folded in jobs until this time.
     heavy_until: MonotonicTime,
     accounted_journal_bytes: usize,
-    accounted_input_bytes: usize,
+    footprint: Footprint,
+    /// Whether the last folded inputs were within the event loop's allowance.
+    has_cheap_inputs: bool,
+    /// Whether the next input has exhausted the allowance of a job.
+    is_next_input_long: bool,
+    /// Whether a step has committed since the instance was created.
+    has_committed: bool,
     snapshot: SnapshotState,
     queries: Option<Box<query::PendingQueries>>,
     /// A committed position that the instance has not been compared with.
     unverified: Option<Box<Position>>,
     retry_at: MonotonicTime,
-    app: AppId,
     initial_deployment: DeploymentId,
     boundaries: Vec<Boundary>,
 }
@@ -113,7 +146,9 @@ impl Slot {
             role: None,
             flags: QueueFlags::default(),
             used_at: MonotonicTime(0),
+            swept_at: MonotonicTime(0),
             load_ns: 0,
+            load_period_number: 0,
             instance: InstanceState::Absent,
             inputs: InputQueue::default(),
             input_tail: InputOffset(0),
@@ -127,7 +162,10 @@ impl Slot {
             inline_ns: 0,
             heavy_until: MonotonicTime(0),
             accounted_journal_bytes: 0,
-            accounted_input_bytes: 0,
+            footprint: Footprint::default(),
+            has_cheap_inputs: false,
+            is_next_input_long: false,
+            has_committed: false,
             snapshot: SnapshotState::default(),
             queries: None,
             unverified: None,
@@ -147,8 +185,11 @@ impl Slot {
     pub fn handle_assignment(&mut self, scope: &mut Scope<'_>, assignment: Assignment) {
         let offset = assignment.position.next_input_offset;
         // Only a forced confirmation of a log replica can move a workload backward.
-        if offset < self.committed_offset || assignment.input_tail < self.input_tail {
-            self.evict(scope);
+        if offset < self.committed_offset
+            || assignment.input_tail < self.input_tail
+            || assignment.app != self.app
+        {
+            self.close_account(scope);
         }
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
         (self.role, self.used_at) = (Some(assignment.role), scope.now);
@@ -197,6 +238,8 @@ impl Slot {
     #[inline]
     pub fn handle_commit(&mut self, scope: &mut Scope<'_>, next_input_offset: InputOffset) -> bool {
         self.committed_offset = self.committed_offset.max(next_input_offset);
+        self.has_committed =
+            matches!(self.instance, InstanceState::Present(_) | InstanceState::InJob { .. });
         if let InstanceState::Present(instance) = &mut self.instance
             && self.unverified.is_none()
             && !self.is_awaiting_verdicts
@@ -328,38 +371,6 @@ impl Slot {
         tracing::error!(shard = %scope.port.shard, workload = %self.index, "discarding the instance: {cause}");
         self.discard_instance(scope);
         self.retry_at = scope.now + RETRY_DELAY;
-    }
-
-    fn discard_instance(&mut self, scope: &mut Scope<'_>) {
-        match std::mem::replace(&mut self.instance, InstanceState::Absent) {
-            InstanceState::Present(instance) => scope.host.drop_instance(instance),
-            InstanceState::Restoring(_) => scope.fetcher.cancel_chunks(self.index),
-            InstanceState::Absent | InstanceState::InJob { .. } => {}
-        }
-        self.next_boundary_offset = InputOffset(0);
-        self.snapshot.captured = None;
-    }
-
-    /// Frees the instance and the buffers. An assignment remains.
-    pub fn evict(&mut self, scope: &mut Scope<'_>) {
-        self.discard_instance(scope);
-        self.inputs = InputQueue::default();
-        self.account_bytes(scope);
-    }
-
-    /// Updates the shard's totals of buffered inputs and of results that wait for a commit.
-    #[inline]
-    fn account_bytes(&mut self, scope: &mut Scope<'_>) {
-        let journal_bytes = match &self.instance {
-            InstanceState::Present(instance) if self.is_owner() => {
-                instance.journal.get_size_bytes()
-            }
-            _ => 0,
-        };
-        let (usage, input_bytes) = (&mut *scope.usage, self.inputs.get_size_bytes());
-        usage.journal_bytes = usage.journal_bytes + journal_bytes - self.accounted_journal_bytes;
-        usage.input_bytes = usage.input_bytes + input_bytes - self.accounted_input_bytes;
-        (self.accounted_journal_bytes, self.accounted_input_bytes) = (journal_bytes, input_bytes);
     }
 
     /// Returns the number of known inputs that the instance has not folded.

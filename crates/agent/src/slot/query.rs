@@ -9,17 +9,19 @@ use tailfold_protocol::{
     InputOffset, MonotonicTime,
     agent::AgentMessage,
     live_query::{self, LiveQuery, QueryAnswer, QueryOutcome, QueryReply},
-    machine::JobClass,
 };
 use tailfold_runtime::{QueryError, RuntimeError, Workload};
 
 use super::{InstanceState, Slot, WakeCondition};
-use crate::{instance::FoldCost, shard::Scope};
+use crate::{
+    guest_pool::Tier,
+    instance::{FoldCost, estimate_gas_ns},
+    shard::Scope,
+};
 
-const INLINE_GAS: u64 = 500_000;
 const INLINE_ANSWER_BYTES: usize = 64 << 10;
-/// The time that the event loop is charged for an attempt.
-const ATTEMPT_NS: u64 = 20_000;
+/// The time that the event loop is charged for an attempt, besides its gas.
+const ATTEMPT_NS: u64 = 5_000;
 const MAX_ATTEMPTS_PER_QUANTUM: usize = 8;
 
 /// Exists while a slot has unanswered queries.
@@ -29,6 +31,8 @@ pub(super) struct PendingQueries {
     queue: VecDeque<(LiveQuery, MonotonicTime)>,
     /// The inputs below this offset waited for a query's job, so they precede the next query.
     min_offset: InputOffset,
+    /// The id of the last query that exhausted the allowance of the event loop.
+    expensive_id: Option<u64>,
 }
 
 impl Slot {
@@ -55,6 +59,7 @@ impl Slot {
         }
         // A step must end at the position of each answer.
         self.flush_results(scope);
+        let gas_allowance = self.get_inline_gas(scope);
         for _ in 0..MAX_ATTEMPTS_PER_QUANTUM {
             let Some(pending) = &mut self.queries else { return WakeCondition::Event };
             while pending.queue.pop_front_if(|(_, deadline)| *deadline <= scope.now).is_some() {}
@@ -76,11 +81,20 @@ impl Slot {
             } else if instance.get_offset() < query.min_offset.max(pending.min_offset) {
                 return WakeCondition::Event;
             }
-            scope.host.fold_ns += ATTEMPT_NS;
-            match evaluate_query(&mut instance.workload, query, INLINE_GAS, INLINE_ANSWER_BYTES) {
-                Ok(QueryAnswer { outcome: QueryOutcome::TooExpensive, .. }) => {
-                    let query = query.clone();
+            if pending.expensive_id == Some(query.id) {
+                let query = query.clone();
+                if self.request_thread(scope, Tier::Short) {
                     self.spawn_query_job(scope, query);
+                }
+                return WakeCondition::Event;
+            }
+            let result =
+                evaluate_query(&mut instance.workload, query, gas_allowance, INLINE_ANSWER_BYTES);
+            let gas_ns = estimate_gas_ns(instance.workload.get_query_gas());
+            scope.host.charge_loop_time(self.app, ATTEMPT_NS + gas_ns);
+            match result {
+                Ok(QueryAnswer { outcome: QueryOutcome::TooExpensive, .. }) => {
+                    pending.expensive_id = Some(query.id)
                 }
                 Ok(answer) => {
                     send_reply(scope, query, Some(answer));
@@ -96,11 +110,12 @@ impl Slot {
         if let InstanceState::Present(mut instance) =
             std::mem::replace(&mut self.instance, InstanceState::Absent)
         {
-            self.spawn_job(scope, JobClass::Background, instance.get_offset(), move || {
+            self.spawn_job(scope, Tier::Short, instance.get_offset(), move || {
                 let (gas, size_bytes) = (live_query::MAX_GAS, live_query::MAX_ANSWER_BYTES);
                 let answer = evaluate_query(&mut instance.workload, &query, gas, size_bytes)?;
                 instance.query_result = Some(Box::new((query, answer)));
-                Ok((instance, FoldCost::default(), None))
+                let total_ns = estimate_gas_ns(instance.workload.get_query_gas());
+                Ok((instance, FoldCost { total_ns, ..FoldCost::default() }, None))
             });
         }
     }
@@ -123,7 +138,7 @@ fn evaluate_query(
     Ok(QueryAnswer { offset: position.next_input_offset, chain_hash: position.chain_hash, outcome })
 }
 
-fn send_reply(scope: &mut Scope<'_>, query: &LiveQuery, answer: Option<QueryAnswer>) {
+pub fn send_reply(scope: &mut Scope<'_>, query: &LiveQuery, answer: Option<QueryAnswer>) {
     let reply = QueryReply { workload: query.workload, id: query.id, answer };
     scope.port.send_message(scope.network, scope.port.main, AgentMessage::QueryReply(reply));
 }

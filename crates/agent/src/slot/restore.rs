@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    ChunkOffset, Error, InputOffset, MonotonicTime, agent::History, machine::JobClass,
+    ChunkOffset, Error, InputOffset, MonotonicTime, agent::History, limits::MAX_CHUNK_BYTES,
     step::SnapshotRecord,
 };
 use tailfold_runtime::Workload;
@@ -10,6 +10,7 @@ use tailfold_runtime::Workload;
 use super::{InstanceState, RETRY_DELAY, Slot, WakeCondition};
 use crate::{
     fetcher::Resource,
+    guest_pool::Tier,
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
     shard::Scope,
@@ -17,6 +18,8 @@ use crate::{
 
 /// The time that the event loop is charged for the instance of a new workload.
 const INSTANTIATION_NS: u64 = 100_000;
+/// A larger instance is created in a job, which is not one of the short restores.
+const MAX_SMALL_RESTORE_BYTES: usize = 2 << 20;
 /// The next inputs are read while fewer bytes than this precede them in the queue.
 const READ_AHEAD_BYTES: usize = 2 << 20;
 /// Buffer space beyond `max_buffered_input_bytes`, for inputs that can be folded next.
@@ -31,6 +34,12 @@ pub(super) struct Restore {
 }
 
 impl Restore {
+    /// Estimates the size of the chunks and of the instance, because a manifest has no memory size.
+    pub fn estimate_size_bytes(&self) -> usize {
+        let stored_bytes = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.size_bytes);
+        stored_bytes as usize + self.chunks.len().max(1) * MAX_CHUNK_BYTES
+    }
+
     fn get_offset(&self) -> InputOffset {
         self.snapshot
             .as_ref()
@@ -48,6 +57,9 @@ impl Slot {
     pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let is_new = self.committed_offset == InputOffset(0);
         if matches!(self.instance, InstanceState::Absent) && is_new && self.needs_instance() {
+            if !scope.host.memory.can_create_instance(self.app) {
+                return WakeCondition::Memory;
+            }
             self.begin_restore(scope, None, Vec::new());
         }
         let InstanceState::Restoring(restore) = &mut self.instance else {
@@ -62,6 +74,18 @@ impl Slot {
         if restore.chunks.iter().any(Option::is_none) {
             return WakeCondition::Event;
         }
+        let size_bytes = restore.estimate_size_bytes().max(program.get_initial_memory_bytes());
+        let tier = match program.has_start_function() || size_bytes > MAX_SMALL_RESTORE_BYTES {
+            true => Some(Tier::Short),
+            false => (!is_new).then_some(Tier::Restore),
+        };
+        if tier.is_some_and(|tier| !self.request_thread(scope, tier)) {
+            return WakeCondition::Event;
+        }
+        self.account_bytes(scope);
+        let InstanceState::Restoring(restore) = &mut self.instance else {
+            return WakeCondition::Event;
+        };
         if !is_new {
             scope.host.metrics.restores.increment(1);
             metrics::histogram!("tailfold_agent_restore_seconds")
@@ -77,10 +101,10 @@ impl Slot {
             Ok::<_, tailfold_runtime::RuntimeError>(Box::new(WorkloadInstance::new(workload)))
         };
         // A takeover uses all cores, and leaves the event loop to the workloads that are running.
-        if !is_new {
+        if let Some(tier) = tier {
             let task = self.plan_replay(offset);
             let end = task.as_ref().map_or(offset, |task| task.run.get_end());
-            self.spawn_job(scope, JobClass::Foreground, end, move || {
+            self.spawn_job(scope, tier, end, move || {
                 let mut instance = create_instance()?;
                 let Some(mut task) = task else { return Ok((instance, FoldCost::default(), None)) };
                 let cost = instance.run_task(&mut task)?;
@@ -88,7 +112,7 @@ impl Slot {
             });
             return WakeCondition::Event;
         }
-        scope.host.fold_ns += INSTANTIATION_NS;
+        scope.host.charge_loop_time(self.app, INSTANTIATION_NS);
         match create_instance() {
             Ok(instance) => self.instance = InstanceState::Present(instance),
             Err(error) => {
@@ -110,9 +134,11 @@ impl Slot {
         let offsets = snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
         for offset in offsets.skip(chunks.len()) {
             chunks.push(None);
-            scope
-                .fetcher
-                .request_resource(Resource::Chunk { workload: self.index, offset: *offset });
+            scope.fetcher.request_resource(Resource::Chunk {
+                app: self.app,
+                workload: self.index,
+                offset: *offset,
+            });
         }
         self.instance =
             InstanceState::Restoring(Box::new(Restore { snapshot, chunks, started_at: scope.now }));
@@ -133,6 +159,9 @@ impl Slot {
         let (range, is_blocked) = match self.get_needed_offset() {
             None if scope.now < self.retry_at => return WakeCondition::Retry,
             None if self.needs_instance() => {
+                if !scope.host.memory.can_create_instance(self.app) {
+                    return WakeCondition::Memory;
+                }
                 ((None, self.inputs.get_start().unwrap_or(self.input_tail)), true)
             }
             None => return WakeCondition::Event,
@@ -145,17 +174,32 @@ impl Slot {
         };
         // A workload that has no next input may use the reserve, because a full buffer can
         // consist entirely of inputs that follow gaps.
-        let is_buffer_full = scope.usage.input_bytes >= scope.host.config.max_buffered_input_bytes;
+        let (shard_bytes, shard_limit) =
+            (scope.usage.get(self.app).input_bytes, scope.host.config.max_buffered_input_bytes);
+        let (agent_bytes, agent_limit) = (
+            scope.host.memory.get_footprint(self.app).input_bytes,
+            scope.host.memory.get_input_limit_bytes(),
+        );
+        let is_buffer_full = shard_bytes >= shard_limit || agent_bytes >= agent_limit;
         if scope.fetcher.is_reading_history(self.index) || (is_buffer_full && !is_blocked) {
             return WakeCondition::Event;
         }
-        if scope.usage.input_bytes >= scope.host.config.max_buffered_input_bytes + RESERVE_BYTES {
+        if shard_bytes >= shard_limit + RESERVE_BYTES || agent_bytes >= 2 * agent_limit {
             return WakeCondition::Retry;
         }
-        if !scope.fetcher.has_capacity(self.is_owner()) {
-            return WakeCondition::Fetch;
+        if !scope.fetcher.has_capacity(self.app, self.is_owner()) {
+            return if self.is_owner() {
+                WakeCondition::OwnerFetch
+            } else {
+                WakeCondition::StandbyFetch
+            };
         }
-        scope.fetcher.request_history(scope.now, (scope.port, scope.network), self.index, range);
+        scope.fetcher.request_history(
+            scope.now,
+            (scope.port, scope.network),
+            (self.app, self.index),
+            range,
+        );
         WakeCondition::Event
     }
 
@@ -182,6 +226,12 @@ impl Slot {
             Some(offset) => snapshot_offset.is_some_and(|snapshot_offset| snapshot_offset > offset),
         };
         if is_restore {
+            // The size of each concurrent restore was unknown when it was requested.
+            if matches!(self.instance, InstanceState::Absent)
+                && !scope.host.memory.can_create_instance(self.app)
+            {
+                return;
+            }
             self.begin_restore(scope, snapshot, chunks);
         }
         InputRun::from_batch(inputs).into_iter().for_each(|run| self.inputs.insert_run(run));

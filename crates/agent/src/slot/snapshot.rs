@@ -14,9 +14,11 @@ use crate::{
     shard::Scope,
 };
 
-/// The memory that one quantum of a capture scans, and the time that it is charged.
+/// The memory that one quantum of a capture scans.
 const CAPTURE_QUANTUM_BYTES: usize = 1 << 20;
-const CAPTURE_QUANTUM_NS: u64 = 500_000;
+const CAPTURED_BYTES_PER_NS: u64 = 4;
+/// The time to hash and compress, for each byte of the result.
+const ENCODING_NS_PER_BYTE: u64 = 6;
 /// The snapshot of a larger memory is encoded in a job.
 const MAX_INLINE_ENCODE_BYTES: usize = 256 << 10;
 
@@ -38,6 +40,12 @@ fn is_small(instance: &WorkloadInstance) -> bool {
 impl Slot {
     pub fn request_snapshot(&mut self) {
         self.snapshot.is_requested = true;
+    }
+
+    pub(super) fn is_taking_snapshot(&self) -> bool {
+        self.snapshot.captured.is_some()
+            || self.snapshot.is_encoding
+            || matches!(&self.instance, InstanceState::Present(instance) if instance.is_capturing)
     }
 
     /// Declares a snapshot point or begins a capture if one is due at the instance's position.
@@ -71,7 +79,7 @@ impl Slot {
         // A standby cannot capture a position that no step declares.
         if role.takes_snapshots || (state.is_requested && offset == self.committed_offset) {
             let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
-            if is_busy || !scope.uploader.has_capacity(is_small(instance)) {
+            if is_busy || !scope.uploader.has_capacity(self.app, is_small(instance)) {
                 return;
             }
             instance.workload.begin_snapshot();
@@ -87,8 +95,9 @@ impl Slot {
             return WakeCondition::Event;
         };
         if instance.is_capturing {
+            let scanned_bytes = instance.workload.get_memory_bytes().min(CAPTURE_QUANTUM_BYTES);
+            scope.host.charge_loop_time(self.app, scanned_bytes as u64 / CAPTURED_BYTES_PER_NS);
             let Some(captured) = instance.workload.continue_snapshot(CAPTURE_QUANTUM_BYTES) else {
-                scope.host.fold_ns += CAPTURE_QUANTUM_NS;
                 return WakeCondition::Run;
             };
             (self.snapshot.captured, instance.is_capturing) = (Some(Box::new(captured)), false);
@@ -100,7 +109,10 @@ impl Slot {
             return WakeCondition::Event;
         };
         if is_small(instance) {
-            self.upload_snapshot(scope, captured.encode());
+            let snapshot = captured.encode();
+            let size_bytes: usize = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();
+            scope.host.charge_loop_time(self.app, size_bytes as u64 * ENCODING_NS_PER_BYTE);
+            self.upload_snapshot(scope, snapshot);
         } else {
             self.snapshot.is_encoding = true;
             let (shard, workload) = (scope.port.shard, self.index);
@@ -116,6 +128,6 @@ impl Slot {
     pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {
         self.snapshot.is_encoding = false;
         scope.host.metrics.snapshots.increment(1);
-        scope.uploader.push_snapshot(self.index, snapshot);
+        scope.uploader.push_snapshot(self.app, self.index, snapshot);
     }
 }

@@ -13,7 +13,7 @@ use tailfold_protocol::{
     OutputSequence, ProducerId, RequestId, Role, Timestamp,
     cluster::{Application, ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::{Deployment, GuestLimits},
-    machine::{Event, Network, StateMachine},
+    machine::{Event, Job, JobClass, Network, StateMachine},
     message::{Message, Request, Response},
     records::{AppendBatch, AppendRecord},
     shard::{
@@ -31,6 +31,8 @@ use crate::{
 };
 
 const APP: AppId = AppId(0);
+/// The application of the keys that start with `neighbor`.
+pub const NEIGHBOR_APP: AppId = AppId(1);
 const CLIENT: NodeId = NodeId::new(Role::Gateway, 0);
 /// Each message and each commit takes one round.
 const ROUND: Duration = Duration::from_millis(1);
@@ -43,11 +45,24 @@ pub struct AgentNode {
     pub machine: Agent,
     pub is_frozen: bool,
     pub are_jobs_paused: bool,
+    /// Jobs of this class stay in `held_jobs`.
+    pub held_class: Option<JobClass>,
+    pub held_jobs: Vec<Job>,
     executor: Arc<ManualExecutor>,
     deadline: Option<MonotonicTime>,
 }
 
 impl AgentNode {
+    /// Returns whether a job ran.
+    fn run_jobs(&mut self) -> bool {
+        let mut jobs: Vec<_> =
+            self.held_jobs.extract_if(.., |_| self.held_class.is_none()).collect();
+        while let Some((class, job)) = self.executor.take_job() {
+            if Some(class) == self.held_class { &mut self.held_jobs } else { &mut jobs }.push(job);
+        }
+        jobs.into_iter().map(|job| job()).count() > 0
+    }
+
     /// Runs the oldest queued job, also while `are_jobs_paused` is set.
     pub fn run_next_job(&mut self) {
         if let Some((_, job)) = self.executor.take_job() {
@@ -73,6 +88,10 @@ pub struct Cluster {
     last_request_id: RequestId,
     response: Option<ShardResponse>,
     deployment: DeploymentId,
+}
+
+fn get_app(key: &str) -> AppId {
+    if key.starts_with("neighbor") { NEIGHBOR_APP } else { APP }
 }
 
 pub fn to_agent(index: u32) -> NodeId {
@@ -105,10 +124,9 @@ impl Cluster {
             // Only shard 0 runs. The second one's home agents are available as substitutes.
             shards: vec![placement.clone(); 2],
             metadata_group: placement,
-            applications: vec![Application {
-                name: "test".into(),
-                latest_deployment: DeploymentId(0),
-            }],
+            applications: ["test", "neighbor"]
+                .map(|name| Application { name: name.into(), latest_deployment: DeploymentId(0) })
+                .into(),
             ..ClusterMap::new(1, 1, Retention::default())
         };
         let mut wires = Wires::default();
@@ -136,7 +154,7 @@ impl Cluster {
             panic!()
         };
         cluster.producer = producer;
-        cluster.subscribe();
+        cluster.subscribe(APP);
         cluster.run_idle(20);
         cluster
     }
@@ -148,7 +166,15 @@ impl Cluster {
         let deadline = Some(MonotonicTime(0));
         self.agents.insert(
             node,
-            AgentNode { machine, is_frozen: false, are_jobs_paused: false, executor, deadline },
+            AgentNode {
+                machine,
+                is_frozen: false,
+                are_jobs_paused: false,
+                held_class: None,
+                held_jobs: Vec::new(),
+                executor,
+                deadline,
+            },
         );
         self.wires.inboxes.insert(node, Default::default());
     }
@@ -177,22 +203,31 @@ impl Cluster {
     /// The deployment governs the inputs that are appended after this call.
     pub fn deploy_guest(&mut self, multiplier: u64) {
         self.wait_until(|cluster| cluster.unacknowledged.is_empty());
-        let source = include_str!("guest.wat").replace("MULTIPLIER", &multiplier.to_string());
-        let limits = GuestLimits { gas_per_input: 2_000_000, ..GuestLimits::default() };
-        let module = RUNTIME.prepare_module(source.as_bytes(), &limits).unwrap();
         self.deployment = self.deployment + 1;
+        self.propose_deployment(APP, self.deployment, multiplier, 2_000_000);
+    }
+
+    /// Its gas limit is above the allowance of a short job.
+    pub fn deploy_neighbor(&mut self) {
+        self.propose_deployment(NEIGHBOR_APP, DeploymentId(1), self.model.multiplier, 60_000_000);
+        self.subscribe(NEIGHBOR_APP);
+    }
+
+    fn propose_deployment(
+        &mut self,
+        app: AppId,
+        id: DeploymentId,
+        multiplier: u64,
+        gas_per_input: u64,
+    ) {
+        let source = include_str!("guest.wat").replace("MULTIPLIER", &multiplier.to_string());
+        let limits = GuestLimits { gas_per_input, ..GuestLimits::default() };
+        let module = RUNTIME.prepare_module(source.as_bytes(), &limits).unwrap();
         let (module_hash, source_hash) = (module.module_hash, module.source_hash);
-        let deployment = Deployment {
-            id: self.deployment,
-            module_hash,
-            source_hash,
-            limits,
-            created_at: self.now.wall,
-        };
-        self.log.propose_command(
-            self.now,
-            &Command::Deploy { app: APP, deployment, module: module.bytes },
-        );
+        let deployment =
+            Deployment { id, module_hash, source_hash, limits, created_at: self.now.wall };
+        self.log
+            .propose_command(self.now, &Command::Deploy { app, deployment, module: module.bytes });
         self.model.multiplier = multiplier;
         self.run_idle(1);
     }
@@ -200,7 +235,7 @@ impl Cluster {
     pub fn change_leader(&mut self) {
         self.log.change_leader();
         self.run_idle(1);
-        self.subscribe();
+        self.subscribe(APP);
         (0..self.unacknowledged.len()).for_each(|index| self.send_batch(index));
     }
 
@@ -208,7 +243,7 @@ impl Cluster {
     pub fn lose_input(&mut self, key: &str, kind: InputKind) {
         let (key, mut records) = (self.complete_key(key), AppendBatch::default());
         records.push(&AppendRecord {
-            app: APP,
+            app: get_app(&key),
             key: &key,
             idempotency_key: &[],
             data: &[kind as u8],
@@ -222,10 +257,10 @@ impl Cluster {
         self.change_leader();
     }
 
-    fn subscribe(&mut self) {
+    fn subscribe(&mut self, app: AppId) {
         let start = SubscriptionStart::At(self.next_output);
         self.send_request(ShardRequest::Subscribe {
-            app: APP,
+            app,
             key_prefix: String::new(),
             start,
             credit_bytes: u32::MAX,
@@ -238,7 +273,7 @@ impl Cluster {
             let key = self.complete_key(&key);
             self.model.record_input(self.now.monotonic, &key, kind);
             records.push(&AppendRecord {
-                app: APP,
+                app: get_app(&key),
                 key: &key,
                 idempotency_key: &[],
                 data: &[kind as u8; 32],
@@ -251,7 +286,7 @@ impl Cluster {
     /// Adds a suffix that puts the workload in the running shard.
     fn complete_key(&self, prefix: &str) -> String {
         let mut keys = (0..64).map(|suffix| format!("{prefix}/{suffix}"));
-        keys.find(|key| self.log.map.locate_shard(APP, key) == SHARD).unwrap()
+        keys.find(|key| self.log.map.locate_shard(get_app(key), key) == SHARD).unwrap()
     }
 
     fn send_batch(&mut self, index: usize) {
@@ -276,7 +311,7 @@ impl Cluster {
 
     /// Sends a read that waits up to `wait` for an output offset that the workload never reaches.
     pub fn send_waiting_read(&mut self, id: RequestId, key: &str, wait: Duration) {
-        let workload = WorkloadRef::Key { app: APP, key: self.complete_key(key) };
+        let workload = WorkloadRef::Key { app: get_app(key), key: self.complete_key(key) };
         let query = WorkloadQuery::Outputs { from: OutputOffset(u64::MAX), limit: 1, wait };
         self.send_request_with_id(id, ShardRequest::Read { workload, query });
     }
@@ -288,7 +323,7 @@ impl Cluster {
     }
 
     pub fn describe_workload(&mut self, key: &str) -> WorkloadInfo {
-        let workload = WorkloadRef::Key { app: APP, key: self.complete_key(key) };
+        let workload = WorkloadRef::Key { app: get_app(key), key: self.complete_key(key) };
         let response = self.call(ShardRequest::Read { workload, query: WorkloadQuery::Describe });
         let ShardResponse::Workload(Some(info)) = response else { panic!("{response:?}") };
         *info
@@ -350,7 +385,7 @@ impl Cluster {
         };
         for (node, agent) in self.agents.iter_mut().filter(|(_, agent)| !agent.is_frozen) {
             let events = std::mem::take(self.wires.inboxes.get_mut(node).unwrap());
-            let has_job_result = !agent.are_jobs_paused && agent.executor.run_all_jobs() > 0;
+            let has_job_result = !agent.are_jobs_paused && agent.run_jobs();
             if has_job_result
                 || !events.is_empty()
                 || agent.deadline.is_some_and(|at| at <= self.now.monotonic)

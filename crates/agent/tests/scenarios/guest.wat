@@ -1,5 +1,6 @@
 ;; Folds each input's first byte and offset into a hash, and emits the hash. The byte also selects
-;; a behavior: 1 traps, 2 exhausts the gas, and 3 fills another 512 KiB of memory.
+;; a behavior: 1 traps, 2 exhausts the gas, 3 fills another 512 KiB of memory, and 4 pads the output
+;; to 1 MiB.
 (module
   (import "tailfold" "read" (func $read (param i32)))
   (import "tailfold" "emit" (func $emit (param i32 i32)))
@@ -36,6 +37,8 @@
     (if (i32.eq (local.get $kind) (i32.const 1)) (then unreachable))
     (if (i32.eq (local.get $kind) (i32.const 2)) (then (call $exhaust_gas)))
     (if (i32.eq (local.get $kind) (i32.const 3)) (then (call $fill_memory)))
+    (if (i32.eq (local.get $kind) (i32.const 4))
+      (then (drop (memory.grow (i32.const 15))) (call $emit (i32.const 0) (i32.const 0x100000)) (return)))
     (call $emit (i32.const 0) (i32.const 8)))
 
   (func (export "export_state") (call $emit (i32.const 0) (i32.const 8)))

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod input_digests;
+mod isolation;
 mod log_node;
 mod model;
 mod network;

@@ -16,6 +16,7 @@ pub enum InputKind {
     Trap,
     ExhaustGas,
     FillMemory,
+    EmitLargeOutput,
 }
 
 #[derive(Default)]
@@ -41,7 +42,7 @@ impl Model {
             .hash
             .wrapping_mul(self.multiplier)
             .wrapping_add(kind as u64 + workload.input_count);
-        let output = matches!(kind, InputKind::Plain | InputKind::FillMemory).then_some(hash);
+        let output = (!matches!(kind, InputKind::Trap | InputKind::ExhaustGas)).then_some(hash);
         workload.hash = output.unwrap_or(workload.hash);
         workload.input_count += 1;
         workload.pending.push_back((output, now));
@@ -51,12 +52,17 @@ impl Model {
         let workload = self.workloads.get_mut(output.key).expect("the workload has inputs");
         let (expected, sent_at) = workload.pending.pop_front().expect("an input has one output");
         let actual = match output.body {
-            OutputBody::Data(data) => Some(u64::from_le_bytes(data.try_into().unwrap())),
+            OutputBody::Data(data) => Some(u64::from_le_bytes(data[..8].try_into().unwrap())),
             OutputBody::Rejected { .. } => None,
         };
         assert_eq!((output.offset.0, actual), (workload.output_count, expected), "{}", output.key);
         workload.output_count += 1;
         workload.max_latency = workload.max_latency.max(now.duration_since(sent_at));
+    }
+
+    pub fn count_outputs(&self, key_prefix: &str) -> u64 {
+        let workloads = self.workloads.iter().filter(|(key, _)| key.starts_with(key_prefix));
+        workloads.map(|(_, workload)| workload.output_count).sum()
     }
 
     pub fn count_pending(&self) -> usize {

@@ -228,7 +228,7 @@ fn a_poisoned_workload_leaves_the_event_loop() {
     cluster.append_inputs((0..200).map(|_| ("poisoned".into(), InputKind::ExhaustGas)));
     cluster.run_load(200);
     cluster.run_idle(20);
-    assert_eq!(cluster.model.count_pending(), 199);
+    assert_eq!(cluster.model.count_pending(), 200);
     assert!(cluster.model.take_max_latency("merchant") < Duration::from_millis(10));
     cluster.get_agent(to_agent(0)).are_jobs_paused = false;
     cluster.finish_outputs();

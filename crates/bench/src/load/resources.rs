@@ -55,10 +55,7 @@ impl UsageSampler {
 
 /// Returns `None` if the process has exited.
 pub fn read_usage(pid: u32) -> Option<Usage> {
-    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-    let mut page_counts = statm.split(' ').skip(1).map_while(|field| field.parse::<u64>().ok());
-    let private_page_count = page_counts.next()?.saturating_sub(page_counts.next()?);
-    let private_memory_bytes = private_page_count * rustix::param::page_size() as u64;
+    let private_memory_bytes = tailfold_transport::read_private_memory_bytes(pid)?;
     Some(Usage {
         cpu_s: read_cpu_s(pid)?,
         private_memory_bytes,

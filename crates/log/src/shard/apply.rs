@@ -64,7 +64,7 @@ pub trait ApplyObserver {
     ) {
     }
 
-    fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {}
+    fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {}
 
     /// Called once for each `AdvanceTime`, `OpenProducer` and `Append` command.
     fn handle_result(&mut self, result: CommandResult<'_>) {}
@@ -356,7 +356,7 @@ impl ShardState {
         match part {
             SnapshotPart::Chunk(chunk) => {
                 store.append_chunk(index, workload.add_chunk(&chunk, self.time), &chunk);
-                observer.handle_chunk(agent, chunk.len());
+                observer.handle_chunk(agent, workload, chunk.len());
             }
             SnapshotPart::Manifest(manifest) => {
                 let record = workload.accept_snapshot(manifest, self.time, self.horizon_start);

@@ -473,8 +473,8 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         self.leader.dispatcher.handle_snapshot(agent, index, verdict, workload);
     }
 
-    fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {
-        self.leader.dispatcher.handle_chunk(agent, size_bytes);
+    fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {
+        self.leader.dispatcher.handle_chunk(agent, workload, size_bytes);
     }
 
     fn handle_result(&mut self, result: CommandResult<'_>) {

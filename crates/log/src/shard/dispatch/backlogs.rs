@@ -16,6 +16,8 @@ struct Backlog {
     counts: [u64; 2],
     /// The cost of the recent inputs, which halves at each tick.
     input_cost: u64,
+    /// Whether an agent has named the application since the last update of `admission`.
+    is_saturated: bool,
     admission: Admission,
 }
 
@@ -25,7 +27,7 @@ impl Backlog {
     }
 }
 
-/// What the agents of a shard report. It does not name an application.
+/// What the agents of a shard report without naming an application.
 #[derive(Clone, Copy, Default)]
 pub(super) struct AgentPressure {
     pub has_agent: bool,
@@ -61,25 +63,32 @@ impl Backlogs {
         self.get_backlog(app).input_cost += WorkSize::new(size_bytes, 1).cost;
     }
 
+    pub fn mark_saturated(&mut self, apps: &[AppId]) {
+        apps.iter().for_each(|app| self.get_backlog(*app).is_saturated = true);
+    }
+
     pub fn tick(&mut self) {
         self.0.iter_mut().for_each(|backlog| backlog.input_cost /= 2);
     }
 
-    /// Attributes saturation to the applications with the largest backlogs, and a full window to
-    /// those with the largest inputs.
+    /// Attributes unnamed saturation to the applications with the largest backlogs, and a full
+    /// window to those with the largest inputs.
     pub fn update_admissions(&mut self, pressure: AgentPressure) {
         let max_count = self.0.iter().map(Backlog::count_inputs).max().unwrap_or(0);
         let max_cost = self.0.iter().map(|backlog| backlog.input_cost).max().unwrap_or(0);
         for backlog in &mut self.0 {
             let is_saturating = pressure.is_saturated && backlog.count_inputs() >= max_count / 2;
+            let is_named = std::mem::take(&mut backlog.is_saturated);
             let is_backlogged = backlog.counts[0] > MAX_BACKLOG_COUNT
+                || (is_named && backlog.count_inputs() > MAX_SATURATED_BACKLOG_COUNT)
                 || (pressure.has_full_window && backlog.input_cost >= max_cost / 2)
                 || (is_saturating && pressure.exceeds_saturated_backlog);
-            backlog.admission = match (pressure.has_agent && is_backlogged, is_saturating) {
-                (true, _) => Admission::Closed,
-                (false, true) => Admission::Serial,
-                (false, false) => Admission::Open,
-            };
+            backlog.admission =
+                match (pressure.has_agent && is_backlogged, is_saturating || is_named) {
+                    (true, _) => Admission::Closed,
+                    (false, true) => Admission::Serial,
+                    (false, false) => Admission::Open,
+                };
         }
     }
 

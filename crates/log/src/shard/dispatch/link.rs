@@ -53,6 +53,9 @@ pub(super) struct Channel {
     answer_times: (Duration, u32),
     pub slow_tick_count: u32,
     pub is_saturated: bool,
+    pub saturated_apps: Vec<AppId>,
+    /// The tick of each application's latest `Notice::Busy`.
+    pub busy_ticks: std::collections::BTreeMap<AppId, u32>,
     pub is_stopping: bool,
     pub load: Load,
 }

@@ -30,7 +30,7 @@ use tailfold_protocol::{
     live_query::LiveQuery,
     records::InputRecord,
     step::{SnapshotPart, Step, StepVerdict},
-    throttle::ThrottleLog,
+    throttle::{Throttle, ThrottleLog},
     time::select_earliest,
 };
 use tailfold_storage::GroupStore;
@@ -201,6 +201,7 @@ impl Dispatcher {
         let link = self.router.agent_table.get_link_mut(index);
         link.channel.acknowledge_bytes(now, report.acknowledged_bytes);
         link.channel.is_saturated = report.is_saturated;
+        link.channel.saturated_apps = report.saturated_apps;
         let unanswered_since = link.channel.get_unanswered_since();
         link.health
             .renew_lease(now, unanswered_since.is_none_or(|since| now < since + hedge_timeout));
@@ -228,6 +229,15 @@ impl Dispatcher {
                         route.is_slow_to_restore = true
                     });
                 }
+                Notice::Busy { app, throttled } => {
+                    channel.busy_ticks.insert(app, router::to_tick(now));
+                    if let Some(resource) = throttled {
+                        let throttle =
+                            Throttle { resource, app: Some(app), token: None, node: agent };
+                        self.throttles.record_throttle(now, throttle);
+                    }
+                }
+                Notice::AssignmentNeeded(workload) => self.router.mark_feed_stale(workload, index),
                 Notice::Load(load) => channel.load = load,
                 Notice::Stopping => {
                     channel.is_stopping = true;
@@ -297,7 +307,8 @@ impl Dispatcher {
                 flush_at => deadline = select_earliest(deadline, flush_at),
             }
             has_agent |= link.health.has_lease;
-            is_saturated |= channel.is_saturated;
+            is_saturated |= channel.is_saturated && channel.saturated_apps.is_empty();
+            self.router.backlogs.mark_saturated(&channel.saturated_apps);
             has_full_window |= channel.get_unacknowledged_bytes() > limit_bytes
                 && now < link.health.renewed_at + hedge_timeout;
         }
@@ -420,13 +431,15 @@ impl ApplyObserver for Dispatcher {
         self.router.route_verdict(agent, step, verdict, workload);
     }
 
-    fn handle_chunk(&mut self, agent: NodeId, size_bytes: usize) {
+    fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {
         let mut links = self.router.agent_table.links.iter_mut();
         if let Some(link) = links.find(|link| link.node == agent && link.is_connected()) {
             let urgency =
                 if size_bytes >= 32 << 10 { Urgency::NextFlush } else { Urgency::Piggyback };
-            link.channel
-                .push_item(&FeedItem::ChunkStored { size_bytes: size_bytes as u32 }, urgency);
+            link.channel.push_item(
+                &FeedItem::ChunkStored { size_bytes: size_bytes as u32, app: Some(workload.app) },
+                urgency,
+            );
         }
     }
 

@@ -22,6 +22,10 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits what one workload adds to the backlog, so that it cannot throttle its neighbours.
 const MAX_BACKLOG_PER_WORKLOAD: u64 = 2048;
 
+pub(super) fn to_tick(now: MonotonicTime) -> u32 {
+    (now.0 / TICK_INTERVAL.as_micros() as u64) as u32
+}
+
 pub(super) struct Router {
     pub agent_table: AgentTable,
     pub routes: WorkloadMap<Route>,
@@ -40,7 +44,7 @@ impl Router {
     }
 
     pub fn set_time(&mut self, now: MonotonicTime) {
-        self.tick = (now.0 / TICK_INTERVAL.as_micros() as u64) as u32;
+        self.tick = to_tick(now);
     }
 
     #[inline]
@@ -192,6 +196,14 @@ impl Router {
             update(route);
             route.watch_if_needed(index, &mut self.watched);
             route.reconcile(&mut self.agent_table, index, &state.workloads[index]);
+        }
+    }
+
+    /// Makes [`Self::refresh_stale_feeds`] repeat an assignment.
+    pub fn mark_feed_stale(&mut self, index: WorkloadIndex, link: LinkIndex) {
+        let feed = self.routes.get_route(&self.agent_table, index).find_feed(link);
+        if feed.is_some_and(|feed| !std::mem::replace(&mut feed.is_stale, true)) {
+            self.agent_table.get_link_mut(link).channel.stale_workloads.push_back(index);
         }
     }
 

@@ -141,6 +141,12 @@ impl Sweeper {
             && idle_tick_count >= STALL_TICK_COUNT
             && !route.is_stalled
             && self.hedge_budget > 0
+            && !route.feeds.iter().any(|feed| {
+                let busy_tick =
+                    agent_table.get_link(feed.link).channel.busy_ticks.get(&workload.app);
+                feed.role.is_owner
+                    && busy_tick.is_some_and(|busy_tick| *tick < busy_tick + STALL_TICK_COUNT)
+            })
         {
             self.hedge_budget -= 1;
             backlogs.update_route(workload.app, route, |route| route.is_stalled = true);

@@ -1,0 +1,192 @@
+//! Divides an agent's memory among applications.
+//!
+//! An application may hold a multiple of the memory that is still free. One application can
+//! therefore use most of the budget, and it alone loses instances when another one grows.
+//!
+//! An instance is accounted with the size of its linear memory, of which often only a quarter is
+//! resident. The limit on the accounted bytes is therefore scaled by the process's resident size.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    AppId, MonotonicTime,
+    memory::{MemoryBudget, MemoryCharge},
+};
+
+use crate::application_table::ApplicationTable;
+
+/// An application loses idle instances while it holds more than this many times the free memory.
+const EVICTION_FACTOR: usize = 6;
+/// From this factor, it creates no instance.
+const ADMISSION_FACTOR: usize = 8;
+/// From this factor, it also loses instances that have waiting inputs.
+const EXHAUSTION_FACTOR: usize = 32;
+/// An application whose instances are below this fraction of the limit, or below this size, can
+/// always create one, so that it makes progress.
+const MIN_SHARE_DIVISOR: usize = 32;
+const MIN_SHARE_BYTES: usize = 4 << 20;
+/// An application buffers pushed inputs up to this fraction of the budget.
+const INPUT_SHARE_DIVISOR: usize = 16;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The accounted bytes of a slot, or the sum over several.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Footprint {
+    pub slot_bytes: usize,
+    pub instance_bytes: usize,
+    pub input_bytes: usize,
+}
+
+impl Footprint {
+    fn get_total_bytes(&self) -> usize {
+        self.slot_bytes + self.instance_bytes + self.input_bytes
+    }
+}
+
+/// How far an application exceeds its share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    None,
+    EvictsIdle,
+    EvictsBusy,
+}
+
+struct ProcessMemory {
+    budget: MemoryBudget,
+    charge: MemoryCharge,
+    read_resident_bytes: fn() -> usize,
+    next_sample_at: MonotonicTime,
+}
+
+pub struct MemoryAccounts {
+    footprints: ApplicationTable<Footprint>,
+    total_bytes: usize,
+    instance_count: usize,
+    /// The limit on `total_bytes`.
+    limit_bytes: usize,
+    max_limit_bytes: usize,
+    process: Option<ProcessMemory>,
+}
+
+impl MemoryAccounts {
+    pub fn new(max_limit_bytes: usize) -> Self {
+        let (footprints, total_bytes, process) = Default::default();
+        Self {
+            footprints,
+            total_bytes,
+            instance_count: 0,
+            limit_bytes: max_limit_bytes,
+            max_limit_bytes,
+            process,
+        }
+    }
+
+    pub fn set_budget(&mut self, budget: MemoryBudget, read_resident_bytes: fn() -> usize) {
+        let (charge, next_sample_at) = (budget.charge(0), MonotonicTime(0));
+        self.process = Some(ProcessMemory { budget, charge, read_resident_bytes, next_sample_at });
+    }
+
+    /// Sets the limit to the accounted size at which the process would reach its budget.
+    pub fn update_limit(&mut self, now: MonotonicTime) {
+        let Some(process) = self.process.as_mut().filter(|process| process.next_sample_at <= now)
+        else {
+            return;
+        };
+        process.next_sample_at = now + SAMPLE_INTERVAL;
+        process.charge.resize((process.read_resident_bytes)());
+        let scale = self.total_bytes as f64 / process.budget.get_used_bytes().max(1) as f64;
+        let limit_bytes = process.budget.get_limit_bytes() as f64 * scale.clamp(0.5, 16.0);
+        self.limit_bytes = self.max_limit_bytes.min(limit_bytes as usize);
+    }
+
+    /// Returns the resident size at the last sample, or without a budget the accounted size.
+    pub fn get_used_bytes(&self) -> usize {
+        self.process.as_ref().map_or(self.total_bytes, |process| process.budget.get_used_bytes())
+    }
+
+    pub fn replace_footprint(&mut self, app: AppId, old: Footprint, new: Footprint) {
+        let sum = self.footprints.get_mut(app);
+        sum.slot_bytes = sum.slot_bytes + new.slot_bytes - old.slot_bytes;
+        sum.instance_bytes = sum.instance_bytes + new.instance_bytes - old.instance_bytes;
+        sum.input_bytes = sum.input_bytes + new.input_bytes - old.input_bytes;
+        self.instance_count += usize::from(new.instance_bytes > 0);
+        self.instance_count -= usize::from(old.instance_bytes > 0);
+        self.total_bytes = self.total_bytes + new.get_total_bytes() - old.get_total_bytes();
+    }
+
+    pub fn count_instances(&self) -> usize {
+        self.instance_count
+    }
+
+    pub fn get_footprint(&self, app: AppId) -> Footprint {
+        self.footprints.get(app)
+    }
+
+    /// Returns the limit on the pushed inputs that one application buffers in all shards.
+    pub fn get_input_limit_bytes(&self) -> usize {
+        let budget = self.process.as_ref().map(|process| process.budget.get_limit_bytes());
+        budget.unwrap_or(usize::MAX) / INPUT_SHARE_DIVISOR
+    }
+
+    fn exceeds_share(&self, size_bytes: usize, factor: usize) -> bool {
+        size_bytes / factor > self.limit_bytes.saturating_sub(self.total_bytes)
+    }
+
+    pub fn can_create_instance(&self, app: AppId) -> bool {
+        let footprint = self.footprints.get(app);
+        footprint.instance_bytes < MIN_SHARE_BYTES.max(self.limit_bytes / MIN_SHARE_DIVISOR)
+            || !self.exceeds_share(footprint.get_total_bytes(), ADMISSION_FACTOR)
+    }
+
+    pub fn get_pressure(&self, app: AppId) -> Pressure {
+        match self.footprints.get(app).get_total_bytes() {
+            size_bytes if size_bytes < self.limit_bytes / MIN_SHARE_DIVISOR => Pressure::None,
+            size_bytes if self.exceeds_share(size_bytes, EXHAUSTION_FACTOR) => Pressure::EvictsBusy,
+            size_bytes if self.exceeds_share(size_bytes, EVICTION_FACTOR) => Pressure::EvictsIdle,
+            _ => Pressure::None,
+        }
+    }
+
+    /// Returns the largest application that exceeds its share.
+    pub fn find_victim(&self) -> Option<AppId> {
+        if !self.exceeds_share(self.total_bytes, EVICTION_FACTOR) {
+            return None;
+        }
+        let apps = self.footprints.list_applications();
+        let largest = apps.max_by_key(|app| self.footprints.get(*app).get_total_bytes());
+        largest.filter(|app| self.get_pressure(*app) > Pressure::None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add_instances(memory: &mut MemoryAccounts, app: u32, size_mib: usize) {
+        let added = Footprint { instance_bytes: size_mib << 20, ..Footprint::default() };
+        memory.replace_footprint(AppId(app), Footprint::default(), added);
+    }
+
+    #[test]
+    fn only_the_larger_application_yields_memory() {
+        let mut memory = MemoryAccounts::new(1000 << 20);
+        add_instances(&mut memory, 0, 800);
+        assert_eq!(memory.find_victim(), None);
+        add_instances(&mut memory, 1, 150);
+        let describe =
+            |app| (memory.get_pressure(AppId(app)), memory.can_create_instance(AppId(app)));
+        assert_eq!([0, 1].map(describe), [(Pressure::EvictsIdle, false), (Pressure::None, true)]);
+    }
+
+    #[test]
+    fn only_resident_bytes_count_against_the_budget() {
+        let readers: [(fn() -> usize, bool); 2] = [(|| 500 << 20, false), (|| 900 << 20, true)];
+        for (read_resident_bytes, expects_victim) in readers {
+            let mut memory = MemoryAccounts::new(usize::MAX);
+            memory.set_budget(MemoryBudget::new(1000 << 20), read_resident_bytes);
+            add_instances(&mut memory, 0, 3000);
+            memory.update_limit(MonotonicTime(0));
+            assert_eq!(memory.find_victim().is_some(), expects_victim);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Accounts for a slot's memory, and frees it.
+
+use std::time::Duration;
+
+use tailfold_protocol::{AppId, InputOffset, version::FormatVersion};
+
+use super::{InstanceState, Slot};
+use crate::{
+    inputs::InputQueue,
+    memory::{Footprint, Pressure},
+    shard::Scope,
+};
+
+/// An unassigned instance stays this long, in case its workload returns.
+const RELEASED_TIMEOUT: Duration = Duration::from_secs(30);
+/// The engine's structures and the journal of one instance.
+const INSTANCE_OVERHEAD_BYTES: usize = 4 << 10;
+
+impl Slot {
+    pub(super) fn discard_instance(&mut self, scope: &mut Scope<'_>) {
+        match std::mem::replace(&mut self.instance, InstanceState::Absent) {
+            InstanceState::Present(instance) => scope.host.discarded_instances.push(*instance),
+            InstanceState::Restoring(_) => scope.fetcher.cancel_chunks(self.app, self.index),
+            InstanceState::Absent | InstanceState::InJob { .. } => {}
+        }
+        self.next_boundary_offset = InputOffset(0);
+        self.snapshot.captured = None;
+        (self.has_committed, self.is_next_input_long) = (false, false);
+    }
+
+    /// Frees the instance and the buffers. An assignment remains.
+    pub fn evict(&mut self, scope: &mut Scope<'_>) {
+        self.discard_instance(scope);
+        self.inputs = InputQueue::default();
+        self.account_bytes(scope);
+    }
+
+    /// Frees the instance and the buffers, and removes the slot from its application's account.
+    pub fn close_account(&mut self, scope: &mut Scope<'_>) {
+        self.evict(scope);
+        let footprint = std::mem::take(&mut self.footprint);
+        scope.host.memory.replace_footprint(self.app, footprint, Footprint::default());
+    }
+
+    /// Updates the application's totals in the shard and in the agent.
+    #[inline]
+    pub(super) fn account_bytes(&mut self, scope: &mut Scope<'_>) {
+        let (instance_bytes, journal_bytes) = match &self.instance {
+            InstanceState::Present(instance) => (
+                instance.workload.get_memory_bytes() + INSTANCE_OVERHEAD_BYTES,
+                instance.journal.get_size_bytes() * usize::from(self.is_owner()),
+            ),
+            // A job cannot trim the journal, whose committed part must not hold back other slots.
+            InstanceState::InJob { .. } => (self.footprint.instance_bytes, 0),
+            InstanceState::Restoring(restore) => (restore.estimate_size_bytes(), 0),
+            InstanceState::Absent => (0, 0),
+        };
+        let (usage, input_bytes) = (scope.usage.get_mut(self.app), self.inputs.get_size_bytes());
+        usage.journal_bytes = usage.journal_bytes + journal_bytes - self.accounted_journal_bytes;
+        self.accounted_journal_bytes = journal_bytes;
+        let footprint = Footprint { slot_bytes: size_of::<Self>(), instance_bytes, input_bytes };
+        if footprint != self.footprint {
+            usage.input_bytes = usage.input_bytes + input_bytes - self.footprint.input_bytes;
+            scope.host.memory.replace_footprint(self.app, self.footprint, footprint);
+            self.footprint = footprint;
+        }
+    }
+
+    /// Evicts the instance after a timeout, or if its application exceeds its share of the memory
+    /// and it was not used since the last call (the CLOCK algorithm). Only the application
+    /// `victim` can also lose instances that are in use. Returns whether the slot must remain.
+    pub fn sweep(&mut self, scope: &mut Scope<'_>, victim: Option<AppId>) -> bool {
+        let idle_timeout = Duration::from_millis(scope.host.config.idle_timeout_ms);
+        let idle_duration = scope.now.duration_since(self.used_at);
+        let is_unused = std::mem::replace(&mut self.swept_at, scope.now) > self.used_at;
+        let pressure = scope.host.memory.get_pressure(self.app);
+        // Evicting an application's only instance would repeat its restore for every input.
+        let is_forced = pressure == Pressure::EvictsBusy
+            && victim == Some(self.app)
+            && scope.host.memory.get_footprint(self.app).instance_bytes
+                > self.footprint.instance_bytes;
+        let is_surplus =
+            (is_forced || (is_unused && pressure > Pressure::None)) && !self.is_taking_snapshot();
+        let is_removed = match self.role {
+            None => {
+                pressure > Pressure::None || idle_duration >= RELEASED_TIMEOUT.min(idle_timeout)
+            }
+            // A leader of version 1 does not repeat an assignment on request.
+            Some(_) => {
+                is_surplus
+                    && self.is_idle()
+                    && scope.network.get_wire_version(scope.port.main) >= FormatVersion::V2
+            }
+        };
+        let is_evicted = match self.is_idle() {
+            true => is_surplus || idle_duration >= idle_timeout,
+            false => is_surplus && is_forced && self.has_committed && self.get_instance().is_some(),
+        };
+        if is_removed {
+            self.close_account(scope);
+        } else if is_evicted {
+            self.evict(scope);
+        } else if let Some(instance) = self.get_instance().filter(|_| !is_unused) {
+            instance.journal.shrink_buffers();
+        }
+        !is_removed
+    }
+}

@@ -1,0 +1,100 @@
+//! One application's guests and keys do not delay another's workloads on the same agent.
+
+use std::time::Duration;
+
+use tailfold_agent::AgentConfig;
+use tailfold_log::shard::dispatch::DispatchConfig;
+use tailfold_protocol::{machine::JobClass, throttle::ThrottledResource};
+
+use crate::{
+    cluster::{Cluster, NEIGHBOR_APP, WORKLOAD_COUNT, to_agent, to_key},
+    log_node::SHARD,
+    model::InputKind,
+};
+
+const NORMAL_LATENCY: Duration = Duration::from_millis(10);
+
+fn start_with_neighbor(agent_count: u32, max_instance_bytes: u64) -> Cluster {
+    let config =
+        AgentConfig { guest_thread_count: 2, max_instance_bytes, ..AgentConfig::default() };
+    let mut cluster = Cluster::start(agent_count, DispatchConfig::default(), config);
+    cluster.deploy_neighbor();
+    cluster.run_load(50);
+    cluster.finish_outputs();
+    cluster
+}
+
+fn append_to_neighbor(cluster: &mut Cluster, key_count: u64, kind: InputKind) {
+    cluster.append_inputs((0..key_count).map(|index| (format!("neighbor-{index}"), kind)));
+}
+
+fn is_neighbor_throttled(cluster: &mut Cluster, resource: ThrottledResource) -> bool {
+    let throttles = cluster.get_status().throttles;
+    assert!(throttles.iter().all(|throttle| throttle.app == Some(NEIGHBOR_APP)), "{throttles:?}");
+    throttles.iter().any(|throttle| (throttle.resource, throttle.node) == (resource, to_agent(0)))
+}
+
+fn count_instances(cluster: &mut Cluster, key: &str) -> usize {
+    let index = cluster.describe_workload(key).index;
+    cluster
+        .agents
+        .values_mut()
+        .filter_map(|agent| agent.machine.inspect_instance(SHARD, index))
+        .count()
+}
+
+#[test]
+fn looping_inputs_delay_no_cheaper_input_and_get_no_second_owner() {
+    let mut cluster = start_with_neighbor(2, 1 << 30);
+    cluster.agents.values_mut().for_each(|agent| agent.held_class = Some(JobClass::LongGuest));
+    append_to_neighbor(&mut cluster, 60, InputKind::ExhaustGas);
+    cluster.run_load(4000);
+    assert!(is_neighbor_throttled(&mut cluster, ThrottledResource::Compute));
+    assert!(cluster.agents.values().all(|agent| agent.held_jobs.len() == 2));
+    assert!((0..60).all(|index| count_instances(&mut cluster, &format!("neighbor-{index}")) <= 1));
+
+    cluster.append_inputs([
+        (to_key(1), InputKind::ExhaustGas),
+        ("neighbor-new".into(), InputKind::Plain),
+    ]);
+    cluster.run_idle(10);
+    assert_eq!(cluster.model.count_pending(), 60);
+    assert!(cluster.model.take_max_latency("") < NORMAL_LATENCY);
+
+    cluster.agents.values_mut().for_each(|agent| agent.held_class = None);
+    cluster.finish_outputs();
+    let status = cluster.get_status();
+    assert_eq!((status.hedge_count, status.move_count, status.refused_step_count), (0, 0, 0));
+}
+
+#[test]
+fn large_outputs_wait_for_their_commits_and_delay_no_other_application() {
+    let mut cluster = start_with_neighbor(1, 1 << 30);
+    append_to_neighbor(&mut cluster, 100, InputKind::EmitLargeOutput);
+    let mut max_count_per_round = 0;
+    for _ in 0..1000 {
+        let previous_count = cluster.model.count_outputs("neighbor");
+        cluster.run_load(1);
+        max_count_per_round =
+            max_count_per_round.max(cluster.model.count_outputs("neighbor") - previous_count);
+    }
+    assert!((1..=4).contains(&max_count_per_round), "{max_count_per_round}");
+    assert!(cluster.model.take_max_latency("merchant") < NORMAL_LATENCY);
+    cluster.finish_outputs();
+}
+
+#[test]
+fn new_keys_stay_within_the_memory_limit_and_evict_no_smaller_application() {
+    const LIMIT_BYTES: usize = 16 << 20;
+    let mut cluster = start_with_neighbor(1, LIMIT_BYTES as u64);
+    // The second pass needs the assignments and the states that the first one evicted.
+    for _ in 0..2 {
+        append_to_neighbor(&mut cluster, 3000, InputKind::Plain);
+        cluster.wait_until(|cluster| {
+            assert!(cluster.agents[&to_agent(0)].machine.get_used_memory_bytes() <= LIMIT_BYTES);
+            cluster.model.count_pending() == 0
+        });
+    }
+    assert!((0..WORKLOAD_COUNT).all(|index| count_instances(&mut cluster, &to_key(index)) == 1));
+    assert_eq!(cluster.get_status().refused_step_count, 0);
+}
