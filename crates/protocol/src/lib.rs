@@ -10,6 +10,7 @@ pub mod error;
 pub mod history;
 pub mod ids;
 pub mod input_digest;
+pub mod kafka;
 pub mod limits;
 pub mod live_query;
 pub mod machine;

@@ -11,6 +11,7 @@ use crate::{
     cluster::Retention,
     deployment::{Boundary, Deployment},
     history::{HistoryId, OutputPosition},
+    kafka::{KafkaCommand, KafkaQuery, KafkaResponse},
     records::{
         AppendBatch, AppendOutcome, InputBatch, KeyQueryBatch, KeyStatus, KeyedOutputBatch,
         OutputBatch,
@@ -44,6 +45,10 @@ pub enum ShardRequest {
     Unsubscribe { subscription: RequestId },
     /// Returns `Keys`, with one status for each query.
     FindKeys(KeyQueryBatch),
+    /// Returns `Kafka`. For gateways only.
+    KafkaCommand(Box<KafkaCommand>),
+    /// Returns `Kafka`. For gateways only.
+    KafkaQuery(KafkaQuery),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -165,6 +170,7 @@ pub enum ShardResponse {
         outcome: crate::live_query::QueryOutcome,
     },
     UnexpiredOffset(u64),
+    Kafka(Box<KafkaResponse>),
 }
 
 /// A workload's committed position and the nodes that serve it.

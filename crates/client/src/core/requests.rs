@@ -158,10 +158,12 @@ impl Requests {
         result: Result<Response, Error>,
     ) {
         let Some(mut request) = self.sent.remove(&id) else { return };
+        // A Kafka producer's part can overtake its predecessor when both are resent.
+        let is_reordered = matches!(result, Err(Error::SequenceGap { .. }));
         match result {
             Err(error)
                 if matches!(request.recipient, Recipient::Leader(_))
-                    && is_transient(&error, request.failure_count)
+                    && (is_reordered || is_transient(&error, request.failure_count))
                     && (request.retries_archive_errors || !error.is_archive_unavailable()) =>
             {
                 request.report_failure(context, Some(&error));

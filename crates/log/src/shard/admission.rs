@@ -4,8 +4,11 @@ use tailfold_protocol::{
     AppId, Error, Role, Timestamp,
     access::{Action, Scope},
     cluster::ClusterMap,
+    kafka::KafkaCommand,
     limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES},
-    shard::{Append, LogKind, ShardRequest, WorkloadQuery, WorkloadRef},
+    records::AppendBatch,
+    shard::{LogKind, ShardRequest, WorkloadQuery, WorkloadRef},
+    version::FormatVersion,
 };
 
 use super::state::ShardState;
@@ -36,7 +39,17 @@ pub fn check_request(
             let key_prefix = grant.map_or("", |grant| &grant.key_prefix);
             session.authorize_action(map, Action::Append, Scope::Workloads { app, key_prefix })
         }
-        ShardRequest::Append(append) => check_append(context, state, session, append),
+        ShardRequest::Append(append) => check_records(context, state, session, &append.records),
+        ShardRequest::KafkaCommand(command) => {
+            check_kafka_access(state, session)?;
+            match &**command {
+                KafkaCommand::AppendPart(part) => {
+                    check_records(context, state, session, &part.records)
+                }
+                _ => Ok(()),
+            }
+        }
+        ShardRequest::KafkaQuery(_) => check_kafka_access(state, session),
         ShardRequest::FindKeys(queries) => {
             Error::check_size("the batch", queries.get_size_bytes(), MAX_KEY_QUERY_BATCH_BYTES)?;
             queries.iter().try_for_each(|query| {
@@ -107,17 +120,25 @@ fn select_action(query: &WorkloadQuery) -> Action {
     }
 }
 
-fn check_append(
+/// A gateway has authorized its Kafka client's token.
+fn check_kafka_access(state: &ShardState, session: &Session) -> Result<(), Error> {
+    if session.peer.role != Role::Gateway {
+        return Err(Error::PermissionDenied("only gateways send Kafka requests".into()));
+    }
+    state.active_version.require(FormatVersion::V2, "the Kafka protocol")
+}
+
+fn check_records(
     context: &Context<'_>,
     state: &ShardState,
     session: &Session,
-    append: &Append,
+    records: &AppendBatch,
 ) -> Result<(), Error> {
-    Error::check_size("the batch", append.records.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
+    Error::check_size("the batch", records.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
     let map = context.cluster_map;
     let has_key_prefix = session.find_grant(map)?.is_some_and(|grant| !grant.key_prefix.is_empty());
     let mut checked_app = None;
-    for record in append.records.iter() {
+    for record in records.iter() {
         let record = record?;
         record.check_sizes()?;
         check_shard(context, record.app, record.key)?;

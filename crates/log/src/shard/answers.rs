@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    kafka::{KafkaQuery, KafkaResponse},
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
     records::{InputBatch, KeyQueryBatch, OutputBatch},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
@@ -63,12 +64,40 @@ pub fn select_answer(
             let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
             return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
         }
+        ShardRequest::KafkaQuery(query) => {
+            ShardResponse::Kafka(Box::new(answer_kafka_query(describer, store, query)))
+        }
         ShardRequest::OpenProducer
+        | ShardRequest::KafkaCommand(_)
         | ShardRequest::Append(_)
         | ShardRequest::AddCredit { .. }
         | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
     };
     Ok(Answer::Response(response))
+}
+
+fn answer_kafka_query(
+    describer: &Describer<'_, '_>,
+    store: &GroupStore,
+    query: &KafkaQuery,
+) -> KafkaResponse {
+    let state = describer.state;
+    match *query {
+        KafkaQuery::ListGroups { ref key_prefix } => {
+            KafkaResponse::Groups(state.kafka.groups.list_groups(key_prefix))
+        }
+        KafkaQuery::LocateOutputs { app, target } => {
+            let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
+            let shard = (describer.context.group, &state.history, outputs);
+            let find_first_since = |time| state.get_readable_outputs(store, time).first;
+            KafkaResponse::Outputs(state.kafka.watermarks.locate_outputs(
+                shard,
+                app,
+                target,
+                find_first_since,
+            ))
+        }
+    }
 }
 
 fn select_workload_answer(

@@ -9,7 +9,11 @@ use tailfold_protocol::{
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
     input_digest::InputDigest,
-    records::{AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord, hash_payload},
+    kafka::{KafkaCommand, KafkaResponse},
+    records::{
+        AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
+        hash_payload,
+    },
     shard::{Append, AppendResult},
     step::{SnapshotPart, Step, StepBatch, StepVerdict},
     version::FormatVersion,
@@ -29,6 +33,7 @@ pub enum CommandResult<'a> {
     TimeAdvanced,
     ProducerOpened(ProducerId),
     Appended(Result<&'a AppendResult, Error>),
+    Kafka(Result<KafkaResponse, Error>),
 }
 
 /// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
@@ -66,7 +71,7 @@ pub trait ApplyObserver {
 
     fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {}
 
-    /// Called once for each `AdvanceTime`, `OpenProducer` and `Append` command.
+    /// Called once for each `AdvanceTime`, `OpenProducer`, `Append` and `Kafka` command.
     fn handle_result(&mut self, result: CommandResult<'_>) {}
 }
 
@@ -103,6 +108,7 @@ impl ShardState {
                     self.apply_append(&append, &found_keys, store, observer)?
                 }
                 Command::SetWorkloadLimit(limit) => self.workload_limit = Some(limit),
+                Command::Kafka(command) => self.apply_kafka_command(command, store, observer)?,
                 Command::Steps { agent, steps } => {
                     self.apply_steps(agent, &steps, store, observer);
                 }
@@ -150,6 +156,7 @@ impl ShardState {
     fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
         self.time = compute_entry_time(self.time, proposed);
         self.producers.expire_sessions(self.time);
+        self.kafka.expire_entries(self.time, self.retention.audit_horizon);
         self.apply_retention(store);
     }
 
@@ -171,7 +178,8 @@ impl ShardState {
         let result = match self.producers.check_sequence(append).transpose() {
             Some(retry_or_refusal) => retry_or_refusal,
             None => {
-                let outcomes = self.apply_records(append, found_keys, store, observer)?;
+                let outcomes =
+                    self.apply_records(&append.records, Some(append), found_keys, store, observer)?;
                 let result = AppendResult { timestamp: self.time, outcomes };
                 Ok(self.producers.record_result(append, result))
             }
@@ -180,16 +188,49 @@ impl ShardState {
         Ok(())
     }
 
+    fn apply_kafka_command(
+        &mut self,
+        command: KafkaCommand,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        let result = (self.check_workload_limit(&command))
+            .and_then(|()| self.kafka.apply_command(command, self.time));
+        if let Ok((_, Some(records))) = &result {
+            let limit = self.workload_limit.take();
+            self.apply_records(records, None, &FoundKeys::new(), store, observer)?;
+            self.workload_limit = limit;
+        }
+        observer.handle_result(CommandResult::Kafka(result.map(|(response, _)| response)));
+        Ok(())
+    }
+
+    /// Kafka has no result for a single record, so a part is saved or refused whole. The part that
+    /// reaches the limit can exceed it.
+    fn check_workload_limit(&self, command: &KafkaCommand) -> Result<(), Error> {
+        if let (KafkaCommand::AppendPart(part), Some(limit)) = (command, self.workload_limit)
+            && let Some(refusal) = limit.find_refusal(&self.workloads, part.stream.app)
+            && (part.records.iter().flatten())
+                .any(|record| self.find_workload(record.app, record.key).is_none())
+        {
+            return Err(refusal.into());
+        }
+        Ok(())
+    }
+
+    /// `append` is the request that holds `batch`, if a producer session sent it.
     fn apply_records(
         &mut self,
-        append: &Append,
+        batch: &AppendBatch,
+        append: Option<&Append>,
         found_keys: &FoundKeys,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<Vec<AppendOutcome>, StorageError> {
         let mut outcomes = Vec::new();
-        let mut is_stopped = self.producers.is_stopped(append.producer);
-        let mut records = append.records.iter().peekable();
+        let mut is_stopped =
+            append.is_some_and(|append| self.producers.is_stopped(append.producer));
+        let mut records = batch.iter().peekable();
         while records.peek().is_some() {
             let group: ArrayVec<_, LOOKUP_GROUP_SIZE> = records
                 .by_ref()
@@ -211,7 +252,9 @@ impl ShardState {
                     Ok(index) => self.apply_record(index, record, found_key, store, observer)?,
                     Err(refusal) => AppendOutcome::Refused(refusal),
                 };
-                if append.stops_at_conflict && matches!(outcome, AppendOutcome::KeyConflict { .. })
+                if let Some(append) = append
+                    && append.stops_at_conflict
+                    && matches!(outcome, AppendOutcome::KeyConflict { .. })
                 {
                     self.producers.stop_session(append.producer);
                     is_stopped = true;
@@ -336,6 +379,9 @@ impl ShardState {
             let is_rejection = matches!(output.body, OutputBody::Rejected { .. });
             self.counters.rejection_count += u64::from(is_rejection);
             store.append_output(step.workload, sequence, &record);
+            if self.active_version >= FormatVersion::V2 {
+                self.kafka.watermarks.record_output(workload.app, sequence);
+            }
             observer.handle_output(workload, sequence, &record);
         }
         let failures = step.migrations.iter().filter(|v| **v != MigrationVerdict::Migrated);

@@ -11,6 +11,7 @@ use tailfold_protocol::{
     cluster::Retention,
     deployment::Deployment,
     input_digest::InputDigest,
+    kafka::KafkaCommand,
     records::AppendBatch,
     shard::Append,
     step::{SnapshotPart, StepBatch},
@@ -70,6 +71,8 @@ pub enum Command {
         found_keys: FoundKeys,
     },
     SetWorkloadLimit(WorkloadLimit),
+    /// The leader has checked the records of a part like those of an `Append`.
+    Kafka(KafkaCommand),
 }
 
 impl Command {
@@ -77,6 +80,7 @@ impl Command {
     pub fn get_records(&self) -> Option<&AppendBatch> {
         match self {
             Self::Append(append) | Self::RetriedAppend { append, .. } => Some(&append.records),
+            Self::Kafka(KafkaCommand::AppendPart(part)) => Some(&part.records),
             _ => None,
         }
     }

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tailfold_protocol::{
     ConnectionId, Error, MonotonicTime, NodeId, OutputSequence, Term, Timestamp, WorkloadIndex,
     agent::AgentMessage,
+    kafka::KafkaCommand,
     message::{Message, Request},
     records::{AppendOutcome, InputRecord, OutputRecord},
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
@@ -151,6 +152,10 @@ impl Leader {
         match request {
             ShardRequest::OpenProducer => push_append(Command::OpenProducer)?,
             ShardRequest::Append(append) => push_append(Command::Append(append))?,
+            ShardRequest::KafkaCommand(command) => match *command {
+                part @ KafkaCommand::AppendPart(_) => push_append(Command::Kafka(part))?,
+                other => self.proposals.push_kafka_command(other, requester),
+            },
             ShardRequest::AddCredit { subscription: id, credit_bytes } => {
                 self.subscriptions.add_credit(
                     context,
@@ -480,6 +485,7 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
     fn handle_result(&mut self, result: CommandResult<'_>) {
         let response = match result {
             CommandResult::TimeAdvanced => None,
+            CommandResult::Kafka(result) => Some(result.map(Box::new).map(ShardResponse::Kafka)),
             CommandResult::ProducerOpened(producer) => Some(Ok(ShardResponse::Producer(producer))),
             CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),
         };

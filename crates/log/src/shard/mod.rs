@@ -15,6 +15,7 @@ mod configuration;
 pub mod dispatch;
 pub mod history;
 pub mod input_digests;
+mod kafka;
 mod keys;
 mod latency;
 mod leader;

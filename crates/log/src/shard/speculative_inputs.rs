@@ -12,22 +12,29 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tailfold_protocol::{
     InputOffset, ProducerId, Timestamp, WorkloadIndex,
-    records::{InputRecord, hash_payload},
+    kafka::{KafkaCommand, Part},
+    records::{AppendBatch, InputRecord, hash_payload},
     shard::Append,
 };
 
 use super::{
     apply::compute_entry_time,
     command::Command,
+    kafka::SpeculativeStreams,
     keys::{FoundKeys, fingerprint_key, fingerprint_workload},
     state::ShardState,
     workload::Workload,
 };
 
+enum ProposedAppend {
+    Session(Append),
+    Kafka(Part),
+}
+
 struct ProposedEntry {
     time: Timestamp,
     /// The appends before the first command that can change the effect of later ones.
-    appends: Vec<(Append, FoundKeys)>,
+    appends: Vec<(ProposedAppend, FoundKeys)>,
     /// Whether the entry's effect on later appends is known.
     is_certain: bool,
 }
@@ -49,6 +56,7 @@ pub(super) struct SpeculativeInputs {
     new_workloads: hashbrown::HashMap<u64, Timestamp>,
     /// The sequence after each producer's last speculative append, and the time of that append.
     next_sequences: BTreeMap<ProducerId, (u64, Timestamp)>,
+    kafka_streams: SpeculativeStreams,
     /// The fingerprints of the speculative inputs' idempotency keys, and the time of each input.
     key_fingerprints: hashbrown::HashMap<u64, Timestamp>,
 }
@@ -71,10 +79,16 @@ impl SpeculativeInputs {
         let entry = self.entries.back_mut().expect("begin_entry precedes push_command");
         match command {
             Command::Append(append) if entry.is_certain => {
-                entry.appends.push((append, FoundKeys::new()))
+                entry.appends.push((ProposedAppend::Session(append), FoundKeys::new()))
             }
             Command::RetriedAppend { append, found_keys } if entry.is_certain => {
-                entry.appends.push((append, found_keys))
+                entry.appends.push((ProposedAppend::Session(append), found_keys))
+            }
+            Command::Kafka(KafkaCommand::AppendPart(part)) if entry.is_certain => {
+                entry.appends.push((ProposedAppend::Kafka(part), FoundKeys::new()))
+            }
+            Command::Kafka(KafkaCommand::ResumeStream { epoch: 1.., .. }) => {
+                entry.is_certain = false
             }
             // A new session can expire others, a deployment creates boundaries, and a shorter
             // lifetime expires keys.
@@ -83,6 +97,7 @@ impl SpeculativeInputs {
             }
             Command::Append(_)
             | Command::AdvanceTime
+            | Command::Kafka(_)
             | Command::BeginBranch { .. }
             | Command::BeginEpoch { .. }
             | Command::Steps { .. }
@@ -111,22 +126,44 @@ impl SpeculativeInputs {
         self.inputs.len() > input_count
     }
 
+    /// Returns the records of `append` if its sequence is certain to be accepted at `time`.
+    fn find_accepted_records<'a>(
+        &mut self,
+        state: &ShardState,
+        time: Timestamp,
+        append: &'a ProposedAppend,
+    ) -> Option<&'a AppendBatch> {
+        match append {
+            ProposedAppend::Session(append) => {
+                let next_sequence =
+                    self.next_sequences.get(&append.producer).map(|(next, _)| *next);
+                state.producers.will_accept(append, next_sequence, time).then(|| {
+                    self.next_sequences.insert(append.producer, (append.sequence + 1, time));
+                    &append.records
+                })
+            }
+            ProposedAppend::Kafka(part) => {
+                self.kafka_streams.predict_part(&state.kafka, part, time).then_some(&part.records)
+            }
+        }
+    }
+
     /// Returns whether every record of `append` is certain.
     fn predict_append(
         &mut self,
         state: &ShardState,
         timestamp: Timestamp,
-        (append, found_keys): &(Append, FoundKeys),
+        (append, found_keys): &(ProposedAppend, FoundKeys),
         visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
-        let next_sequence = self.next_sequences.get(&append.producer).map(|(next, _)| *next);
-        if !state.producers.will_accept(append, next_sequence, timestamp) {
+        let Some(records) = self.find_accepted_records(state, timestamp, append) else {
             return false;
-        }
-        self.next_sequences.insert(append.producer, (append.sequence + 1, timestamp));
+        };
+        let stops_at_conflict =
+            matches!(append, ProposedAppend::Session(Append { stops_at_conflict: true, .. }));
         let lifetime = state.retention.idempotency_key_lifetime;
         let key_expiry = state.key_expiry.max(timestamp.saturating_sub(lifetime));
-        for (record_index, record) in (0..).zip(append.records.iter()) {
+        for (record_index, record) in (0..).zip(records.iter()) {
             let record = record.expect("the leader validated the records before proposing them");
             let get_fingerprint = || fingerprint_workload(record.app, record.key);
             let Some(index) = state.find_workload(record.app, record.key) else {
@@ -136,7 +173,7 @@ impl SpeculativeInputs {
             if let Some(found) =
                 found_keys.get(&record_index).filter(|found| found.timestamp >= key_expiry)
             {
-                if append.stops_at_conflict && found.payload_hash != hash_payload(record.data) {
+                if stops_at_conflict && found.payload_hash != hash_payload(record.data) {
                     return false;
                 }
                 continue;
@@ -174,6 +211,7 @@ impl SpeculativeInputs {
     pub fn record_applied_entry(&mut self, time: Timestamp) {
         self.entries.pop_front_if(|entry| entry.time <= time);
         self.next_sequences.retain(|_, (_, append_time)| *append_time > time);
+        self.kafka_streams.record_applied_entry(time);
         self.key_fingerprints.retain(|_, input_time| *input_time > time);
         self.new_workloads.retain(|_, input_time| *input_time > time);
         // `retain` takes time in proportion to the capacity.

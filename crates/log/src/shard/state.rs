@@ -10,6 +10,7 @@ use tailfold_storage::GroupStore;
 use super::{
     history::{History, OutputRange},
     input_digests::InputDigests,
+    kafka::KafkaState,
     output_times::OutputTimes,
     producers::Producers,
     workload::Workload,
@@ -38,6 +39,7 @@ pub struct ShardState {
     pub next_output_sequence: OutputSequence,
     pub history: History,
     pub(super) output_times: OutputTimes,
+    pub(super) kafka: KafkaState,
     pub counters: ShardCounters,
     pub(super) producers: Producers,
     #[serde(skip)]

@@ -14,6 +14,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tailfold_protocol::{
     AppId, ConnectionId, Error, MonotonicTime, Timestamp,
     codec::{encode_into, encode_into_in, write_version_marker},
+    kafka::KafkaCommand,
     version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
@@ -135,6 +136,13 @@ impl Proposals {
 
     pub(super) fn push_time_barrier(&mut self, read: PendingRead) {
         self.control_commands.push_back((Command::AdvanceTime, Some(Waiter::Read(read))));
+    }
+
+    /// Bypasses admission, so that consumers can commit during an overload. A Kafka connection
+    /// has at most one such command in a shard.
+    pub(super) fn push_kafka_command(&mut self, command: KafkaCommand, requester: Requester) {
+        self.control_commands
+            .push_back((Command::Kafka(command), Some(Waiter::Request(requester))));
     }
 
     pub(super) fn push_append(

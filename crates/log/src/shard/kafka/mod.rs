@@ -1,0 +1,97 @@
+//! The replicated state that a shard keeps for Kafka clients.
+
+mod groups;
+mod streams;
+mod watermarks;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, Error, Timestamp,
+    kafka::{
+        KafkaCommand, KafkaProducerId, KafkaResponse, Part, StreamId,
+        sequences::{PartVerdict, StreamState},
+    },
+    records::AppendBatch,
+};
+
+use self::{groups::Groups, streams::Streams, watermarks::Watermarks};
+
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct KafkaState {
+    last_producer_id: KafkaProducerId,
+    streams: BTreeMap<AppId, Streams>,
+    pub groups: Groups,
+    pub watermarks: Watermarks,
+    next_expiry_at: Timestamp,
+}
+
+impl KafkaState {
+    /// Returns the response, and the records that the caller must save.
+    pub fn apply_command(
+        &mut self,
+        command: KafkaCommand,
+        time: Timestamp,
+    ) -> Result<(KafkaResponse, Option<AppendBatch>), Error> {
+        let response = match command {
+            KafkaCommand::AppendPart(Part { stream, header, records }) => {
+                let streams = self.streams.entry(stream.app).or_default();
+                let is_new = streams.accept_part(stream, &header, time)? == PartVerdict::Save;
+                return Ok((KafkaResponse::Done, is_new.then_some(records)));
+            }
+            KafkaCommand::AllocateProducerId { shard } => {
+                self.last_producer_id = self.last_producer_id.create_successor(shard, time);
+                KafkaResponse::ProducerId(self.last_producer_id)
+            }
+            KafkaCommand::ResumeStream { stream, epoch } => {
+                let streams = self.streams.entry(stream.app).or_default();
+                KafkaResponse::Stream(streams.resume_stream(stream, epoch, time)?)
+            }
+            KafkaCommand::FindCoordinator { group, candidate } => {
+                let group = self.groups.claim_group(group, candidate, time)?;
+                KafkaResponse::Coordinator(group.coordinator)
+            }
+            KafkaCommand::LoadGroup { group, candidate } => {
+                self.groups.load_group(group, candidate, time)?
+            }
+            KafkaCommand::UpdateGroup { group, coordinator, revision, update } => {
+                self.groups.update_group(&group, (coordinator, revision), update, time)
+            }
+        };
+        Ok((response, None))
+    }
+
+    pub fn expire_entries(&mut self, time: Timestamp, audit_horizon: Duration) {
+        // A shard in format version 1 has no entries, and must keep the default state.
+        if time >= self.next_expiry_at && !(self.streams.is_empty() && self.groups.is_empty()) {
+            self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
+            self.streams.values_mut().for_each(|streams| streams.expire_streams(time));
+            self.groups.expire_groups(time, audit_horizon);
+        }
+    }
+}
+
+/// The states of streams after the parts that are proposed and not applied, each with the time of
+/// its last part.
+#[derive(Default)]
+pub struct SpeculativeStreams(BTreeMap<StreamId, (StreamState, Timestamp)>);
+
+impl SpeculativeStreams {
+    /// Returns whether `part` is certain to be saved at `time`, if no epoch rises before it.
+    pub fn predict_part(&mut self, applied: &KafkaState, part: &Part, time: Timestamp) -> bool {
+        let id = part.stream;
+        let state = (self.0.get(&id).map(|(state, _)| state))
+            .or_else(|| applied.streams.get(&id.app)?.find_active_stream(id, time));
+        let Some(mut state) = state.cloned() else { return false };
+        let is_saved = state.accept_part(&part.header) == Ok(PartVerdict::Save);
+        self.0.insert(id, (state, time));
+        is_saved
+    }
+
+    pub fn record_applied_entry(&mut self, time: Timestamp) {
+        self.0.retain(|_, (_, part_time)| *part_time > time);
+    }
+}

@@ -1,0 +1,160 @@
+//! What gateways keep on the shards for Kafka clients: producer sequences and consumer groups.
+
+pub mod sequences;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use self::sequences::{PartHeader, StreamReport};
+use crate::{AppId, GroupId, NodeId, OutputSequence, Timestamp, records::AppendBatch};
+
+/// Another gateway can claim a consumer group that was not written for this long.
+pub const COORDINATOR_LEASE: Duration = Duration::from_secs(5);
+const SHARD_BITS: u32 = 16;
+
+/// A change that a gateway proposes. Each is idempotent, and names the response that it returns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum KafkaCommand {
+    /// Returns `ProducerId`. `shard` is the recipient.
+    AllocateProducerId { shard: GroupId },
+    /// Returns `Stream`. From then on the shard refuses the parts of lower epochs.
+    ResumeStream { stream: StreamId, epoch: i16 },
+    /// Returns `Done` once the part is saved, by this request or an earlier one.
+    AppendPart(Part),
+    /// Returns `Coordinator`, which is `candidate` unless another gateway holds the lease.
+    FindCoordinator { group: GroupKey, candidate: NodeId },
+    /// Like `FindCoordinator`, but returns `Group` to the coordinator and fences its earlier writes.
+    LoadGroup { group: GroupKey, candidate: NodeId },
+    /// Renews the lease and returns `Done`, or returns `Fenced` if `coordinator` does not hold the
+    /// group or `revision` is below the stored one.
+    UpdateGroup { group: GroupKey, coordinator: NodeId, revision: u64, update: GroupUpdate },
+}
+
+/// A linearizable read by a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum KafkaQuery {
+    /// Returns `Outputs`.
+    LocateOutputs { app: AppId, target: OutputTarget },
+    /// Returns `Groups`: those that have members or offsets.
+    ListGroups { key_prefix: String },
+}
+
+/// The result of a [`KafkaCommand`] or a [`KafkaQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KafkaResponse {
+    Done,
+    Fenced,
+    ProducerId(KafkaProducerId),
+    Stream(StreamReport),
+    Coordinator(NodeId),
+    Group(StoredGroup),
+    Groups(Vec<GroupSummary>),
+    Outputs(OutputLocation),
+}
+
+/// A count that follows the allocating shard's time in milliseconds, then that shard's id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KafkaProducerId(pub i64);
+
+impl KafkaProducerId {
+    pub fn create_successor(self, shard: GroupId, time: Timestamp) -> Self {
+        let count = ((self.0 >> SHARD_BITS) + 1).max(time.0 / 1000);
+        Self(count << SHARD_BITS | i64::from(shard.0))
+    }
+
+    pub fn get_allocation_time(self) -> Timestamp {
+        Timestamp((self.0 >> SHARD_BITS) * 1000)
+    }
+}
+
+/// The records that one idempotent producer sends to one partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamId {
+    pub app: AppId,
+    /// The hash of the token's key prefix, so that no tenant can advance another's sequence.
+    pub scope_hash: u64,
+    pub producer: KafkaProducerId,
+    pub partition: i32,
+}
+
+/// The records of one batch that belong to one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub stream: StreamId,
+    pub header: PartHeader,
+    pub records: AppendBatch,
+}
+
+/// Names a consumer group. Tokens with different key prefixes see different outputs, so they never
+/// share offsets.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GroupKey {
+    pub key_prefix: String,
+    pub name: String,
+}
+
+/// The replicated state of a consumer group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredGroup {
+    pub coordinator: NodeId,
+    pub renewed_at: Timestamp,
+    pub revision: u64,
+    pub generation: Generation,
+    pub offsets: GroupOffsets,
+}
+
+/// The members that a new coordinator waits for before it reassigns their partitions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: i32,
+    /// The id and the session timeout of each.
+    pub members: Vec<(String, Duration)>,
+}
+
+pub type GroupOffsets = BTreeMap<(AppId, GroupId), CommittedOffset>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedOffset {
+    pub offset: i64,
+    pub metadata: String,
+}
+
+/// The default changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupUpdate {
+    pub generation: Option<Generation>,
+    /// Applies before `offsets`.
+    pub clears_offsets: bool,
+    pub offsets: GroupOffsets,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSummary {
+    pub name: String,
+    pub coordinator: NodeId,
+    /// The applications in which the group has offsets.
+    pub apps: Vec<AppId>,
+}
+
+/// The position that [`KafkaQuery::LocateOutputs`] resolves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum OutputTarget {
+    Earliest,
+    /// The high watermark.
+    Latest,
+    /// A position before every output that was committed at or after the time.
+    Time(Timestamp),
+    /// Where a subscription starts that returns the application's outputs from the sequence on.
+    Sequence(OutputSequence),
+}
+
+/// The public sequences of one application's outputs in one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputLocation {
+    pub first: OutputSequence,
+    /// The sequence after the application's last output, and at least `first`.
+    pub high_watermark: OutputSequence,
+    /// `None` if the target is out of range.
+    pub target: Option<OutputSequence>,
+}
