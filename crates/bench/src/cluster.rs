@@ -244,9 +244,14 @@ impl ManagedCluster {
         Ok(block_in_place(|| nodes.iter().try_for_each(|node| self.local.lock().kill_node(*node)))?)
     }
 
+    /// Sends SIGTERM to `node` and waits for its exit.
+    pub fn stop_node(&self, node: NodeId) -> anyhow::Result<()> {
+        Ok(block_in_place(|| self.local.lock().stop_node(node))?)
+    }
+
     /// Stops `node` with SIGTERM and starts it again.
     pub fn restart_node(&self, node: NodeId) -> anyhow::Result<()> {
-        block_in_place(|| self.local.lock().stop_node(node))?;
+        self.stop_node(node)?;
         self.start_nodes(&[node])
     }
 

@@ -17,9 +17,9 @@ pub struct SettingsArguments {
     /// Event-loop threads for shards on each log node; cannot be changed later
     #[arg(long, value_name = "N", default_value_t = ClusterSettings::default().lane_count)]
     lanes: u16,
-    /// Replicas of each shard: 1, 3 or 5
-    #[arg(long, value_name = "N", default_value_t = ClusterSettings::default().replica_count)]
-    replicas: u8,
+    /// Replicas of each shard: 1, 3 or 5 [default: 5 with five or more log nodes, otherwise 3]
+    #[arg(long, value_name = "N")]
+    replicas: Option<u8>,
     /// Move old segments to s3://BUCKET/PREFIX or file:///DIRECTORY
     #[arg(long, value_name = "URL")]
     archive_url: Option<String>,
@@ -35,11 +35,11 @@ pub struct SettingsArguments {
 }
 
 impl SettingsArguments {
-    pub fn build_settings(&self) -> ClusterSettings {
+    pub fn build_settings(&self, log_node_count: usize) -> ClusterSettings {
         let mut settings = ClusterSettings {
             shard_count: self.shards,
             lane_count: self.lanes,
-            replica_count: self.replicas,
+            replica_count: self.replicas.unwrap_or(if log_node_count >= 5 { 5 } else { 3 }),
             archive: self.archive_url.clone().map(|url| ArchiveConfig {
                 url,
                 endpoint: self.archive_endpoint.clone(),

@@ -2,12 +2,16 @@
 //!
 //! A node runs several [`Lane`]s. A lane hosts one replica of each of its groups; a replica pairs
 //! Raft with a [`service::Service`], which is a shard or the metadata group.
+//!
+//! Each module imports only later ones: `server`, `lane`, `replica` and `controller`, `lane_state`,
+//! `node`, the services.
 
-mod consensus;
 mod controller;
 pub mod isolation;
 mod lane;
+mod lane_state;
 pub mod metadata;
+mod node;
 mod node_versions;
 mod replica;
 mod request;
@@ -16,7 +20,8 @@ pub mod service;
 pub mod shard;
 
 pub use lane::Lane;
-pub use server::{
-    LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY, get_group_directory,
-    list_stored_groups, open_lanes, prepare_data_directory, run_node, write_bootstrap_marker,
+pub use node::{
+    HostMonitor, LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY,
+    get_group_directory, list_stored_groups, write_bootstrap_marker,
 };
+pub use server::{open_lanes, prepare_data_directory, run_node};

@@ -20,6 +20,10 @@ use tailfold_storage::{
     wal::{Record, Wal, WalConfig},
 };
 
+struct StableHost;
+
+impl tailfold_log::HostMonitor for StableHost {}
+
 const NODE: NodeId = NodeId::new(Role::Log, 0);
 const DATA_DIRECTORY: &str = "/data";
 const CONNECTION: ConnectionId = ConnectionId(7);
@@ -94,6 +98,7 @@ impl Node {
         };
         let executor = ManualExecutor::new();
         let resources = Resources {
+            host: Arc::new(StableHost),
             file_system: Arc::new(disk.clone()),
             isolation: Default::default(),
             mark_file_system: Arc::new(MemoryFileSystem::new()),

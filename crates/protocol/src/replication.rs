@@ -5,9 +5,9 @@ use std::{fmt, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, LogIndex, NodeId, Role, Term, Timestamp};
+use crate::{GroupId, LogIndex, NodeId, Role, Term, Timestamp, version::since_v2};
 
-/// A member of a Raft group. A node that lost a group's data rejoins with a new incarnation.
+/// A member of a Raft group. A node that cannot prove its disk current takes a new incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
     pub node_index: u32,
@@ -31,14 +31,18 @@ impl fmt::Display for ReplicaId {
 }
 
 /// The position of an entry. Of two logs, the one with the greater last position is more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LogPosition {
     pub term: Term,
     pub index: LogIndex,
 }
 
 /// Orders the memberships of one group. The default precedes every real membership.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct MembershipVersion {
     /// The number of times that an operator replaced the membership after a lost majority.
     pub override_count: u32,
@@ -47,7 +51,7 @@ pub struct MembershipVersion {
 }
 
 /// The Raft configuration of a group.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     pub version: MembershipVersion,
     pub voters: Vec<ReplicaId>,
@@ -98,10 +102,10 @@ pub struct NodeHealth {
 }
 
 /// A message between two replicas of one group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft {
-        /// The sender's generation, which increases with each comparison.
+        /// The sender's generation, which increases with each comparison of version 1.
         generation: u64,
         message: RaftMessage,
     },
@@ -120,10 +124,27 @@ pub enum GroupMessage {
     RequestSeal { index: LogIndex },
     /// From the leader of a group to the metadata group's replicas.
     Report { subject: GroupId, report: GroupReport },
+    /// Since version 2.
+    Restart(RestartMessage),
+}
+
+/// A message of the restart rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RestartMessage {
+    /// From a replica that stops cleanly.
+    RecordToken { token: u64 },
+    /// The reply to `RecordToken`, once the token is durable.
+    TokenRecorded { token: u64 },
+    /// From a starting replica to the holder of its token. `claim` identifies the process.
+    RedeemToken { token: u64, claim: u64 },
+    /// The reply to `RedeemToken`.
+    TokenVerdict { claim: u64, is_accepted: bool },
+    /// Every replica's reply to `Join`: whether it holds a later membership that gives `replica` no vote.
+    IdVerdict { replica: ReplicaId, is_replaced: bool },
 }
 
 /// What a node knows about a group. The default stands for a node without data.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaSummary {
     pub term: Term,
     pub last_position: LogPosition,
@@ -134,7 +155,7 @@ pub struct ReplicaSummary {
 }
 
 /// What the placement controller learns from a group's leader.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupReport {
     pub voters: Vec<NodeId>,
     /// The size of the applied entries, averaged over about ten seconds.
@@ -142,7 +163,7 @@ pub struct GroupReport {
 }
 
 /// A Raft message in the wire protocol's own types.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RaftMessage {
     pub from: ReplicaId,
     pub to: ReplicaId,
@@ -151,7 +172,7 @@ pub struct RaftMessage {
 }
 
 /// The type and the fields of a [`RaftMessage`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RaftBody {
     Append {
         previous: LogPosition,
@@ -171,17 +192,9 @@ pub enum RaftBody {
         barrier_id: Option<u64>,
         status: FollowerStatus,
     },
-    Vote {
-        kind: VoteKind,
-        last_position: LogPosition,
-        committed: LogPosition,
-    },
-    /// With term 0 it answers no request, and only announces `committed` and the sender's generation.
-    VoteResponse {
-        is_pre_vote: bool,
-        is_granted: bool,
-        committed: LogPosition,
-    },
+    Vote(VoteRequest),
+    /// Version 1 also sends it with term 0, to announce the sender's generation.
+    VoteResponse(VoteResponse),
     /// The leader no longer holds the entries up to `position`, so a follower that lacks them
     /// must fetch a checkpoint.
     Compacted {
@@ -190,8 +203,45 @@ pub enum RaftBody {
     TimeoutNow,
 }
 
+/// A candidate's request to one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoteRequest {
+    pub kind: VoteKind,
+    pub last_position: LogPosition,
+    pub committed: LogPosition,
+    /// The last membership in the candidate's log.
+    #[serde(default, with = "since_v2")]
+    pub version: MembershipVersion,
+}
+
+/// The reply to a [`VoteRequest`], from the id that the node now has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoteResponse {
+    pub is_pre_vote: bool,
+    pub is_granted: bool,
+    pub committed: LogPosition,
+    #[serde(default, with = "since_v2")]
+    pub disk: DiskState,
+}
+
+/// What a voting node knows about the completeness of its data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskState {
+    /// The node runs version 1. Its vote counts only for its id.
+    #[default]
+    Unreported,
+    /// The node knows of no loss.
+    Retained,
+    /// The disk is an earlier copy.
+    RolledBack,
+    /// The data was missing or damaged.
+    Erased,
+    /// The node has no replica of the group. Its vote counts for no id.
+    Absent,
+}
+
 /// The kind of election that a vote request belongs to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VoteKind {
     PreVote,
     Election,
@@ -200,7 +250,7 @@ pub enum VoteKind {
 }
 
 /// What a follower adds to its heartbeat responses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FollowerStatus {
     /// The follower could serve requests at once if it became the leader.
     pub can_lead: bool,
@@ -209,7 +259,7 @@ pub struct FollowerStatus {
 }
 
 /// An entry of a Raft log. Its position in a sequence gives its index.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogEntry {
     pub term: Term,
     pub kind: EntryKind,
@@ -217,7 +267,7 @@ pub struct LogEntry {
 }
 
 /// The discriminants are stored in the WAL.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum EntryKind {
     /// A command of the group's service, or a new leader's empty entry.
     Command = 0,
@@ -274,6 +324,15 @@ pub struct ReplicaStatus {
     /// A damaged file that the replica is fetching from a peer.
     pub corruption: Option<String>,
     /// The entry or checkpoint that the replica cannot decode, and that has stopped it.
-    #[serde(default, with = "crate::version::since_v2")]
+    #[serde(default, with = "since_v2")]
     pub decode_failure: Option<String>,
+    /// The nodes that `voters` omits while they exchange their id. They count in a majority's size.
+    #[serde(default, with = "since_v2")]
+    pub rejoining_voters: Vec<NodeId>,
+    /// The voters that have had entries to accept or to apply for seconds, and have not advanced.
+    #[serde(default, with = "since_v2")]
+    pub stalled_voters: Vec<NodeId>,
+    /// An index at which the leader's history differs from this replica's committed one.
+    #[serde(default, with = "since_v2")]
+    pub conflict_index: Option<LogIndex>,
 }

@@ -10,7 +10,7 @@
 //!    must resume, and the history is compared again.
 //!
 //! Half of the seeds are targeted: they repeat these phases, and time their faults by the steps of
-//! elections, comparisons and membership changes.
+//! elections, restarts and membership changes.
 
 mod administration;
 mod check;

@@ -15,7 +15,7 @@ use tailfold_protocol::{
 use crate::{
     check::{History, Violation, ensure, fail},
     faults::FaultSchedule,
-    profile::Profile,
+    profile::{OUTDATED_NODE, Profile},
     traffic::Traffic,
     world::{Scheduler, World, get_true_time},
 };
@@ -41,7 +41,7 @@ impl Simulation {
         let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
         let mut world = World::new(scheduler, config);
         world.network.max_latency = profile.max_network_latency;
-        for node in nodes.into_iter().chain([OBSERVER]) {
+        for node in nodes.into_iter().filter(|node| *node != OUTDATED_NODE).chain([OBSERVER]) {
             world.start_process(node)?;
         }
         let history = History::new(profile.workload_count, profile.get_retention().audit_horizon);

@@ -77,7 +77,7 @@ fn build_options(arguments: &Arguments) -> anyhow::Result<LocalOptions> {
     options.log_node_count = arguments.log_nodes.unwrap_or(options.log_node_count);
     options.agent_count = arguments.agents.unwrap_or(options.agent_count);
     options.gateway_count = arguments.gateways.unwrap_or(options.gateway_count);
-    options.settings = arguments.settings.build_settings();
+    options.settings = arguments.settings.build_settings(options.log_node_count as usize);
     let is_default_usable = || {
         !ClusterDirectory::has_cluster(&arguments.data_dir)
             && TcpListener::bind(("127.0.0.1", DEFAULT_BASE_PORT)).is_ok()

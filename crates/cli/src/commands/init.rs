@@ -91,7 +91,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .collect();
     let directory = ClusterDirectory::create(
         &arguments.directory,
-        &arguments.settings.build_settings(),
+        &arguments.settings.build_settings(arguments.log_nodes.len()),
         &nodes,
     )?;
     finish_creation(&directory, nodes, arguments.output)?;

@@ -278,6 +278,9 @@ mod tests {
                 unconfirmed_reason: None,
                 corruption: None,
                 decode_failure: None,
+                rejoining_voters: Vec::new(),
+                stalled_voters: Vec::new(),
+                conflict_index: None,
             };
             let lanes = vec![LaneStatus {
                 available_disk_bytes: 0,

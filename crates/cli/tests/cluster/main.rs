@@ -14,6 +14,7 @@ mod native_access;
 mod operator_recovery;
 mod overload;
 mod random_faults;
+mod reboots;
 mod retention;
 mod scenario;
 mod startup;

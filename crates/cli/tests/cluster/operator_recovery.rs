@@ -11,7 +11,7 @@ use crate::{
     support::{run_json_command, wait_until},
 };
 
-fn delete_marks(scenario: &Scenario<'_>, id: NodeId) -> anyhow::Result<()> {
+pub fn delete_marks(scenario: &Scenario<'_>, id: NodeId) -> anyhow::Result<()> {
     let mut config = scenario.cluster.get_access().client_config.node;
     config.id = id;
     crate::support::delete_marks(&config)

@@ -1,6 +1,10 @@
 //! Turns observations into causes and actions. The runbook in docs/operations.md has the details.
 
-use std::{collections::BTreeMap, fmt::Display, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+    time::Duration,
+};
 
 use serde::Serialize;
 use tailfold_client::ClusterStatus;
@@ -93,7 +97,8 @@ pub(super) fn diagnose_shard(status: &ClusterStatus, shard: GroupId) -> Problem 
     if unreachable.is_empty() {
         return Problem::new(
             cause,
-            "Wait for the replicas to compare their logs, and check the network between them.",
+            "Check the network between the replicas, which elect a leader once all of them answer. If most \
+             have lost their data, follow \"Lost majority\" in docs/operations.md.",
         );
     }
     let action = format!(
@@ -131,6 +136,8 @@ pub(super) fn diagnose_cluster(
             ),
         })
         .collect();
+    problems
+        .splice(..0, status.log_nodes.keys().filter_map(|node| diagnose_conflicts(status, *node)));
     let last_divergence_at =
         status.shards.iter().flatten().filter_map(|shard| shard.last_divergence_at).max();
     problems.extend(last_divergence_at.and_then(|time| diagnose_divergence(time, now)));
@@ -189,13 +196,56 @@ fn diagnose_divergence(diverged_at: Timestamp, now: Timestamp) -> Option<Problem
     })
 }
 
+/// Returns the name of `group` in a list of groups.
+fn format_group(group: GroupId) -> String {
+    if group == GroupId::METADATA { "the metadata group".into() } else { format!("shard {group}") }
+}
+
+fn diagnose_conflicts(status: &ClusterStatus, node: NodeId) -> Option<Problem> {
+    let replicas = list_replicas(status).filter(|(other, _)| *other == node);
+    let groups: Vec<_> = replicas
+        .filter_map(|(_, replica)| replica.conflict_index.map(|_| format_group(replica.group)))
+        .collect();
+    (!groups.is_empty()).then(|| {
+        Problem::new(
+            format!(
+                "The history of {} has forked: {node} holds acknowledged records that the other replicas have lost.",
+                format_list(&groups)
+            ),
+            format!("Keep the data directory of {node}, and follow \"Forked history\" in docs/operations.md."),
+        )
+    })
+}
+
+/// Covers the replicas on `node` whose own status gives no reason.
+fn diagnose_stalled_voter(status: &ClusterStatus, node: NodeId) -> Option<Problem> {
+    let mut groups = BTreeSet::new();
+    groups.extend(
+        list_replicas(status)
+            .filter(|(_, replica)| replica.stalled_voters.contains(&node))
+            .map(|(_, replica)| replica.group),
+    );
+    for (_, replica) in list_replicas(status)
+        .filter(|(other, replica)| *other == node && replica.unconfirmed_reason.is_some())
+    {
+        groups.remove(&replica.group);
+    }
+    let groups: Vec<_> = groups.into_iter().map(format_group).collect();
+    (!groups.is_empty()).then(|| {
+        Problem::new(
+            format!("{node} has stopped advancing in {}.", format_list(&groups)),
+            format!("Stop no other log node. Check the log and the disk of {node}, and its network path to the leaders."),
+        )
+    })
+}
+
 fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
     let Ok(answer) = &status.log_nodes[&node] else {
         let action =
             "Restart it. If its machine is gone, follow \"Dead node\" in docs/operations.md.";
         return vec![Problem::new(format!("{node} does not answer."), action)];
     };
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(diagnose_stalled_voter(status, node));
     let available_bytes = answer.lanes.iter().map(|lane| lane.available_disk_bytes).min();
     if let Some(available_bytes) = available_bytes.filter(|bytes| *bytes < LOW_DISK_BYTES) {
         problems.push(Problem::new(
@@ -222,8 +272,10 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
             "The node fetches it from a peer by itself. If this recurs, replace the disk.",
         ));
     }
-    let reasons: Vec<_> =
-        replicas.filter_map(|replica| replica.unconfirmed_reason.as_ref()).collect();
+    let reasons: Vec<_> = replicas
+        .filter(|replica| replica.conflict_index.is_none())
+        .filter_map(|replica| replica.unconfirmed_reason.as_ref())
+        .collect();
     if let Some(reason) = reasons.first() {
         problems.push(Problem::new(
             format!("{} replicas on {node} do not vote yet: {reason}.", reasons.len()),

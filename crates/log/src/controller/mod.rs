@@ -12,7 +12,7 @@ use tailfold_protocol::{
 };
 
 use self::planner::{NodeCondition, Observation, plan_placement};
-use crate::lane::LaneState;
+use crate::lane_state::LaneState;
 
 /// The controller makes one change per interval at most.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);

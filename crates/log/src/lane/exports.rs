@@ -11,8 +11,8 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{CheckpointExport, PieceId, StorageError};
 
-use super::{LaneState, pending_job::PendingJob};
-use crate::replica::Replica;
+use super::pending_job::PendingJob;
+use crate::{lane_state::LaneState, replica::Replica};
 
 /// An export pins files, so it is dropped when its peer stops asking.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);

@@ -13,8 +13,10 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{CheckpointImport, LoadedImport, PieceId, StorageError};
 
-use super::{LaneState, exports::send_transfer_message, pending_job::PendingJob};
-use crate::{replica::Replica, server::NodeError, shard::workload_table::WorkloadTable};
+use super::{exports::send_transfer_message, pending_job::PendingJob};
+use crate::{
+    lane_state::LaneState, node::NodeError, replica::Replica, shard::workload_table::WorkloadTable,
+};
 
 /// Several, so that a short catch-up does not wait for the copy of a whole replica.
 const MAX_CONCURRENT_FETCHES: usize = 4;

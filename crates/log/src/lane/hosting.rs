@@ -6,14 +6,15 @@ use rand::RngExt;
 use tailfold_protocol::{
     GroupId,
     machine::{JobClass, Network},
-    replication::{Membership, ReplicaSummary},
+    replication::Membership,
 };
 use tailfold_storage::{GroupStore, StorageError, wal::Record};
 
-use super::{Lane, LaneState, pending_job::PendingJob};
+use super::{Lane, pending_job::PendingJob};
 use crate::{
+    lane_state::LaneState,
+    node::NodeError,
     replica::{OpenedStore, Replica, StoredGroup, open_store},
-    server::NodeError,
 };
 
 /// The store that a job opened, or `None` if it deleted one.
@@ -27,13 +28,9 @@ pub struct Hosting {
 }
 
 impl Hosting {
-    pub fn summarize_absent_replica(&self, group: GroupId) -> ReplicaSummary {
-        let membership = self.tombstones.get(&group).cloned().unwrap_or_default();
-        ReplicaSummary {
-            version: membership.version,
-            voters: membership.voters.iter().map(|voter| voter.get_node()).collect(),
-            ..ReplicaSummary::default()
-        }
+    /// Returns the membership that removed this node from `group`, or the default.
+    pub fn get_tombstone(&self, group: GroupId) -> Membership {
+        self.tombstones.get(&group).cloned().unwrap_or_default()
     }
 
     /// Remembers the removal and deletes the group's files.
@@ -76,7 +73,9 @@ impl Lane {
             self.hosting.jobs.remove(&group);
             match result {
                 Ok(Some(opened)) => {
-                    let replica = Replica::restore(&mut self.state, group, opened, None, None)?;
+                    let removal = self.hosting.get_tombstone(group).version;
+                    let replica =
+                        Replica::restore(&mut self.state, group, opened, None, None, removal)?;
                     self.replicas.insert(group, replica);
                 }
                 Ok(None) => {}
@@ -99,6 +98,7 @@ impl Lane {
         replica.close_service(lane, network);
         self.fetcher.cancel_fetch(network, group);
         replica.discard_service();
+        lane.writes.cancel_completions(group);
         lane.writes.push_record(Record::DiscardEntries { group });
         lane.writes.push_record(StoredGroup::Removed(membership.clone()).build_record(group));
         self.hosting.add_tombstone(lane, group, membership);

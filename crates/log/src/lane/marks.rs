@@ -1,36 +1,26 @@
 //! High-water marks: what each replica has vouched for, kept outside the data directory.
 //!
 //! The file is on a tmpfs, so a write costs about a microsecond, survives a crash of the process
-//! and does not survive a reboot. A missing or damaged file only forces a comparison with peers.
+//! and does not survive a reboot. A missing or damaged file only costs the replicas their ids.
 //!
 //! # Invariants
 //!
-//! - A confirmed replica's mark is stored after each fsync, and before any message that relies on it.
+//! - A replica's mark is stored after each fsync, and before any message that relies on it.
 //! - Each process uses write sequences above those of every earlier one, so an image that holds an
 //!   earlier process's unmarked write is older than any later mark.
 
 use std::{collections::BTreeMap, path::Path};
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::{
-    GroupId, LaneId,
-    replication::{LogPosition, ReplicaId},
-};
+use tailfold_consensus::Mark;
+use tailfold_protocol::{GroupId, LaneId};
 use tailfold_storage::fs::FileSystem;
 
 use super::tmpfs_file::TmpfsFile;
-use crate::server::NodeError;
+use crate::node::NodeError;
 
 /// The write sequences that one process can use.
 const SEQUENCES_PER_PROCESS: u64 = 1 << 42;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    pub replica: ReplicaId,
-    pub generation: u64,
-    pub write_sequence: u64,
-    pub last_position: LogPosition,
-}
 
 #[derive(Default, Serialize, Deserialize)]
 struct Content {
@@ -67,6 +57,10 @@ impl MarkFile {
 
     pub fn set_mark(&mut self, group: GroupId, mark: Mark) {
         self.is_dirty |= self.file.content.marks.insert(group, mark) != Some(mark);
+    }
+
+    pub fn remove_mark(&mut self, group: GroupId) {
+        self.is_dirty |= self.file.content.marks.remove(&group).is_some();
     }
 
     pub fn store_marks(&mut self) -> Result<(), NodeError> {

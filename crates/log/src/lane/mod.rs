@@ -17,16 +17,12 @@ mod fetcher;
 mod hosting;
 mod marks;
 mod node_duties;
-mod peers;
 mod pending_job;
-mod proposal_interval;
 mod routing;
-mod sessions;
+mod shutdown;
 mod startup;
-mod state;
 mod time_references;
 mod tmpfs_file;
-mod write_queue;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -40,17 +36,13 @@ use tailfold_protocol::{
 use self::{
     exports::Exports, fetcher::Fetcher, hosting::Hosting, marks::MarkFile, node_duties::NodeDuties,
 };
-pub(crate) use self::{marks::Mark, peers::Peers, state::LaneState, write_queue::DurableWrite};
 use crate::{
-    controller::Controller, node_versions::NodeVersions, replica::Replica, server::NodeError,
+    controller::Controller,
+    lane_state::{LaneState, TICK, TICKS_PER_SECOND},
+    node::NodeError,
+    node_versions::NodeVersions,
+    replica::Replica,
 };
-
-/// The heartbeat interval, and the unit of every replication timeout. Ticks that a stalled process
-/// missed are skipped, so it does not blame its peers for its own pause.
-const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND);
-pub(crate) const TICKS_PER_SECOND: u64 = 20;
-/// The longest wait for other replicas to take over at a graceful stop.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One event loop of a log node, with the replicas that it hosts.
 pub struct Lane {
@@ -66,6 +58,7 @@ pub struct Lane {
     versions: NodeVersions,
     next_tick_at: MonotonicTime,
     tick_count: u64,
+    shutdown: Option<shutdown::Shutdown>,
     is_stopped: bool,
     failure: Option<NodeError>,
 }
@@ -81,9 +74,13 @@ impl Lane {
         network: &mut dyn Network,
     ) -> Result<Option<MonotonicTime>, NodeError> {
         let now = self.state.now.monotonic;
+        if self.state.node.host.was_restored() {
+            return Err(NodeError::SnapshotRestored);
+        }
         self.refresh_node_state(network);
         self.close_refused_connections(network);
         self.complete_writes(network)?;
+        self.advance_shutdown()?;
         self.collect_store_jobs()?;
         if now >= self.next_tick_at {
             self.next_tick_at = now + TICK;
@@ -123,9 +120,9 @@ impl Lane {
     fn complete_writes(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         let lane = &mut self.state;
         let completion = lane.writes.take_completion(lane.now.monotonic)?;
-        for write in &completion.writes {
-            if let Some(replica) = self.replicas.get_mut(&write.group) {
-                replica.handle_durable_write(write);
+        for (group, receipt) in completion.writes {
+            if let Some(replica) = self.replicas.get_mut(&group) {
+                replica.handle_durable_write(receipt);
             }
         }
         self.store_marks()?;
@@ -142,8 +139,10 @@ impl Lane {
 
     fn store_marks(&mut self) -> Result<(), NodeError> {
         for (group, replica) in &self.replicas {
-            if let Some(mark) = replica.get_mark() {
+            if let Some(mark) = replica.get_raft().get_mark() {
                 self.marks.set_mark(*group, mark);
+            } else if replica.get_raft().has_stop_token() {
+                self.marks.remove_mark(*group);
             }
         }
         self.marks.store_marks()
@@ -184,7 +183,7 @@ impl Lane {
         };
         set_gauge("tailfold_led_groups", |replica| replica.get_raft().is_leader());
         set_gauge("tailfold_unconfirmed_replicas", |replica| {
-            !replica.is_confirmed() || !replica.get_raft().is_voter()
+            replica.get_raft().find_unconfirmed_reason().is_some()
         });
     }
 
@@ -218,21 +217,13 @@ impl Lane {
             network.flush();
         }
     }
-
-    /// Returns whether every group that can have another leader has one.
-    fn has_handed_over(&self) -> bool {
-        self.replicas.values().map(Replica::get_raft).all(|raft| {
-            raft.get_membership().voters.len() <= 1
-                || (!raft.is_leader() && raft.get_leader().is_some())
-        })
-    }
 }
 
 impl StateMachine for Lane {
     fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
         self.state.now = now;
         match event {
-            _ if self.is_stopped => {}
+            _ if self.is_stopped || self.state.node.host.was_restored() => {}
             Event::Connected { connection, peer, is_inbound } => {
                 self.versions.record_connection(&self.state.map, connection, peer, network);
                 if is_inbound {
@@ -253,19 +244,15 @@ impl StateMachine for Lane {
             return None;
         }
         self.state.now = now;
-        let deadline = self.run_phases(network).unwrap_or_else(|error| {
+        self.run_phases(network).unwrap_or_else(|error| {
             tracing::error!(%error, "stopping the node");
             (self.failure, self.is_stopped) = (Some(error), true);
             None
-        });
-        if let Some(stop_deadline) = self.state.stop_deadline {
-            self.is_stopped |= now.monotonic >= stop_deadline || self.has_handed_over();
-        }
-        deadline
+        })
     }
 
     fn begin_shutdown(&mut self, now: Now) {
-        self.state.stop_deadline.get_or_insert(now.monotonic + HANDOVER_TIMEOUT);
+        self.begin_handover(now.monotonic);
         self.next_tick_at = now.monotonic;
     }
 

@@ -10,8 +10,8 @@ use tailfold_protocol::{
     replication::GroupMessage,
 };
 
-use super::{Lane, TICKS_PER_SECOND, pending_job::PendingJob};
-use crate::{server::NodeError, service::Session};
+use super::{Lane, pending_job::PendingJob};
+use crate::{lane_state::TICKS_PER_SECOND, node::NodeError, service::Session};
 
 const DISK_CHECK_TICKS: u64 = 4;
 /// The controller's requests use a connection that does not exist, so responses are discarded. It

@@ -2,6 +2,7 @@
 //!
 //! Only log nodes replicate, and only agents send steps. Any other use closes the connection.
 
+use tailfold_consensus::answer_for_absent_replica;
 use tailfold_protocol::{
     ConnectionId, Error, GroupId, NodeId, RequestId, Role,
     access::{Action, Scope},
@@ -176,14 +177,11 @@ impl Lane {
                     self.remove_replica(network, group, membership);
                 }
             }
-            (replica, GroupMessage::Compare { nonce, .. })
-                if replica.as_ref().is_none_or(|replica| !replica.has_membership()) =>
-            {
-                let summary = self.hosting.summarize_absent_replica(group);
-                lane.peers.queue_message(peer, group, GroupMessage::Summary { nonce, summary });
-            }
             (Some(replica), message) => replica.handle_peer_message(lane, peer, message),
-            (None, _) => {}
+            (None, message) => {
+                let reply = answer_for_absent_replica(&self.hosting.get_tombstone(group), message);
+                reply.into_iter().for_each(|reply| lane.peers.queue_message(peer, group, reply));
+            }
         }
     }
 
@@ -209,12 +207,8 @@ impl Lane {
                 Response::Done
             }),
             Request::ForceSoleVoter => {
-                self.find_replica_to_override(session, group).and_then(|replica| {
-                    replica
-                        .force_sole_voter()
-                        .map_err(|reason| Error::InvalidRequest(reason.into()))?;
-                    Ok(Response::Done)
-                })
+                let replica = self.find_replica_to_override(session, group);
+                replica.and_then(Replica::force_sole_voter).map(|()| Response::Done)
             }
             request if self.replicas.contains_key(&group) => {
                 let message = Message::Request { id, group, request };

@@ -6,13 +6,11 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::{GroupId, LaneId, Now, machine::Executor};
 use tailfold_storage::wal::{Entry, Record};
 
-use super::{
-    Lane, LaneState, MarkFile, Peers, time_references::open_time_references,
-    write_queue::WriteQueue,
-};
+use super::{Lane, MarkFile, time_references::open_time_references};
 use crate::{
+    lane_state::{LaneState, Peers, WriteQueue},
+    node::{NodeError, NodeState},
     replica::{Replica, StoredGroup, open_store},
-    server::{NodeError, NodeState},
 };
 
 impl Lane {
@@ -44,7 +42,7 @@ impl Lane {
             sessions: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             catching_up_until: Default::default(),
-            stop_deadline: None,
+            is_stopping: false,
             proposal_interval: Default::default(),
             cut_off_until: Default::default(),
             node,
@@ -62,6 +60,7 @@ impl Lane {
             versions: Default::default(),
             next_tick_at: Default::default(),
             tick_count: 0,
+            shutdown: None,
             is_stopped: false,
             failure: None,
         };
@@ -87,7 +86,14 @@ impl Lane {
             None => None,
         };
         let opened = open_store(&lane.node, group, lane.executor.clone(), lane.random.random())?;
-        let replica = Replica::restore(lane, group, opened, stored, self.marks.get_mark(group))?;
+        let replica = Replica::restore(
+            lane,
+            group,
+            opened,
+            stored,
+            self.marks.get_mark(group),
+            Default::default(),
+        )?;
         self.replicas.insert(group, replica);
         Ok(())
     }

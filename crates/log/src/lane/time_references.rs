@@ -9,7 +9,7 @@ use tailfold_protocol::{GroupId, LaneId};
 use tailfold_storage::fs::FileSystem;
 
 use super::{Lane, tmpfs_file::TmpfsFile};
-use crate::{replica::TimeReference, server::NodeError};
+use crate::{node::NodeError, replica::TimeReference};
 
 pub type TimeReferenceFile = TmpfsFile<BTreeMap<GroupId, TimeReference>>;
 

@@ -8,7 +8,7 @@ use std::{
 use serde::{Serialize, de::DeserializeOwned};
 use tailfold_storage::fs::{File, FileSystem, WriteMode};
 
-use crate::server::{NodeError, encode_checksummed, read_checksummed};
+use crate::node::{NodeError, encode_checksummed, read_checksummed};
 
 pub struct TmpfsFile<T> {
     path: PathBuf,

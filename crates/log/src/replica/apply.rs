@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tailfold_consensus::RaftNode;
 use tailfold_protocol::{
     ConnectionId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     codec::decode_stored,
     machine::Network,
     message::Message,
-    replication::{EntryKind, LogEntry},
+    replication::{EntryKind, LogEntry, Membership},
     time::select_earliest,
 };
 use tailfold_storage::StorageError;
@@ -19,9 +20,8 @@ use super::{
     clock::{GroupClock, list_node_times},
 };
 use crate::{
-    consensus::RaftNode,
-    lane::{LaneState, Peers},
-    server::NodeError,
+    lane_state::{LaneState, Peers},
+    node::NodeError,
     service::{Consensus, Context, Service, Session},
 };
 
@@ -274,13 +274,10 @@ impl Replica {
                 })?;
             }
             EntryKind::Membership => {
-                let membership = decode_stored(&entry.data).map_err(StorageError::Malformed)?;
+                let membership: Membership =
+                    decode_stored(&entry.data).map_err(StorageError::Malformed)?;
                 tracing::debug!(group = %self.group, ?membership, "applying a membership");
-                self.raft.set_membership(membership);
                 self.leadership.membership_tick = self.tick_count;
-                // A restart must not return to the previous membership.
-                self.is_dirty = true;
-                self.membership_write_sequence = Some(lane.writes.get_write_sequence());
             }
             EntryKind::Command | EntryKind::Seal => {}
         }

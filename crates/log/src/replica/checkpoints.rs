@@ -20,8 +20,8 @@ use super::{
     recovery::{decode_checkpoint, restore_service},
 };
 use crate::{
-    lane::{LaneState, TICKS_PER_SECOND},
-    server::{NodeError, encode_versioned},
+    lane_state::{LaneState, TICKS_PER_SECOND},
+    node::{NodeError, encode_versioned},
     shard::workload_table::WorkloadTable,
 };
 
@@ -36,8 +36,6 @@ pub struct CheckpointState {
     released_index: LogIndex,
     /// The applied index while the replica pins the WAL, and the tick from which a rewrite is timed.
     stalled_since: Option<(LogIndex, u64)>,
-    /// The leader no longer holds the entries up to this index.
-    required_index: LogIndex,
     /// Why an entry failed to apply. The service's state is unusable while this is set.
     apply_failure: Option<String>,
     /// What the replica cannot decode. It keeps its log and its vote, and applies nothing until the
@@ -55,7 +53,6 @@ impl CheckpointState {
             proposed_seal: LogPosition::default(),
             released_index: LogIndex(0),
             stalled_since: None,
-            required_index: LogIndex(0),
             apply_failure: None,
             decode_failure,
             installing: None,
@@ -64,14 +61,6 @@ impl CheckpointState {
 
     pub fn can_apply(&self) -> bool {
         self.apply_failure.is_none() && self.decode_failure.is_none() && self.installing.is_none()
-    }
-
-    pub fn require_checkpoint(&mut self, index: LogIndex, commit_index: LogIndex) {
-        // An earlier index is kept: it converges even if the leader's log keeps moving.
-        // A new leader can have an earlier checkpoint and need this replica to commit a later one.
-        if self.required_index <= commit_index || index < self.required_index {
-            self.required_index = index;
-        }
     }
 
     pub fn abandon_state(&mut self, reason: String) {
@@ -88,7 +77,7 @@ pub(super) fn report_decode_failure(group: GroupId, subject: &str, cause: &Decod
 
 impl Replica {
     pub(super) fn seal_checkpoint(&mut self, now: MonotonicTime, index: LogIndex, term: Term) {
-        let consensus_state = encode_versioned(self.raft.get_membership()).into();
+        let consensus_state = encode_versioned(self.raft.get_applied_membership()).into();
         let service = self.get_service();
         let service_state = service.encode_state().into();
         service.get_store().seal(Checkpoint { index, term, consensus_state, service_state });
@@ -110,7 +99,6 @@ impl Replica {
         {
             state.stalled_since = Some((applied_index, self.tick_count));
             self.raft.rewrite_entries_after(state.released_index);
-            self.is_dirty = true;
         }
     }
 
@@ -157,12 +145,11 @@ impl Replica {
             installing.take_if(|(position, _)| position.index <= durable_index)
         {
             tracing::info!(group = %self.group, index = %position.index, "installed a checkpoint");
-            self.must_discard_entries |= !self.raft.install_checkpoint(position, membership);
-            self.is_dirty = true;
+            self.raft.install_checkpoint(position, membership);
             return Ok(Some(lane.now.monotonic));
         }
         // Entries that conflict with the checkpoint are discarded, not released.
-        if durable_index > self.checkpoints.released_index && !self.must_discard_entries {
+        if durable_index > self.checkpoints.released_index && !self.raft.has_stale_entries() {
             self.checkpoints.released_index = durable_index;
             lane.node.wal.release(self.group, durable_index);
         }
@@ -177,12 +164,9 @@ impl Replica {
     /// Returns the lowest index of a checkpoint that can replace the service's state, if the
     /// replica cannot continue without one.
     fn get_replacement_index(&self) -> Option<LogIndex> {
-        let state = &self.checkpoints;
-        let is_behind =
-            state.required_index > self.raft.get_commit_index() && !self.raft.is_leader();
         let next_index = self.raft.get_applied_index() + 1;
-        (is_behind.then_some(state.required_index))
-            .or_else(|| state.apply_failure.as_ref().map(|_| next_index))
+        (self.raft.get_required_checkpoint_index())
+            .or_else(|| self.checkpoints.apply_failure.as_ref().map(|_| next_index))
     }
 
     /// Returns the lowest index of a useful checkpoint, if the replica needs one from a peer.

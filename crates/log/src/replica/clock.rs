@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{MonotonicTime, NodeId, Now, Timestamp, replication::Membership};
 
 use super::Replica;
-use crate::lane::{LaneState, Peers};
+use crate::lane_state::{LaneState, Peers};
 
 /// How much a time without a reference may depend on the clocks that are unknown.
 const MAX_UNCERTAINTY: Duration = Duration::from_secs(5);

@@ -8,7 +8,7 @@ use tailfold_protocol::{
 };
 
 use super::{Replica, transfer_attempts::TransferAttempts};
-use crate::lane::{LaneState, TICKS_PER_SECOND};
+use crate::lane_state::{LaneState, TICKS_PER_SECOND};
 
 /// A leader hands over after its disk has been slower than a peer's for this many ticks.
 const SLOW_DISK_TICKS: u64 = 8;
@@ -27,8 +27,6 @@ const LOAD_AVERAGE_SECONDS: u64 = 10;
 pub struct LeadershipState {
     /// The tick at which the membership last changed or the leadership began.
     pub membership_tick: u64,
-    /// An operator's membership is in effect and not yet in the log.
-    pub has_unreplicated_membership: bool,
     last_transfer_tick: Option<u64>,
     attempts: TransferAttempts,
     slow_disk_ticks: u64,

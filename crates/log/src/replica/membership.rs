@@ -1,29 +1,29 @@
 //! Moves a group's membership toward its placement in the cluster map.
 //!
 //! A node that should hold a replica asks to join. The leader adds it as a learner, promotes it
-//! once it has caught up, and then removes a voter that the placement omits. A replica without a
-//! leader also asks to join, and learns from the reply that it was removed.
+//! once it has caught up, and then removes a voter that the placement omits. A learner replaces its
+//! node's earlier id, if any. A replica without a leader also asks to join, and learns from the reply
+//! that it was removed.
 //!
 //! # Invariants
 //!
-//! - A change adds or removes one voter at most, and a node has one voter at most.
+//! - A change adds, replaces or removes one voter at most, and a node has one voter at most.
 //! - A voter is removed only if a majority of the remaining voters is caught up.
 //! - A leader never removes itself. It transfers its leadership first.
 
+use tailfold_consensus::FollowerView;
 use tailfold_protocol::{
-    NodeId,
+    Error, NodeId,
     replication::{GroupMessage, Membership, MembershipVersion, ReplicaId},
+    version::FormatVersion,
 };
 
 use super::Replica;
-use crate::{
-    consensus::FollowerView,
-    lane::{LaneState, TICKS_PER_SECOND},
-};
+use crate::lane_state::{LaneState, TICKS_PER_SECOND};
 
 const JOIN_INTERVAL_TICKS: u64 = 4;
-const JOIN_AFTER_LEADERLESS_TICKS: usize = 12;
-const LEARNER_TIMEOUT_TICKS: usize = 10 * TICKS_PER_SECOND as usize;
+const JOIN_AFTER_LEADERLESS_TICKS: u32 = 12;
+const LEARNER_TIMEOUT_TICKS: u32 = 10 * TICKS_PER_SECOND as u32;
 /// A removed replica keeps its data until the remaining voters have had this long to learn of the
 /// removal. Until they do, they may need its vote.
 const REMOVAL_DELAY_TICKS: u64 = TICKS_PER_SECOND;
@@ -33,6 +33,7 @@ fn plan_membership(
     current: &Membership,
     placement: &[NodeId],
     followers: &[FollowerView],
+    active_version: FormatVersion,
 ) -> Option<Membership> {
     let is_placed = |replica: ReplicaId| placement.contains(&replica.get_node());
     let find_follower =
@@ -52,19 +53,27 @@ fn plan_membership(
         (find_follower(replica).is_some() && caught_up_count >= next.get_majority_count())
             .then_some(next)
     };
-    for learner in current.learners.iter().filter_map(|learner| find_follower(*learner)) {
-        let replica = learner.replica;
+    for &replica in &current.learners {
+        // A learner on the leader's node is an id that no longer runs.
+        let Some(learner) = find_follower(replica) else { return Some(remove_member(replica)) };
         if !is_placed(replica) || learner.silent_ticks > LEARNER_TIMEOUT_TICKS {
             return Some(remove_member(replica));
         } else if !learner.is_caught_up {
             continue;
         }
-        if let Some(predecessor) =
-            current.voters.iter().find(|voter| voter.node_index == replica.node_index)
-        {
-            return remove_voter(*predecessor);
-        }
         let mut next = remove_member(replica);
+        if let Some(predecessor) =
+            next.voters.iter_mut().find(|voter| voter.node_index == replica.node_index)
+        {
+            // A node runs one id at a time, so the one that answered last is the current one.
+            if find_follower(*predecessor)?.silent_ticks < learner.silent_ticks {
+                continue;
+            } else if active_version < FormatVersion::V2 {
+                return remove_voter(*predecessor);
+            }
+            *predecessor = replica;
+            return Some(next);
+        }
         next.voters.push(replica);
         return Some(next);
     }
@@ -75,11 +84,6 @@ fn plan_membership(
 }
 
 impl Replica {
-    /// Returns false for a new learner until it has a checkpoint.
-    pub fn has_membership(&self) -> bool {
-        self.raft.get_membership().version != MembershipVersion::default()
-    }
-
     pub(super) fn is_leaderless(&self) -> bool {
         !self.raft.is_leader()
             && self
@@ -88,22 +92,28 @@ impl Replica {
                 .is_none_or(|ticks| ticks >= JOIN_AFTER_LEADERLESS_TICKS)
     }
 
-    pub(super) fn tick_membership(&mut self, lane: &mut LaneState) {
+    /// Proposes the next membership on the way to the placement, if there is one.
+    pub(super) fn advance_membership(&mut self, lane: &LaneState) {
         if self.raft.can_change_membership() {
-            let current = self.raft.get_membership();
-            let next = if std::mem::take(&mut self.leadership.has_unreplicated_membership) {
-                Some(current.clone())
-            } else {
-                let followers: Vec<_> = self.raft.list_followers().collect();
-                plan_membership(current, lane.get_placement(self.group), &followers)
-            };
-            if let Some(next) = next {
+            let (current, placement) = (self.raft.get_membership(), lane.get_placement(self.group));
+            let followers: Vec<_> = self.raft.list_followers().collect();
+            if let Some(next) =
+                plan_membership(current, placement, &followers, lane.map.active_version)
+            {
                 self.propose_membership(next);
             }
-        } else if !self.raft.is_leader() {
+        }
+    }
+
+    pub(super) fn tick_membership(&mut self, lane: &mut LaneState) {
+        self.advance_membership(lane);
+        if !self.raft.is_leader() {
             self.leadership.membership_tick = self.tick_count;
         }
-        if self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS) && self.is_leaderless() {
+        // The first requests can be lost while the links open.
+        let is_due = self.tick_count < JOIN_INTERVAL_TICKS
+            || self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS);
+        if is_due && self.is_leaderless() {
             self.request_join(lane);
         }
         for member in self.raft.get_membership().list_members() {
@@ -120,7 +130,7 @@ impl Replica {
     }
 
     fn request_join(&self, lane: &mut LaneState) {
-        let Some(replica) = self.get_joining_id(lane.get_placement(self.group)) else { return };
+        let Some(replica) = self.raft.get_joining_id() else { return };
         let mut nodes = self.raft.list_voter_nodes();
         nodes.extend(lane.get_placement(self.group));
         // A placement that replaces every voter names no node that can answer.
@@ -153,6 +163,7 @@ impl Replica {
             next.learners.push(replica);
             self.propose_membership(next);
         } else if current.list_members().all(|member| member.get_node() != node)
+            && current == self.raft.get_applied_membership()
             && self.tick_count >= self.leadership.membership_tick + REMOVAL_DELAY_TICKS
         {
             let message = GroupMessage::Removed { membership: current.clone() };
@@ -166,23 +177,27 @@ impl Replica {
         let version = self.raft.get_membership().version;
         let is_placed = lane.get_placement(self.group).contains(&lane.get_node_id());
         self.is_leaderless()
+            && self.raft.get_conflict_index().is_none()
             && membership.version >= version
             && (!is_placed || is_abandoned(version, membership.version))
     }
 
     /// Continues the group from this replica alone, after an operator has declared its majority
-    /// lost. Returns why it cannot.
-    pub fn force_sole_voter(&mut self) -> Result<(), &'static str> {
+    /// lost.
+    pub fn force_sole_voter(&mut self) -> Result<(), Error> {
         if !self.is_leaderless() {
-            return Err("the group has a leader, so its majority is not lost");
-        } else if !self.has_membership() {
-            return Err("this replica holds no data");
+            let reason = "the group has a leader, so its majority is not lost";
+            return Err(Error::InvalidRequest(reason.into()));
         }
+        self.raft.force_sole_voter().map_err(|error| Error::InvalidRequest(error.to_string()))?;
         tracing::warn!(group = %self.group, "an operator made this replica the only voter");
-        self.force_confirmation();
-        self.raft.override_membership();
-        self.leadership.has_unreplicated_membership = true;
         Ok(())
+    }
+
+    /// Trusts the disk because an operator has confirmed it.
+    pub fn force_confirmation(&mut self) {
+        tracing::warn!(group = %self.group, "an operator confirmed the replica");
+        self.raft.force_confirmation();
     }
 }
 
@@ -210,6 +225,16 @@ mod tests {
         nodes: &[u32],
         lagging: &[u32],
     ) -> Option<Vec<u32>> {
+        plan_voters_in(FormatVersion::LATEST, voters, learners, nodes, lagging)
+    }
+
+    fn plan_voters_in(
+        version: FormatVersion,
+        voters: &[u32],
+        learners: &[u32],
+        nodes: &[u32],
+        lagging: &[u32],
+    ) -> Option<Vec<u32>> {
         let current = Membership {
             version: MembershipVersion::default(),
             voters: voters.iter().map(parse_id).collect(),
@@ -219,12 +244,13 @@ mod tests {
             replica: parse_id(id),
             matched_index: LogIndex(0),
             silent_ticks: 0,
+            stalled_ticks: 0,
             is_caught_up: !lagging.contains(id),
             can_lead: false,
         };
         let followers: Vec<_> = voters[1..].iter().chain(learners).map(create_view).collect();
         let placement: Vec<_> = nodes.iter().map(|index| NodeId::new(Role::Log, *index)).collect();
-        let next = plan_membership(&current, &placement, &followers)?;
+        let next = plan_membership(&current, &placement, &followers, version)?;
         Some(next.voters.iter().map(|id| id.node_index * 10 + id.incarnation).collect())
     }
 
@@ -236,8 +262,14 @@ mod tests {
     }
 
     #[test]
-    fn removes_a_previous_incarnation_before_promoting_its_successor() {
-        assert_eq!(plan_voters(&[11, 21, 31], &[32], &[1, 2, 3], &[31]), Some(vec![11, 21]));
+    fn replaces_an_earlier_id_in_one_change() {
+        assert_eq!(plan_voters(&[11, 21, 31], &[22], &[1, 2, 3], &[21]), Some(vec![11, 22, 31]));
+    }
+
+    #[test]
+    fn removes_an_earlier_id_before_promoting_its_successor_in_version_1() {
+        let voters = plan_voters_in(FormatVersion::V1, &[11, 21, 31], &[32], &[1, 2, 3], &[31]);
+        assert_eq!(voters, Some(vec![11, 21]));
         assert_eq!(plan_voters(&[11, 21], &[32], &[1, 2, 3], &[]), Some(vec![11, 21, 32]));
     }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
+use tailfold_consensus::{HardState, LogTail, Mark, RaftNode, Startup};
 use tailfold_protocol::{
     GroupId, LogIndex,
     machine::Executor,
@@ -14,17 +15,14 @@ use tailfold_protocol::{
 use tailfold_storage::{Checkpoint, GroupStore, StorageError, wal::Entry};
 
 use super::{
-    HardState, Replica,
+    Replica,
     checkpoints::{CheckpointState, report_decode_failure},
-    confirmation::Confirmation,
-    generate_replica_id,
     hard_state::INITIAL_POSITION,
 };
 use crate::{
-    consensus::{LogTail, RaftNode},
-    lane::{LaneState, Mark},
+    lane_state::LaneState,
     metadata::Metadata,
-    server::{NodeError, NodeState, decode_versioned},
+    node::{NodeError, NodeState, decode_versioned},
     service::{RestoreError, Service},
     shard::{Shard, workload_table::WorkloadTable},
 };
@@ -143,13 +141,15 @@ fn recover_log(
 }
 
 impl Replica {
-    /// `stored` is the group's state in the WAL, and `mark` its mark from an earlier process.
+    /// `stored` is the group's state in the WAL, `mark` its mark from an earlier process, and
+    /// `removal` the membership that last removed this node from the group.
     pub fn restore(
         lane: &mut LaneState,
         group: GroupId,
         opened: OpenedStore,
         stored: Option<(HardState, Vec<Entry>)>,
         mark: Option<Mark>,
+        removal: MembershipVersion,
     ) -> Result<Self, NodeError> {
         let OpenedStore { store, checkpoint, is_damaged } = opened;
         let start = checkpoint
@@ -170,27 +170,24 @@ impl Replica {
             if recovered_log.is_none() {
                 tracing::error!(%group, "entries are missing; the replica rejoins as a learner");
             }
-            Some((state, membership, recovered_log?))
+            Some((Some(state), membership, recovered_log?))
         });
-        let is_new = recovered.is_none();
-        let (state, membership, (log, must_discard_entries)) = recovered.unwrap_or_else(|| {
+        let (state, membership, (log, has_stale_entries)) = recovered.unwrap_or_else(|| {
             let (base, membership) = start.unwrap_or_default();
-            (HardState::new(generate_replica_id(lane)), membership, (LogTail::new(base), true))
+            (None, membership, (LogTail::new(base), true))
         });
         let (service, decode_failure) = restore_service(lane, group, store, checkpoint.as_ref());
-        let raft = RaftNode::new(state.voting, state.commit_index, log, membership);
-        let mut replica = Self {
+        let (node, nonce) = (lane.get_node_id(), lane.random.random());
+        let startup =
+            Startup { node, state, log, membership, has_stale_entries, mark, removal, nonce };
+        let raft = RaftNode::new(startup);
+        if let Some(reason) = raft.find_unconfirmed_reason() {
+            tracing::info!(%group, replica = %raft.get_replica_id(), ?reason, "starting without a vote");
+        }
+        Ok(Self {
             group,
             service: Some(service),
             service_term: None,
-            confirmation: Confirmation::Confirmed,
-            generation: state.generation,
-            peer_generations: state.peer_generations,
-            durable_mark: None,
-            written_state: Some(raft.get_voting_state()),
-            is_dirty: false,
-            membership_write_sequence: None,
-            must_discard_entries,
             checkpoints: CheckpointState::new(
                 raft.get_applied_index(),
                 lane.now.monotonic,
@@ -198,13 +195,10 @@ impl Replica {
             ),
             leadership: Default::default(),
             clock: Default::default(),
+            apply_stall: Default::default(),
             tick_count: 0,
             raft,
-        };
-        if !is_new {
-            replica.check_mark(lane, state.write_sequence, state.is_comparing, mark);
-        }
-        Ok(replica)
+        })
     }
 }
 

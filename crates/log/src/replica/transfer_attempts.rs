@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tailfold_protocol::NodeId;
 
-use crate::lane::TICKS_PER_SECOND;
+use crate::lane_state::TICKS_PER_SECOND;
 
 /// The backoff after a node's first failure, which outlasts the interval between two transfers. It
 /// doubles with each further failure.

@@ -1,4 +1,4 @@
-//! The directories that a node claims on its host: the data directory and that of its marks.
+//! A node's host: the directories of its data and its marks, and the events that invalidate marks.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -8,12 +8,41 @@ use std::{
 
 use tailfold_transport::{NodeConfig, files::create_private_directory};
 
-use super::NodeError;
+use super::vm_generation::VmGeneration;
+use crate::node::{HostMonitor, NodeError};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// systemd and shutdown(8) create this file when the host begins to shut down.
+const SHUTDOWN_FILE: &str = "/run/nologin";
 /// In a mark directory, a symbolic link to the node's data directory.
 const DATA_LINK: &str = "data";
+
+pub struct OsHost {
+    /// The counter and its value at the start of the process.
+    vm_generation: Option<(VmGeneration, u64)>,
+}
+
+impl OsHost {
+    pub fn new(vmclock_path: &Path) -> Self {
+        let counter = VmGeneration::open(vmclock_path).unwrap_or_else(|error| {
+            let path = vmclock_path.display();
+            tracing::warn!(%path, %error, "cannot read the VM generation counter, so the restore of a VM snapshot is not prevented");
+            None
+        });
+        Self { vm_generation: counter.map(|counter| (counter, counter.read_counter())) }
+    }
+}
+
+impl HostMonitor for OsHost {
+    fn will_lose_marks(&self) -> bool {
+        rustix::process::getpid().is_init() || Path::new(SHUTDOWN_FILE).exists()
+    }
+
+    fn was_restored(&self) -> bool {
+        self.vm_generation.is_some_and(|(counter, initial)| counter.read_counter() != initial)
+    }
+}
 
 /// Creates the directory and locks it until the process exits, because jobs can outlive the lanes.
 pub fn lock_directory(path: &Path) -> Result<(), NodeError> {
@@ -27,9 +56,9 @@ pub fn lock_directory(path: &Path) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// Returns the locked directory of the node's marks. Its name includes the boot id, so that marks
-/// do not outlive a reboot even if the file system does.
-pub fn prepare_mark_directory(config: &NodeConfig) -> Result<PathBuf, NodeError> {
+/// Returns the locked directory of the node's marks. Its name includes the boot id and the VM
+/// generation, so that marks outlive neither a reboot nor the restore of a snapshot.
+pub fn prepare_mark_directory(config: &NodeConfig, host: &OsHost) -> Result<PathBuf, NodeError> {
     let user_id = rustix::process::geteuid().as_raw();
     let root = Path::new(SHARED_MEMORY_DIRECTORY).join(format!("tailfold-{user_id}"));
     create_private_directory(&root)?;
@@ -39,7 +68,9 @@ pub fn prepare_mark_directory(config: &NodeConfig) -> Result<PathBuf, NodeError>
     }
     let boot_id = fs::read_to_string(BOOT_ID_PATH)
         .map_err(NodeError::map_io("read", Path::new(BOOT_ID_PATH)))?;
-    let path = root.join(format!("{}-{}-{}", config.cluster_id, config.id, boot_id.trim()));
+    let generation = host.vm_generation.filter(|(_, generation)| *generation != 0);
+    let suffix = generation.map_or(String::new(), |(_, generation)| format!("-{generation}"));
+    let path = root.join(format!("{}-{}-{}{suffix}", config.cluster_id, config.id, boot_id.trim()));
     // The root's lock keeps another starting node from deleting `path` before it is locked.
     let root_lock = File::open(&root).and_then(|file| file.lock().map(|()| file));
     let _root_lock = root_lock.map_err(NodeError::map_io("lock", &root))?;

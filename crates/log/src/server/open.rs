@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_consensus::HardState;
 use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
 use tailfold_storage::wal::{Recovery, Wal, WalError};
 
-use super::{LogConfig, NodeError, NodeState, Resources, data_directory::DataDirectory};
 use crate::{
     lane::Lane,
-    replica::{HardState, StoredGroup},
+    node::{DataDirectory, LogConfig, NodeError, NodeState, Resources},
+    replica::StoredGroup,
 };
 
 /// Opens the WAL. A corrupt one is discarded, which makes every replica rejoin from its checkpoint.

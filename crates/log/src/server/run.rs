@@ -14,13 +14,16 @@ use tailfold_transport::{
 };
 
 use super::{
-    LogConfig, NodeError, Resources,
-    data_directory::WAL_DIRECTORY,
-    host::{lock_directory, prepare_mark_directory},
+    host::{OsHost, lock_directory, prepare_mark_directory},
     open::open_node,
-    write_bootstrap_marker,
 };
-use crate::{isolation::Isolation, lane::Lane};
+use crate::{
+    isolation::Isolation,
+    lane::Lane,
+    node::{
+        LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY, write_bootstrap_marker,
+    },
+};
 
 /// The largest parts of the node's memory budget.
 const CACHE_MEMORY_PERCENT: usize = 6;
@@ -60,14 +63,16 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         return Err(NodeError::WrongRole(config.id));
     }
     lock_directory(&config.data_dir)?;
+    let replication: ReplicationConfig = config.get_tuning("replication")?;
+    let host = OsHost::new(&config.directory.join(&replication.vmclock_path));
     let log_config = LogConfig {
         node: config.id,
         cluster_id: config.cluster_id.clone(),
         data_directory: config.data_dir.clone(),
-        mark_directory: prepare_mark_directory(&config)?,
+        mark_directory: prepare_mark_directory(&config, &host)?,
         initial_map: Arc::new(config.load_cluster_map()?),
         wal: WalConfig::new(config.data_dir.join(WAL_DIRECTORY)),
-        replication: config.get_tuning("replication")?,
+        replication,
         dispatch: config.get_tuning("dispatch")?,
     };
     let loop_count = usize::from(log_config.initial_map.lane_count) + 1;
@@ -83,6 +88,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let resources = Resources {
         file_system: open_data_file_system(),
         mark_file_system: Arc::new(OsFileSystem),
+        host: Arc::new(host),
         storage: create_storage(&config, &memory)?,
         executors: event_loops
             .iter()

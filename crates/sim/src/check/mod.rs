@@ -2,7 +2,6 @@
 
 mod history;
 mod reference;
-mod rejoins;
 mod replicas;
 
 pub use history::{AppendState, CLOCK_TOLERANCE, History, Tails};

@@ -5,16 +5,16 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 use tailfold_protocol::{
     GroupId, LogIndex, Term,
     agent::{AgentMessage, FeedItem},
-    codec::decode_stored,
     message::Message,
     replication::{
-        EntryKind, GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
+        GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
+        VoteRequest, VoteResponse,
     },
 };
 use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Violation, ensure, rejoins::RejoinTracker};
+use super::{Violation, ensure};
 use crate::world::DATA_DIRECTORY;
 
 #[derive(Default)]
@@ -23,7 +23,6 @@ pub struct ReplicaMonitor {
     pub step_verdict_count: u64,
     /// The Raft messages that were delivered since a scenario set this.
     pub recorded_messages: Option<Vec<(GroupId, RaftMessage)>>,
-    pub rejoins: RejoinTracker,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
     entry_hashes: BTreeMap<(GroupId, LogPosition), u64>,
     committed_terms: BTreeMap<(GroupId, LogIndex), Term>,
@@ -61,7 +60,6 @@ impl ReplicaMonitor {
         for (group, message) in messages {
             if let GroupMessage::Raft { message, .. } = message {
                 self.observe_raft_message(*group, message)?;
-                self.rejoins.observe_message(*group, message);
             }
         }
         Ok(())
@@ -84,7 +82,9 @@ impl ReplicaMonitor {
                 "{leader} and {from} both lead group {group} in term {term}"
             );
         }
-        if let RaftBody::Vote { committed, .. } | RaftBody::VoteResponse { committed, .. } = body {
+        if let RaftBody::Vote(VoteRequest { committed, .. })
+        | RaftBody::VoteResponse(VoteResponse { committed, .. }) = body
+        {
             self.observe_commit(group, *committed)?;
         }
         let RaftBody::Append { previous, entries, commit_index } = body else { return Ok(()) };
@@ -95,12 +95,6 @@ impl ReplicaMonitor {
             let is_same = *self.entry_hashes.entry((group, position)).or_insert(hash) == hash;
             ensure!(is_same, ReplicaAgreement, "group {group} has two entries at {position:?}");
             positions.push(position);
-            if entry.kind == EntryKind::Membership {
-                self.rejoins.observe_membership(
-                    group,
-                    &decode_stored(&entry.data).expect("a membership decodes"),
-                );
-            }
         }
         (positions.into_iter().filter(|position| position.index <= *commit_index))
             .try_for_each(|position| self.observe_commit(group, position))

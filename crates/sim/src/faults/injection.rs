@@ -202,6 +202,10 @@ impl Simulation {
                 self.world.stop_gracefully(node);
                 self.schedule_repair(Repair::Start(node));
             }
+            PlannedReboot => {
+                self.world.reboot_gracefully(node);
+                self.schedule_repair(Repair::Start(node));
+            }
             Freeze => {
                 self.world.freeze_process(node);
                 self.schedule_repair(Repair::Resume(node));
@@ -215,7 +219,7 @@ impl Simulation {
                     .repairs
                     .push((resume_at + Duration::from_millis(300), Repair::UnblockPaths(paths)));
             }
-            // The group continues, and a comparison across this link turns into a rejoin.
+            // The group continues, while two of its replicas learn nothing from each other.
             Partition | OneWayPartition if std::mem::take(&mut self.faults.should_block_link) => {
                 let peer = self.draw_log_node();
                 self.block_link(node, peer, kind == OneWayPartition);
@@ -250,7 +254,6 @@ impl Simulation {
                 if self.profile.is_targeted
                     && let Some(image) =
                         self.faults.other_host_images.insert(node, disk.capture_image())
-                    && self.can_destroy_data()
                     && self.world.scheduler.random.random()
                 {
                     tracing::info!("restoring the image that this host last had");

@@ -40,6 +40,8 @@ define_fault_kinds! {
     ClusterCrash,
     ClusterPowerLoss,
     GracefulRestart,
+    /// A graceful stop, after which the host's tmpfs is empty.
+    PlannedReboot,
     Freeze,
     /// Freezes a log node until its groups have other leaders. It resumes cut off from them, and
     /// clients read from it at once.
@@ -68,7 +70,7 @@ define_fault_kinds! {
 }
 
 impl FaultKind {
-    /// The faults that affect elections, comparisons and memberships. Repetition adds weight.
+    /// The faults that affect elections, restarts and memberships. Repetition adds weight.
     pub const TARGETED: &[Self] = {
         use FaultKind::*;
         &[
@@ -79,6 +81,8 @@ impl FaultKind {
             ClusterCrash,
             ClusterPowerLoss,
             GracefulRestart,
+            PlannedReboot,
+            PlannedReboot,
             Freeze,
             PeerIsolation,
             Partition,
@@ -99,10 +103,6 @@ impl FaultKind {
             MembershipChange,
         ]
     };
-
-    fn can_destroy_data(self) -> bool {
-        matches!(self, Self::OldImage | Self::EmptiedDisk | Self::BitFlip)
-    }
 }
 
 pub enum Repair {
@@ -139,11 +139,6 @@ impl FaultSchedule {
     /// Returns whether the node's disk can hold a flipped bit that no read has found yet.
     pub fn is_damaged(&self, node: NodeId) -> bool {
         self.unreliable_nodes.contains(&node) && self.counts.contains_key(&FaultKind::BitFlip)
-    }
-
-    /// Returns whether an old image on the node's disk can match the marks of a previous host.
-    pub fn can_match_stale_marks(&self, node: NodeId) -> bool {
-        self.unreliable_nodes.contains(&node) && self.other_mark_disks.contains_key(&node)
     }
 
     pub fn handle_acknowledgement(&mut self, now: MonotonicTime) {
@@ -222,9 +217,6 @@ impl Simulation {
                 kind = self.select_targeted_kind(kind);
                 self.arm_trigger();
             }
-            if kind.can_destroy_data() && !self.can_destroy_data() {
-                return Ok(());
-            }
             for node in &self.faults.unreliable_nodes {
                 if self.profile.fault_kinds.contains(&FaultKind::OldImage)
                     && self.world.scheduler.random.random()
@@ -240,15 +232,6 @@ impl Simulation {
             self.inject_fault(kind)?;
         }
         Ok(())
-    }
-
-    /// A replica that is rejoining has no vote, so it counts toward the failed minority.
-    fn can_destroy_data(&self) -> bool {
-        self.world
-            .monitor
-            .rejoins
-            .list_nodes()
-            .all(|node| self.faults.unreliable_nodes.contains(&node))
     }
 
     fn apply_repair(&mut self, repair: Repair) -> Result<(), Violation> {

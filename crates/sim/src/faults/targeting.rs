@@ -15,7 +15,7 @@ use crate::{
 /// About one round trip and one WAL write.
 const MAX_TRIGGER_DELAY: Duration = Duration::from_millis(10);
 const MAX_BURST_GAP: Duration = Duration::from_millis(100);
-/// Exceeds the 2 s after which a comparison turns into a rejoin.
+/// Exceeds the time after which a replica gives up its stop token and rejoins.
 const MAX_REJOIN_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! One wrong clock changes no timestamp. The history check compares each with the true time.
 
-use super::{SECOND, run_scenario};
+use super::{FormatVersion, SECOND, run_scenario, run_scenario_in};
 use crate::check::CLOCK_TOLERANCE;
 
 const MINUTE_US: i64 = 60_000_000;
@@ -34,7 +34,8 @@ fn timestamps_advance_while_one_node_is_down_and_another_clock_is_wrong() {
 
 #[test]
 fn two_wrong_clocks_of_five_have_no_effect_while_two_other_replicas_rejoin() {
-    run_scenario(5, 5, |simulation, nodes| {
+    // In version 1 a rejoin removes the previous id first, which leaves three voters.
+    run_scenario_in(FormatVersion::V1, 5, 5, |simulation, nodes| {
         simulation.history.max_time_lag = CLOCK_TOLERANCE;
         for node in &nodes[1..3] {
             let host = simulation.world.get_host(*node);

@@ -8,7 +8,7 @@ use tailfold_storage::fs::{DiskImage, MemoryFileSystem};
 use super::*;
 
 impl Simulation {
-    fn require_no_commit(&mut self) -> Result<(), Violation> {
+    pub(super) fn require_no_commit(&mut self) -> Result<(), Violation> {
         assert_ne!(self.append_one_input(5 * SECOND)?, AppendState::Acknowledged);
         Ok(())
     }
@@ -89,23 +89,23 @@ fn a_rebooted_node_of_five_rejoins_without_its_dead_peer() {
 }
 
 #[test]
-fn a_rebooted_node_of_three_keeps_its_id_while_it_misses_a_peer() {
-    run_scenario(3, 3, |simulation, nodes| {
-        let [leader, follower, rebooted] = [nodes[0], nodes[1], nodes[2]];
-        simulation.world.cut_power(rebooted);
-        simulation.block_paths(&[rebooted], &[follower], false);
-        simulation.start_node(rebooted)?;
-        // The leader's disk is lost during a rejoin, if one starts.
-        simulation.run_until(10 * SECOND, |simulation| {
-            simulation.world.monitor.rejoins.is_rejoining(SHARD, rebooted)
-        })?;
-        simulation.run_for(APPEND_INTERVAL)?;
-        simulation.world.kill_process(leader);
-        simulation.world.get_host(leader).disk.restore_image(&DiskImage::default());
-        simulation.heal_network();
-        simulation.start_node(leader)?;
-        simulation.require_convergence()
-    });
+fn the_group_resumes_after_its_leader_loses_its_disk_at_any_point_of_a_rejoin() {
+    for delay in (0..12).map(|step| step * Duration::from_millis(2)) {
+        run_scenario(3, 3, |simulation, nodes| {
+            let [leader, follower, rebooted] = [nodes[0], nodes[1], nodes[2]];
+            simulation.world.cut_power(rebooted);
+            simulation.block_paths(&[rebooted], &[follower], false);
+            simulation.start_node(rebooted)?;
+            simulation
+                .wait_for_membership(follower, |membership| !membership.learners.is_empty())?;
+            simulation.run_for(delay)?;
+            simulation.world.kill_process(leader);
+            simulation.world.get_host(leader).disk.restore_image(&DiskImage::default());
+            simulation.heal_network();
+            simulation.start_node(leader)?;
+            simulation.require_convergence()
+        });
+    }
 }
 
 #[test]
@@ -115,11 +115,11 @@ fn a_learner_is_not_promoted_after_its_previous_id_returns() {
         simulation.world.kill_process(moved);
         let host = simulation.world.get_host(moved);
         let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
-        host.disk.restore_image(&DiskImage::default());
         simulation.start_node(moved)?;
-        simulation.wait_for_membership(nodes[1], |membership| membership.voters.len() == 2)?;
-        // The removal of the previous id commits only after that id has answered again.
+        simulation.wait_for_membership(nodes[1], |membership| !membership.learners.is_empty())?;
+        // The learner catches up, and its addition commits only after the previous id has answered.
         simulation.world.freeze_process(nodes[1]);
+        simulation.run_for(APPEND_INTERVAL)?;
         simulation.world.kill_process(moved);
         simulation.world.get_host(moved).disk.restore_image(&image);
         simulation.world.get_host(moved).mark_disk = marks;
@@ -128,6 +128,32 @@ fn a_learner_is_not_promoted_after_its_previous_id_returns() {
         simulation.world.resume_process(nodes[1]);
         simulation.run_for(SECOND / 8)?;
         assert!(!simulation.fetch_status(nodes[0])?.unwrap().voters.contains(&moved));
+        simulation.require_usable_replica(moved)
+    });
+}
+
+#[test]
+fn an_image_from_before_a_rejoin_reports_no_vote_without_a_leader() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [leader, moved] = [nodes[0], nodes[2]];
+        simulation.world.kill_process(moved);
+        let host = simulation.world.get_host(moved);
+        let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
+        host.disk.restore_image(&DiskImage::default());
+        simulation.start_node(moved)?;
+        simulation.require_convergence()?;
+        simulation.world.kill_process(leader);
+        simulation.world.kill_process(moved);
+        simulation.world.get_host(moved).disk.restore_image(&image);
+        simulation.world.get_host(moved).mark_disk = marks;
+        simulation.start_node(moved)?;
+        for _ in 0..50 {
+            simulation.run_for(APPEND_INTERVAL)?;
+            assert!(simulation.fetch_status(moved)?.unwrap().unconfirmed_reason.is_some());
+        }
+        let reason = simulation.fetch_status(moved)?.unwrap().unconfirmed_reason;
+        assert!(reason.as_ref().is_some_and(|reason| reason.contains("not a voter")), "{reason:?}");
+        simulation.start_node(leader)?;
         simulation.require_usable_replica(moved)
     });
 }
@@ -224,7 +250,7 @@ fn require_fence_from_restarted_peer(
 }
 
 #[test]
-fn a_generation_that_only_a_follower_recorded_is_fenced_before_the_leader_fails() {
+fn an_id_keeps_its_vote_after_a_move_that_no_leader_saw() {
     run_scenario(3, 3, |simulation, nodes| {
         let [leader, moved] = [nodes[0], nodes[1]];
         simulation.world.kill_process(moved);
@@ -246,7 +272,7 @@ fn a_generation_that_only_a_follower_recorded_is_fenced_before_the_leader_fails(
 }
 
 #[test]
-fn a_promotion_takes_effect_when_only_a_replica_below_its_floor_knows_of_the_commit() {
+fn the_group_resumes_when_only_the_shorter_log_knows_that_a_promotion_committed() {
     run_scenario(3, 3, |simulation, nodes| {
         let [leader, follower, promoted] = [nodes[0], nodes[1], nodes[2]];
         simulation.world.kill_process(promoted);
@@ -372,7 +398,7 @@ fn return_to_earlier_host(hold_after: Duration) {
 #[test]
 fn a_new_application_needs_no_metadata_group_after_a_power_loss() -> Result<(), Violation> {
     (0..SEED_COUNT).try_for_each(|seed| {
-        let mut simulation = start_simulation(seed, 6, 3)?;
+        let mut simulation = start_simulation(seed, 6, 3, FormatVersion::LATEST)?;
         assert_eq!(simulation.append_one_input(MAX_STALL)?, AppendState::Acknowledged);
         simulation.list_log_nodes().into_iter().for_each(|node| simulation.world.cut_power(node));
         let nodes = simulation.world.config.initial_map.shards[0].replicas.clone();

@@ -9,7 +9,7 @@ use crate::{
     simulation::Simulation,
 };
 
-/// Enough for a comparison that does not depend on the failed node.
+/// Enough for a rejoin or a redemption that does not depend on the failed node.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
 
 impl Simulation {
@@ -41,21 +41,11 @@ impl Simulation {
             let (mut confirmed_nodes, mut memberships) = (Vec::new(), Vec::new());
             for node in &nodes {
                 let Some(status) = self.fetch_replica_status(shard, *node)? else { continue };
-                // An image with a removed replica id appears confirmed until it finds a leader.
-                if !self.faults.can_match_stale_marks(*node)
-                    && status.unconfirmed_reason.is_none()
-                    && status.corruption.is_none()
-                {
+                if status.unconfirmed_reason.is_none() && status.corruption.is_none() {
                     confirmed_nodes.push(*node);
                 }
-                memberships.extend((!status.voters.is_empty()).then_some(status.voters));
-            }
-            // A status omits a rejoining node, whose previous id still counts in a majority's size.
-            let mut rejoining_nodes = self.world.list_nodes(Role::Log);
-            rejoining_nodes.retain(|node| self.world.monitor.rejoins.is_rejoining(shard, *node));
-            for voters in &mut memberships {
-                voters.retain(|voter| !rejoining_nodes.contains(voter));
-                voters.extend(&rejoining_nodes);
+                let voters = [status.voters, status.rejoining_voters].concat();
+                memberships.extend((!voters.is_empty()).then_some(voters));
             }
             let has_majority = |voters: &Vec<NodeId>| {
                 2 * voters.iter().filter(|voter| confirmed_nodes.contains(voter)).count()

@@ -123,7 +123,9 @@ impl Simulation {
                     status.voters.sort();
                     let is_intact =
                         status.unconfirmed_reason.is_none() && status.corruption.is_none();
-                    is_intact && status.leader.is_some() && status.voters == placement
+                    let is_complete =
+                        status.voters == placement && status.stalled_voters.is_empty();
+                    is_intact && is_complete && status.leader.is_some()
                 });
                 let describe_status = |status: ReplicaStatus| {
                     let ReplicaStatus {

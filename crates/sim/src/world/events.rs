@@ -1,18 +1,20 @@
-//! Recognizes the steps of elections, comparisons and membership changes in delivered messages.
+//! Recognizes the steps of elections, restarts and membership changes in delivered messages.
 
 use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     GroupId, LogIndex, NodeId,
     message::Message,
-    replication::{EntryKind, GroupMessage, RaftBody, ReplicationMessage, VoteKind},
+    replication::{
+        EntryKind, GroupMessage, RaftBody, ReplicationMessage, RestartMessage::*, VoteKind,
+    },
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EventKind {
-    Comparison,
-    Summary,
-    Fence,
+    Join,
+    TokenRecord,
+    TokenRedemption,
     VoteRequest,
     VoteGrant,
     LeadershipTransfer,
@@ -24,9 +26,9 @@ pub enum EventKind {
 
 impl EventKind {
     pub const ALL: &[Self] = &[
-        Self::Comparison,
-        Self::Summary,
-        Self::Fence,
+        Self::Join,
+        Self::TokenRecord,
+        Self::TokenRedemption,
         Self::VoteRequest,
         Self::VoteGrant,
         Self::LeadershipTransfer,
@@ -61,9 +63,13 @@ impl EventDetector {
         };
         for (group, message) in messages {
             let kind = match message {
-                GroupMessage::Compare { .. } => Some(EventKind::Comparison),
-                GroupMessage::Summary { .. } => Some(EventKind::Summary),
-                GroupMessage::Fenced { .. } => Some(EventKind::Fence),
+                GroupMessage::Join { .. } => Some(EventKind::Join),
+                GroupMessage::Restart(RecordToken { .. } | TokenRecorded { .. }) => {
+                    Some(EventKind::TokenRecord)
+                }
+                GroupMessage::Restart(RedeemToken { .. } | TokenVerdict { .. }) => {
+                    Some(EventKind::TokenRedemption)
+                }
                 GroupMessage::Raft { message, .. } => {
                     self.classify_raft_message(*group, sender, receiver, &message.body)
                 }
@@ -100,10 +106,10 @@ impl EventDetector {
             {
                 Some(EventKind::MembershipAcknowledgement)
             }
-            RaftBody::Vote { kind: VoteKind::Election | VoteKind::Transfer, .. } => {
+            RaftBody::Vote(request) if request.kind != VoteKind::PreVote => {
                 Some(EventKind::VoteRequest)
             }
-            RaftBody::VoteResponse { is_granted: true, .. } => Some(EventKind::VoteGrant),
+            RaftBody::VoteResponse(response) if response.is_granted => Some(EventKind::VoteGrant),
             RaftBody::TimeoutNow => Some(EventKind::LeadershipTransfer),
             _ => None,
         }

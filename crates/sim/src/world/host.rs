@@ -1,11 +1,18 @@
 //! A machine: its disks and clock, and the production state machines of the process that it runs.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use tailfold_agent::{Agent, AgentConfig};
 use tailfold_client::core::{ClientCore, CoreConfig};
 use tailfold_log::{
-    Lane, LogConfig, NodeError, ReplicationConfig, Resources, open_lanes,
+    HostMonitor, Lane, LogConfig, NodeError, ReplicationConfig, Resources, open_lanes,
     shard::dispatch::DispatchConfig,
 };
 use tailfold_protocol::{
@@ -74,11 +81,24 @@ pub struct Process {
 }
 
 #[derive(Default)]
+pub struct Reboot {
+    /// Whether the host reboots when the current process has ended.
+    pub is_planned: AtomicBool,
+}
+
+impl HostMonitor for Reboot {
+    fn will_lose_marks(&self) -> bool {
+        self.is_planned.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Default)]
 pub struct Host {
     pub process: Option<Process>,
     pub disk: MemoryFileSystem,
     /// The tmpfs that holds the high-water marks.
     pub mark_disk: MemoryFileSystem,
+    pub reboot: Arc<Reboot>,
     pub clock_offset_us: i64,
     pub is_disk_slow: bool,
     pub added_write_latency: Duration,
@@ -120,6 +140,7 @@ impl Host {
                 };
                 let storage = Storage::new(config.store.clone(), Arc::new(self.disk.clone()));
                 let resources = Resources {
+                    host: self.reboot.clone(),
                     file_system: Arc::new(self.disk.clone()),
                     isolation: Default::default(),
                     mark_file_system: Arc::new(self.mark_disk.clone()),

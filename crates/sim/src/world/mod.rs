@@ -5,7 +5,7 @@ mod host;
 mod network;
 mod scheduler;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use rand::RngExt;
 use tailfold_client::core::ClientCore;
@@ -131,6 +131,8 @@ impl World {
         host.may_fail = false;
         if is_power_loss {
             host.disk.lose_power(self.scheduler.random.random());
+        }
+        if host.reboot.is_planned.swap(false, Ordering::Relaxed) || is_power_loss {
             host.mark_disk = MemoryFileSystem::new();
         }
         self.network.disconnect_node(&mut self.scheduler, node, is_power_loss);
@@ -139,6 +141,13 @@ impl World {
     pub fn cut_power(&mut self, node: NodeId) {
         self.get_host(node).is_power_failing = true;
         self.kill_process(node);
+    }
+
+    /// Stops the process gracefully, and clears the host's tmpfs when it has ended.
+    pub fn reboot_gracefully(&mut self, node: NodeId) {
+        let host = self.get_host(node);
+        host.reboot.is_planned.store(host.process.is_some(), Ordering::Relaxed);
+        self.stop_gracefully(node);
     }
 
     pub fn stop_gracefully(&mut self, node: NodeId) {

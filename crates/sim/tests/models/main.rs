@@ -2,7 +2,6 @@
 
 mod early_dispatch;
 mod fencing;
-mod restart;
 
 use std::{fmt::Debug, hash::Hash};
 
@@ -19,7 +18,6 @@ trait CheckableModel:
 
 impl CheckableModel for early_dispatch::EarlyDispatchModel {}
 impl CheckableModel for fencing::FencingModel {}
-impl CheckableModel for restart::RestartModel {}
 
 fn count_threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

@@ -1,0 +1,173 @@
+//! A follower's handling of its leader's messages.
+//!
+//! A leader can contradict a committed entry only after a fault outside the fault model, such as the
+//! restore of a disk together with its mark. The follower then holds the intact history. It stops
+//! taking part for good, so that an operator can export its records.
+
+use tailfold_protocol::{
+    LogIndex, Term,
+    replication::{
+        FollowerStatus, LogEntry, LogPosition, Membership, RaftBody, ReplicaId, VoteKind,
+    },
+};
+
+use crate::{RaftNode, Timeouts};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Conflict {
+    /// A deposed leader also contradicts the checkpoint of a later one, so the leader of `term` must
+    /// first keep its quorum without this replica.
+    Suspected {
+        index: LogIndex,
+        term: Term,
+        has_new_message: bool,
+        contact_ticks: u32,
+    },
+    Confirmed {
+        index: LogIndex,
+    },
+}
+
+impl RaftNode {
+    /// Sets what heartbeat responses report. The replica discards appends while `status.is_backlogged`,
+    /// and accepts a leadership transfer only while `status.can_lead`.
+    pub fn set_follower_status(&mut self, status: FollowerStatus) {
+        self.follower_status = status;
+    }
+
+    pub(crate) fn handle_leader_message(&mut self, from: ReplicaId, term: Term, body: RaftBody) {
+        if term < self.voting.term {
+            // The later term deposes the sender.
+            let index = LogIndex(0);
+            return self.send(from, RaftBody::AppendResponse { index, rejection_hint: None });
+        } else if term == self.voting.term && self.is_leader() {
+            // Only an operator's override can give a term two leaders. The next term has one.
+            return self.become_follower(term + 1, None);
+        }
+        self.become_follower(term, Some(from));
+        self.record_leader_contact();
+        match &mut self.conflict {
+            Some(Conflict::Suspected { term: suspect, has_new_message, .. })
+                if *suspect == term =>
+            {
+                return *has_new_message = true;
+            }
+            _ => self.conflict = None,
+        }
+        match body {
+            RaftBody::Append { .. } if self.follower_status.is_backlogged => {}
+            RaftBody::Append { previous, entries, commit_index } => {
+                self.handle_append(from, previous, entries, commit_index);
+            }
+            RaftBody::Heartbeat { commit_index, barrier_id } => {
+                // Only a log that ends in the leader's term is certain to be a prefix of the leader's.
+                let last_position = self.log.get_last_position();
+                if last_position.term == term {
+                    self.commit_through(commit_index.min(last_position.index));
+                }
+                let status = self.follower_status;
+                self.send(from, RaftBody::HeartbeatResponse { barrier_id, status });
+            }
+            RaftBody::Compacted { position } => self.handle_compaction(from, position),
+            RaftBody::TimeoutNow if self.follower_status.can_lead && self.can_campaign() => {
+                self.request_votes(VoteKind::Transfer);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_append(
+        &mut self,
+        leader: ReplicaId,
+        previous: LogPosition,
+        entries: Vec<LogEntry>,
+        commit_index: LogIndex,
+    ) {
+        let tail = self.log.get_tail();
+        if self.log.contradicts_commit(previous) {
+            return self.suspect_conflict(previous.index.min(self.get_commit_index()));
+        } else if previous.index > self.get_commit_index() && !tail.contains(previous) {
+            let hint = tail.get_position(tail.find_possible_match(previous));
+            let rejection_hint = Some(hint.expect("the committed position can match"));
+            return self
+                .send(leader, RaftBody::AppendResponse { index: previous.index, rejection_hint });
+        }
+        let mut held_count = 0;
+        for (entry, count) in entries.iter().zip(1..) {
+            let position = LogPosition { term: entry.term, index: previous.index + count };
+            let has_other_data = |own: &LogEntry| own.term == entry.term && own != entry;
+            if self.log.contradicts_commit(position)
+                || tail.get_entry(position.index).is_some_and(has_other_data)
+            {
+                return self.suspect_conflict(position.index);
+            } else if position.index > self.get_commit_index() && !tail.contains(position) {
+                break;
+            }
+            held_count = count;
+        }
+        let index = previous.index + entries.len() as u64;
+        if previous.index + held_count < index {
+            let new_entries = entries.into_iter().skip(held_count as usize);
+            self.log.append_entries(previous.index + held_count, new_entries);
+        }
+        self.commit_through(commit_index.min(index));
+        self.send(leader, RaftBody::AppendResponse { index, rejection_hint: None });
+    }
+
+    fn handle_compaction(&mut self, leader: ReplicaId, position: LogPosition) {
+        if position.index <= self.get_commit_index()
+            || self.get_log().contains(position)
+            || self.log.contradicts_commit(position)
+        {
+            self.handle_append(leader, position, Vec::new(), position.index);
+        } else if self.get_required_checkpoint_index().is_none_or(|index| position.index < index) {
+            // An earlier index is kept: it converges even if the leader's log keeps moving. A new
+            // leader can have an earlier checkpoint and need this replica to commit a later one.
+            self.required_checkpoint_index = position.index;
+        }
+    }
+
+    /// Returns the lowest index of a checkpoint from which this replica can follow its leader, if
+    /// the leader no longer holds the entries that it lacks.
+    pub fn get_required_checkpoint_index(&self) -> Option<LogIndex> {
+        let index = self.required_checkpoint_index;
+        (index > self.get_commit_index() && !self.is_leader() && self.conflict.is_none())
+            .then_some(index)
+    }
+
+    /// Continues from a durable checkpoint that is ahead of the applied index.
+    pub fn install_checkpoint(&mut self, position: LogPosition, membership: Membership) {
+        self.step_down();
+        if !self.log.install_checkpoint(position, membership) {
+            self.outbox.discard_stored_entries();
+        }
+        self.handle_committed_membership();
+    }
+
+    fn suspect_conflict(&mut self, index: LogIndex) {
+        let term = self.voting.term;
+        self.conflict =
+            Some(Conflict::Suspected { index, term, has_new_message: false, contact_ticks: 0 });
+    }
+
+    pub(crate) fn tick_conflict(&mut self, timeouts: &Timeouts) {
+        if let Some(Conflict::Suspected { index, has_new_message, contact_ticks, .. }) =
+            &mut self.conflict
+        {
+            *contact_ticks += u32::from(std::mem::take(has_new_message));
+            if *contact_ticks > 2 * timeouts.quorum_ticks {
+                self.conflict = Some(Conflict::Confirmed { index: *index });
+                self.step_down();
+                self.outbox.request_write();
+            }
+        }
+    }
+
+    /// Returns an index at which the group's history differs from this replica's committed one.
+    pub fn get_conflict_index(&self) -> Option<LogIndex> {
+        match self.conflict? {
+            Conflict::Confirmed { index } => Some(index),
+            Conflict::Suspected { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,408 @@
+//! The restart rule: a replica keeps its id only with a proof that its disk is current.
+//!
+//! An old disk image looks like a normal restart, and an id that has forgotten an acknowledgement or
+//! a vote could form a majority that loses committed entries. The proofs are a [`Mark`] that the
+//! disk has reached, and a stop token ([`crate::stop_token`]). Without one, the replica draws a new id
+//! and keeps its log, term and vote. A leader adds that id as a learner and lets it replace the
+//! previous one. Without a leader, a recovery does ([`crate::election`]).
+//!
+//! # Invariants
+//!
+//! - At most one proof exists for an id: the mark of one host, or one unredeemed stop token.
+
+use tailfold_protocol::{
+    LogIndex, NodeId,
+    replication::{
+        DiskState, GroupMessage, Membership, MembershipVersion, RaftBody, RaftMessage, ReplicaId,
+        RestartMessage, VoteKind, VoteRequest, VoteResponse,
+    },
+};
+
+use crate::{
+    DataLoss, HardState, LogTail, Mark, RaftNode,
+    follower::Conflict,
+    leader::Recovery,
+    log::Log,
+    node::Role,
+    stop_token::CleanStop,
+    version_1::{Generations, summarize_absent_replica},
+};
+
+/// What a replica recovers at its start.
+pub struct Startup {
+    pub node: NodeId,
+    /// `None` if it is missing, or if entries that it counts are.
+    pub state: Option<HardState>,
+    /// The checkpoint's position and the stored entries after it.
+    pub log: LogTail,
+    /// The membership at the base of `log`.
+    pub membership: Membership,
+    /// Whether the storage holds entries that are not part of `log`.
+    pub has_stale_entries: bool,
+    /// The mark that an earlier process left on this host.
+    pub mark: Option<Mark>,
+    /// The membership that last removed this node from the group, or the default.
+    pub removal: MembershipVersion,
+    /// Random for each start. Replica ids, stop tokens and nonces derive from it.
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Restart {
+    nonce: u64,
+    /// The id that this replica takes next.
+    next_id: ReplicaId,
+    data_loss: Option<DataLoss>,
+    id_status: IdStatus,
+}
+
+/// A mark proves that an id has forgotten nothing, but its node can have rejoined on another host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum IdStatus {
+    /// No peer has answered since the start.
+    Unverified,
+    Verified,
+    /// A peer holds a later membership in which the id has no vote.
+    Replaced,
+}
+
+impl Restart {
+    pub fn get_nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    pub fn get_data_loss(&self) -> Option<DataLoss> {
+        self.data_loss
+    }
+
+    pub fn get_disk_state(&self) -> DiskState {
+        match self.data_loss {
+            None => DiskState::Retained,
+            Some(DataLoss::RolledBack) => DiskState::RolledBack,
+            Some(DataLoss::Erased { .. }) => DiskState::Erased,
+        }
+    }
+}
+
+/// Returns an id that the node has not used before, barring a 32-bit collision.
+fn create_replica_id(node_index: u32, random: u32) -> ReplicaId {
+    ReplicaId { node_index, incarnation: random.max(ReplicaId::INITIAL_INCARNATION + 1) }
+}
+
+/// Why a replica does not count toward its group's majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnconfirmedReason {
+    /// The group's history differs from this replica's committed one at `index`.
+    Conflict {
+        index: LogIndex,
+    },
+    Stopping,
+    /// The replica stopped cleanly, and `holder` has not yet redeemed its token.
+    AwaitingHolder {
+        holder: NodeId,
+    },
+    /// The replica knows that it lacks data, and has not caught up.
+    DataLost,
+    /// The replica has a new id, and its node's vote belongs to an earlier one.
+    Unproven,
+    /// A later membership gives this id no vote.
+    Replaced,
+    /// No peer has said since the start whether this id still has a vote.
+    Unverified,
+    /// The node has no vote.
+    NotVoter,
+    /// The replica has compared with version 1 peers, and lacks entries that one of them holds.
+    BelowFloor,
+    /// A restart would not yet recover the committed membership.
+    WritingMembership,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OverrideError {
+    #[error("this replica holds no data")]
+    NoData,
+    #[error("this replica is stopping")]
+    Stopping,
+}
+
+impl RaftNode {
+    /// Creates a follower, and applies the restart rule.
+    pub fn new(startup: Startup) -> Self {
+        let Startup { node, state, log, membership, mark, removal, nonce, .. } = startup;
+        let next_id = create_replica_id(node.index, nonce as u32);
+        let is_erased = state.is_none();
+        let mut state = state.unwrap_or_else(|| HardState::new(next_id));
+        if is_erased || membership.voters.is_empty() {
+            state.data_loss.get_or_insert(DataLoss::Erased { removal });
+        }
+        assert_eq!(state.voting.replica.get_node(), node, "the hard state is another node's");
+        if state.voting.term < log.get_base().term {
+            (state.voting.term, state.voting.vote) = (log.get_base().term, None);
+        }
+        let is_rolled_back = mark.is_some_and(|mark| mark.last_position > log.get_last_position());
+        let is_marked = !state.is_comparing
+            && mark.is_some_and(|mark| {
+                (mark.replica, mark.generation) == (state.voting.replica, state.generation)
+                    && mark.write_sequence <= state.write_sequence
+            });
+        let mut node = Self {
+            voting: state.voting,
+            role: Role::Follower { leader: None },
+            log: Log::new(log, membership, state.commit_index),
+            timer: Default::default(),
+            restart: Restart {
+                nonce,
+                next_id,
+                data_loss: state.data_loss,
+                id_status: IdStatus::Unverified,
+            },
+            clean_stop: CleanStop::new(state.stop_tokens),
+            generations: Generations::new(state.generation, state.peer_generations),
+            follower_status: Default::default(),
+            conflict: state.conflict_index.map(|index| Conflict::Confirmed { index }),
+            required_checkpoint_index: LogIndex(0),
+            outbox: Default::default(),
+        };
+        if startup.has_stale_entries {
+            node.outbox.discard_stored_entries();
+        }
+        if is_erased {
+            // Nothing is written, so that an unused replica leaves its node's tombstone in place.
+            node.voting.replica = node.take_next_id();
+        } else if is_rolled_back && !is_marked {
+            node.restart.data_loss.get_or_insert(DataLoss::RolledBack);
+            node.retire_id();
+        } else if node.has_stop_token() {
+            node.request_redemption();
+        } else if is_marked {
+            node.resume_from_write(state.write_sequence);
+        } else {
+            node.retire_id();
+        }
+        node
+    }
+
+    fn take_next_id(&mut self) -> ReplicaId {
+        let id = self.restart.next_id;
+        self.restart.next_id = create_replica_id(id.node_index, id.incarnation.wrapping_add(1));
+        id
+    }
+
+    /// Continues under a new id, which has made no promises.
+    pub(crate) fn retire_id(&mut self) {
+        let id = self.take_next_id();
+        self.assume_id(id);
+    }
+
+    pub(crate) fn assume_id(&mut self, id: ReplicaId) {
+        (self.voting.replica, self.restart.id_status) = (id, IdStatus::Verified);
+        (self.role, self.timer) = (Role::Follower { leader: None }, Default::default());
+        self.clean_stop = CleanStop::default();
+        self.generations.reset_comparison();
+        self.outbox.request_write();
+    }
+
+    /// Returns the id under which this node votes in the committed membership, if any.
+    pub(crate) fn find_own_voter(&self) -> Option<ReplicaId> {
+        self.get_membership()
+            .voters
+            .iter()
+            .copied()
+            .find(|voter| voter.get_node() == self.get_node_id())
+    }
+
+    /// Returns whether this replica may make promises under its id.
+    pub(crate) fn is_participating(&self) -> bool {
+        !(self.is_stopping() || self.has_stop_token() || self.generations.is_below_floor())
+            && self.get_conflict_index().is_none()
+    }
+
+    /// Returns the id under which this replica may ask a leader to add or delete it, if any.
+    pub fn get_joining_id(&self) -> Option<ReplicaId> {
+        let may_join = !self.is_stopping() && self.get_conflict_index().is_none();
+        may_join.then_some(self.voting.replica)
+    }
+
+    /// A replica that awaits its token's verdict answers a pre-vote as the id that would then vote.
+    pub(crate) fn get_sender_id(&self) -> ReplicaId {
+        if self.has_stop_token() { self.restart.next_id } else { self.voting.replica }
+    }
+
+    /// Returns whether this replica handles `message`, which can name another id of its node.
+    pub(crate) fn admit_recipient(&mut self, message: &RaftMessage) -> bool {
+        if message.to == self.voting.replica && !self.has_stop_token() {
+            return true;
+        }
+        match &message.body {
+            // A candidate of version 1 states no membership, and counts only the ids that it knows.
+            RaftBody::Vote(request) if request.version != MembershipVersion::default() => {
+                if self.has_stop_token() && request.kind != VoteKind::PreVote {
+                    self.retire_id();
+                }
+                return true;
+            }
+            RaftBody::Heartbeat { .. } if self.has_stop_token() => {
+                self.clean_stop.record_heartbeat()
+            }
+            RaftBody::Heartbeat { .. } if !self.timer.has_lease() => {
+                let (replica, version) = (self.voting.replica, self.get_membership().version);
+                self.outbox
+                    .messages
+                    .push((message.from.get_node(), GroupMessage::Join { replica, version }));
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Refuses a candidate whose membership precedes this node's removal or an operator's override.
+    pub(crate) fn may_vote_for(&self, request: &VoteRequest) -> bool {
+        let override_count = self.get_membership().version.override_count;
+        let mut min_version = MembershipVersion { override_count, index: LogIndex(0) };
+        if let Some(DataLoss::Erased { removal }) = self.restart.data_loss {
+            min_version = min_version.max(removal);
+        }
+        (request.version >= min_version || request.version == MembershipVersion::default())
+            && self.generations.reaches_floor(request.last_position)
+    }
+
+    /// Tells `replica`, whose committed membership is `version`, whether a later one gives it no vote.
+    pub(crate) fn send_id_verdict(&mut self, replica: ReplicaId, version: MembershipVersion) {
+        let latest = self.log.get_latest_membership();
+        let is_replaced = latest.version > version && !latest.voters.contains(&replica);
+        let message = GroupMessage::Restart(RestartMessage::IdVerdict { replica, is_replaced });
+        if self.has_membership() {
+            self.outbox.messages.push((replica.get_node(), message));
+        }
+    }
+
+    pub(crate) fn handle_id_verdict(&mut self, replica: ReplicaId, is_replaced: bool) {
+        if replica == self.voting.replica
+            && !self.is_leader()
+            && self.restart.id_status != IdStatus::Replaced
+        {
+            self.restart.id_status =
+                if is_replaced { IdStatus::Replaced } else { IdStatus::Verified };
+        }
+    }
+
+    pub(crate) fn record_leader_contact(&mut self) {
+        self.restart.id_status = IdStatus::Verified;
+        self.generations.record_leader_contact();
+    }
+
+    pub(crate) fn handle_committed_membership(&mut self) {
+        // The id was drawn after the loss, so the log now holds whatever the node had acknowledged.
+        if self.get_membership().has_member(self.voting.replica) {
+            self.restart.data_loss = None;
+        }
+        self.outbox.request_write();
+    }
+
+    /// Returns the mark to store, or `None` if the stored one stays. The caller deletes the stored one
+    /// if [`Self::has_stop_token`].
+    pub fn get_mark(&self) -> Option<Mark> {
+        let is_proven = !self.has_stop_token() && !self.generations.is_below_floor();
+        self.get_durable_write().filter(|_| is_proven).map(|write| write.mark)
+    }
+
+    /// Returns `None` if, as far as it knows, this replica counts toward every quorum.
+    pub fn find_unconfirmed_reason(&self) -> Option<UnconfirmedReason> {
+        let own_id = self.voting.replica;
+        let is_other_id =
+            |voter: &ReplicaId| voter.node_index == own_id.node_index && *voter != own_id;
+        let has_other_id = |membership: &Membership| membership.voters.iter().any(is_other_id);
+        let membership_index = self.get_membership().version.index.min(self.get_commit_index());
+        Some(if let Some(index) = self.get_conflict_index() {
+            UnconfirmedReason::Conflict { index }
+        } else if self.is_stopping() {
+            UnconfirmedReason::Stopping
+        } else if let Some(holder) = self.clean_stop.get_holder() {
+            UnconfirmedReason::AwaitingHolder { holder }
+        } else if self.restart.data_loss.is_some() {
+            UnconfirmedReason::DataLost
+        } else if has_other_id(self.get_membership()) {
+            UnconfirmedReason::Unproven
+        } else if !self.is_voter() {
+            UnconfirmedReason::NotVoter
+        } else if self.restart.id_status == IdStatus::Replaced
+            || self.log.list_active_memberships().any(has_other_id)
+        {
+            UnconfirmedReason::Replaced
+        } else if self.restart.id_status == IdStatus::Unverified {
+            UnconfirmedReason::Unverified
+        } else if self.generations.is_below_floor() {
+            UnconfirmedReason::BelowFloor
+        } else if self.get_durable_write().is_none_or(|write| write.commit_index < membership_index)
+        {
+            UnconfirmedReason::WritingMembership
+        } else {
+            return None;
+        })
+    }
+
+    /// Trusts the disk because an operator has confirmed it, and takes the id of its node's voter.
+    /// An old image then loses the entries that the id had acknowledged.
+    pub fn force_confirmation(&mut self) {
+        let Some(voter) = self.find_own_voter() else { return };
+        let is_rejoining = voter != self.voting.replica && self.get_leader().is_some();
+        let is_confirmed = self.is_voter() && self.is_participating();
+        if !(self.is_stopping() || is_rejoining || is_confirmed) {
+            self.restart.data_loss = None;
+            self.assume_id(voter);
+        }
+    }
+
+    /// Makes this replica the leader and only voter, after an operator has declared its majority lost.
+    pub fn force_sole_voter(&mut self) -> Result<(), OverrideError> {
+        if !self.has_membership() {
+            return Err(OverrideError::NoData);
+        } else if self.is_stopping() {
+            return Err(OverrideError::Stopping);
+        }
+        self.retire_id();
+        (self.restart.data_loss, self.conflict) = (None, None);
+        self.cast_vote(self.voting.term + 1, self.voting.replica);
+        let voters = vec![self.voting.replica];
+        self.become_leader(Some(Recovery {
+            voters,
+            surviving_voters: Vec::new(),
+            is_override: true,
+        }));
+        Ok(())
+    }
+}
+
+/// Returns the reply to `message` of a node that has no replica of the group. `removal` is the
+/// membership that removed the node, or the default.
+pub fn answer_for_absent_replica(
+    removal: &Membership,
+    message: GroupMessage,
+) -> Option<GroupMessage> {
+    Some(match message {
+        GroupMessage::Raft { message: RaftMessage { from, to, term, body }, .. } => {
+            let RaftBody::Vote(request) = body else { return None };
+            if request.version == MembershipVersion::default() || request.version < removal.version
+            {
+                return None;
+            }
+            let body = RaftBody::VoteResponse(VoteResponse {
+                is_pre_vote: request.kind == VoteKind::PreVote,
+                is_granted: true,
+                committed: Default::default(),
+                disk: DiskState::Absent,
+            });
+            GroupMessage::Raft {
+                generation: 0,
+                message: RaftMessage { from: to, to: from, term, body },
+            }
+        }
+        GroupMessage::Restart(RestartMessage::RedeemToken { claim, .. }) => {
+            GroupMessage::Restart(RestartMessage::TokenVerdict { claim, is_accepted: false })
+        }
+        GroupMessage::Compare { nonce, .. } => {
+            GroupMessage::Summary { nonce, summary: summarize_absent_replica(removal) }
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,104 @@
+//! The bounds within which the model is checked.
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+use crate::{
+    model::{Budget, Defect, GroupModel},
+    sampling::sample_paths,
+};
+
+const BUDGET: Budget = Budget {
+    elections: 2,
+    proposals: 0,
+    membership_changes: 0,
+    restarts: 2,
+    images: 1,
+    clean_stops: 0,
+    delays: 0,
+    comparisons: 0,
+};
+const THREE_REPLICAS: GroupModel = GroupModel {
+    voter_count: 3,
+    spare_count: 0,
+    unreliable_count: 1,
+    restarting_count: 1,
+    budget: BUDGET,
+    checks_liveness: false,
+    defect: None,
+};
+
+/// Explores every state, or up to the first counterexample.
+fn explore_states(model: GroupModel) -> impl Checker<GroupModel> {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let checker = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.spawn_dfs().join();
+    println!("{} states: {model:?}", checker.unique_state_count());
+    checker
+}
+
+#[test]
+fn holds_for_a_return_to_an_earlier_host() {
+    explore_states(GroupModel {
+        budget: Budget { elections: 1, proposals: 1, ..BUDGET },
+        ..THREE_REPLICAS
+    })
+    .assert_properties();
+}
+
+#[test]
+fn holds_for_a_clean_stop() {
+    let budget = Budget { elections: 1, clean_stops: 1, ..BUDGET };
+    explore_states(GroupModel { budget, ..THREE_REPLICAS }).assert_properties();
+}
+
+#[test]
+fn holds_on_random_paths_with_faults_of_every_node() {
+    let path_count =
+        std::env::var("TAILFOLD_MODEL_PATHS").map_or(1_000, |count| count.parse().unwrap());
+    for (voter_count, spare_count, comparisons) in [(3, 1, 0), (3, 1, 6), (5, 1, 0)] {
+        let budget = Budget {
+            elections: 12,
+            proposals: 6,
+            membership_changes: 8,
+            restarts: 10,
+            images: 4,
+            clean_stops: 3,
+            delays: 4,
+            comparisons,
+        };
+        let model = GroupModel {
+            voter_count,
+            spare_count,
+            unreliable_count: voter_count,
+            restarting_count: voter_count,
+            budget,
+            ..THREE_REPLICAS
+        };
+        sample_paths(model, 0..path_count);
+        sample_paths(GroupModel { checks_liveness: true, ..model }, 0..path_count / 10);
+    }
+}
+
+#[test]
+fn fails_without_any_one_assumption() {
+    let budget = Budget { elections: 1, proposals: 1, ..BUDGET };
+    for (defect, unreliable_count, budget) in [
+        (Defect::RestoreMarkWithImage, 1, Budget { restarts: 1, ..budget }),
+        (Defect::KeepMarkWithToken, 1, Budget { clean_stops: 1, ..budget }),
+        (Defect::LoseMajority, 2, Budget { images: 0, ..budget }),
+    ] {
+        let (defect, restarting_count) = (Some(defect), unreliable_count);
+        let checker = explore_states(GroupModel {
+            defect,
+            unreliable_count,
+            restarting_count,
+            budget,
+            ..THREE_REPLICAS
+        });
+        let names = ["each term has at most one leader", "no committed entry is lost"];
+        assert!(
+            names.iter().any(|name| checker.discovery(name).is_some()),
+            "{defect:?} breaks no invariant"
+        );
+    }
+}

@@ -1,0 +1,45 @@
+//! The amount of data that a leader sends to a follower that catches up.
+
+use tailfold_protocol::replication::{EntryKind, GroupMessage, RaftBody, RaftMessage};
+
+use crate::group::Group;
+
+fn count_entry_bytes(messages: &[GroupMessage]) -> usize {
+    let entries = messages.iter().flat_map(|message| match message {
+        GroupMessage::Raft {
+            message: RaftMessage { body: RaftBody::Append { entries, .. }, .. },
+            ..
+        } => entries.as_slice(),
+        _ => &[],
+    });
+    entries.map(|entry| entry.data.len()).sum()
+}
+
+#[test]
+fn a_resumed_follower_receives_one_probe_and_then_a_bounded_window() {
+    let mut group = Group::new(3, 3);
+    group.update_raft(0, |raft| raft.campaign());
+    group.deliver_all(&[0, 1, 2]);
+    for _ in 0..100 {
+        group.update_raft(0, |raft| {
+            _ = raft.propose_entry(EntryKind::Command, vec![0; 100_000].into())
+        });
+        group.run_tick(&[0, 1]);
+    }
+    let heartbeats = group.links.get_mut(&(0, 2)).unwrap();
+    heartbeats.retain(|message| count_entry_bytes(std::slice::from_ref(message)) == 0);
+    assert!(heartbeats.len() >= 100);
+
+    let mut round_sizes_bytes = Vec::new();
+    while group.links.contains_key(&(0, 2)) {
+        group.deliver_link((0, 2));
+        group.deliver_link((2, 0));
+        round_sizes_bytes
+            .extend(group.links.get(&(0, 2)).map(|messages| count_entry_bytes(messages)));
+    }
+    assert!(round_sizes_bytes[0] <= 256 << 10, "{round_sizes_bytes:?}");
+    assert!(round_sizes_bytes.iter().all(|size| *size < 2 << 20), "{round_sizes_bytes:?}");
+    let [leader, follower] =
+        [0, 2].map(|index| group.get_raft(index).get_log().get_last_position());
+    assert_eq!(follower, leader);
+}

@@ -1,0 +1,164 @@
+//! One node's process, disk and marks. Every write is durable at once.
+
+use tailfold_consensus::{HardState, LogTail, Mark, Output, RaftNode, Startup};
+use tailfold_protocol::{
+    LogIndex, NodeId, Role, Term,
+    replication::{FollowerStatus, LogPosition, Membership, MembershipVersion, ReplicaId},
+};
+
+/// The incarnations that one process can draw.
+pub const IDS_PER_PROCESS: u32 = 16;
+
+pub fn get_node_id(index: usize) -> NodeId {
+    NodeId::new(Role::Log, index as u32)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    state: Option<HardState>,
+    log: LogTail,
+    /// The membership at the base of `log`.
+    membership: Membership,
+}
+
+impl Disk {
+    /// Returns the disk of node `index` in a new group.
+    pub fn create_initial(index: usize, voter_count: usize) -> Self {
+        let base = LogPosition { term: Term(1), index: LogIndex(1) };
+        let incarnation = ReplicaId::INITIAL_INCARNATION;
+        let voters: Vec<_> = (0..voter_count as u32)
+            .map(|node_index| ReplicaId { node_index, incarnation })
+            .collect();
+        let Some(state) = voters.get(index).copied().map(HardState::new) else {
+            return Self::default();
+        };
+        let version = MembershipVersion { override_count: 0, index: base.index };
+        let membership = Membership { version, voters, learners: Vec::new() };
+        Self { state: Some(state), log: LogTail::new(base), membership }
+    }
+}
+
+/// The disk from which a process starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskSource {
+    Current,
+    Image,
+    Empty,
+}
+
+/// The mark that a starting process finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MarkSource {
+    SameHost,
+    Rebooted,
+    /// The node's second host, which keeps the mark that the node last left there.
+    OtherHost,
+    /// The mark at the time of the image. This is outside the fault model.
+    Image,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Host {
+    pub raft: RaftNode,
+    disk: Disk,
+    image: (Disk, Option<Mark>),
+    /// The marks of the current host and of the other one.
+    pub marks: [Option<Mark>; 2],
+    start_count: u32,
+    /// Increases with each image, because only the order of a write and an image has an effect.
+    write_sequence: u64,
+    /// While the node has not caught up after a loss of data, the first incarnation after that loss.
+    first_incarnation_after_loss: Option<u32>,
+}
+
+fn start_process(node: NodeId, disk: &Disk, mark: Option<Mark>, start_count: u32) -> RaftNode {
+    let Disk { state, log, membership } = disk.clone();
+    let (nonce, removal) = ((start_count * IDS_PER_PROCESS).into(), MembershipVersion::default());
+    let startup =
+        Startup { node, state, log, membership, has_stale_entries: false, mark, removal, nonce };
+    let mut raft = RaftNode::new(startup);
+    raft.set_follower_status(FollowerStatus { can_lead: true, is_backlogged: false });
+    raft
+}
+
+impl Host {
+    pub fn new(index: usize, disk: Disk) -> Self {
+        Self {
+            raft: start_process(get_node_id(index), &disk, None, 1),
+            image: (disk.clone(), None),
+            disk,
+            marks: [None; 2],
+            start_count: 1,
+            write_sequence: 1,
+            first_incarnation_after_loss: None,
+        }
+    }
+
+    pub fn capture_image(&mut self) {
+        self.image = (self.disk.clone(), self.marks[0]);
+        self.write_sequence += 1;
+    }
+
+    /// Drops what only a restart reads, which merges equivalent states of a model.
+    pub fn discard_restart_state(&mut self) {
+        (self.image, self.marks, self.disk.state) = Default::default();
+    }
+
+    pub fn restart(&mut self, disk: DiskSource, mark: MarkSource) {
+        self.start_count += 1;
+        if disk != DiskSource::Current {
+            self.disk =
+                if disk == DiskSource::Image { self.image.0.clone() } else { Disk::default() };
+            self.first_incarnation_after_loss = Some(self.start_count * IDS_PER_PROCESS);
+        }
+        match mark {
+            MarkSource::SameHost => {}
+            MarkSource::Rebooted => self.marks[0] = None,
+            MarkSource::OtherHost => self.marks.swap(0, 1),
+            MarkSource::Image => self.marks[0] = self.image.1,
+        }
+        let node = self.raft.get_replica_id().get_node();
+        self.raft = start_process(node, &self.disk, self.marks[0], self.start_count);
+    }
+
+    pub fn has_lost_data(&self) -> bool {
+        self.first_incarnation_after_loss.is_some()
+    }
+
+    /// Installs the applied state of `source` as a checkpoint, if this replica requires one.
+    pub fn fetch_checkpoint(&mut self, source: &RaftNode) {
+        let index = source.get_applied_index();
+        if self.raft.get_required_checkpoint_index().is_some_and(|required| required <= index) {
+            let position =
+                source.get_log().get_position(index).expect("the tail holds applied_index");
+            self.disk.log.move_base(position);
+            self.disk.membership = source.get_applied_membership().clone();
+            self.raft.install_checkpoint(position, self.disk.membership.clone());
+        }
+    }
+
+    /// Executes the writes of the replica's outputs, applies its entries, and returns the outputs.
+    pub fn drain_outputs(&mut self) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        while let output = self.raft.take_output(self.write_sequence)
+            && output != Output::default()
+        {
+            if let Some(write) = &output.write {
+                if !write.entries.is_empty() {
+                    self.disk.log.replace_suffix(write.first_index, write.entries.iter().cloned());
+                }
+                self.disk.state = Some(write.state.clone());
+                self.raft.handle_durable_write(write.receipt);
+            }
+            outputs.push(output);
+        }
+        self.marks[0] =
+            self.raft.get_mark().or(self.marks[0].filter(|_| !self.raft.has_stop_token()));
+        self.raft.advance_applied_index(self.raft.get_commit_index());
+        let own_id = self.raft.get_replica_id();
+        let is_member = self.raft.get_membership().has_member(own_id);
+        self.first_incarnation_after_loss
+            .take_if(|first| is_member && *first <= own_id.incarnation);
+        outputs
+    }
+}

@@ -1,0 +1,10 @@
+//! Model checks and scenario files, both of which run [`tailfold_consensus::RaftNode`] itself.
+
+mod checks;
+mod flow_control;
+mod format;
+mod group;
+mod host;
+mod model;
+mod sampling;
+mod scenarios;

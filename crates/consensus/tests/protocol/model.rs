@@ -1,0 +1,338 @@
+//! The environment in which the model checker runs a group of production state machines.
+//!
+//! Any node can reboot or stop cleanly. An unreliable one can also restart from an empty disk or an
+//! earlier image, on either of two hosts, while the nodes that have not caught up after a loss are a
+//! minority.
+//!
+//! # Simplifications
+//!
+//! - Writes are durable and committed entries are applied at once. The simulator delays both.
+//! - A request and its reply are one action. One reply at a time can be delayed for any duration.
+//! - No tick occurs. A replica can campaign at any time, wins each pre-vote, and finds no lease.
+//! - A removed replica keeps running, so there is no tombstone.
+
+use std::sync::Arc;
+
+use stateright::{Model, Property};
+use tailfold_consensus::UnconfirmedReason;
+use tailfold_protocol::replication::{
+    DiskState, GroupMessage, LogPosition, RaftBody, RaftMessage, VoteResponse,
+};
+
+use crate::{
+    group::{Group, MemberRole},
+    host::{DiskSource, MarkSource, get_node_id},
+};
+
+/// A violation of the core's assumptions, for which the checker must find a counterexample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    RestoreMarkWithImage,
+    KeepMarkWithToken,
+    LoseMajority,
+}
+
+/// How often each kind of action can still occur.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub elections: u8,
+    pub proposals: u8,
+    pub membership_changes: u8,
+    pub restarts: u8,
+    pub images: u8,
+    pub clean_stops: u8,
+    pub delays: u8,
+    pub comparisons: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct GroupModel {
+    pub voter_count: usize,
+    pub spare_count: usize,
+    /// The first nodes are the unreliable ones.
+    pub unreliable_count: usize,
+    /// The first nodes can restart. At least `unreliable_count`.
+    pub restarting_count: usize,
+    pub budget: Budget,
+    pub checks_liveness: bool,
+    pub defect: Option<Defect>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub group: Group,
+    budget: Budget,
+    delayed_reply: Option<((usize, usize), Vec<GroupMessage>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Campaign(usize),
+    Propose(usize),
+    ChangeMembership { leader: usize, member: usize, role: MemberRole },
+    Exchange { sender: usize, recipient: usize, delays_reply: bool },
+    DeliverDelayedReply,
+    Compare(usize),
+    CaptureImage(usize),
+    StopCleanly { node: usize, holder: usize },
+    Restart { node: usize, disk: DiskSource, mark: MarkSource },
+}
+
+/// Returns whether `reply` only prepares a later request: it answers a heartbeat or rejects a probe.
+fn is_preliminary(reply: &GroupMessage) -> bool {
+    let GroupMessage::Raft { message, .. } = reply else { return false };
+    matches!(
+        message.body,
+        RaftBody::HeartbeatResponse { .. }
+            | RaftBody::AppendResponse { rejection_hint: Some(_), .. }
+    )
+}
+
+impl State {
+    fn start_election(&mut self, index: usize) {
+        self.group.update_raft(index, |raft| raft.campaign());
+        self.group.links.retain(|(sender, _), _| *sender != index);
+        let raft = self.group.get_raft(index);
+        let (to, term, committed) =
+            (raft.get_replica_id(), raft.get_term() + 1, LogPosition::default());
+        let vote = VoteResponse {
+            is_pre_vote: true,
+            is_granted: true,
+            committed,
+            disk: DiskState::Retained,
+        };
+        self.group.update_raft(index, |raft| {
+            for mut from in raft.list_electorate() {
+                from.incarnation = u32::MAX;
+                let message = RaftMessage { from, to, term, body: RaftBody::VoteResponse(vote) };
+                raft.handle_message(from.get_node(), GroupMessage::Raft { generation: 0, message });
+            }
+        });
+    }
+
+    /// Runs requests and replies up to the first reply that promises something.
+    fn exchange_messages(
+        &mut self,
+        sender: usize,
+        recipient: usize,
+        delays_reply: bool,
+    ) -> Option<()> {
+        let (group, reply_link) = (&mut self.group, (recipient, sender));
+        let recipient_requests = group.links.remove(&reply_link);
+        group.update_raft(sender, |raft| raft.request_heartbeats());
+        group.deliver_link((sender, recipient));
+        while group.links.get(&reply_link).is_some_and(|reply| reply.iter().all(is_preliminary)) {
+            group.deliver_link(reply_link);
+            group.deliver_link((sender, recipient));
+        }
+        if delays_reply {
+            self.delayed_reply = Some(group.links.remove_entry(&reply_link)?);
+        }
+        group.deliver_link(reply_link);
+        group.links.extend(recipient_requests.map(|requests| (reply_link, requests)));
+        Some(())
+    }
+
+    /// Ends every lease, and drops the messages that a leader repeats or that have no further effect.
+    fn close_connections(&mut self) {
+        let Group { hosts, links, .. } = &mut self.group;
+        links.retain(|(sender, _), _| !hosts[*sender].raft.is_leader());
+        let node_count = hosts.len();
+        // A host that another state shares has not changed.
+        for host in hosts.iter_mut().filter_map(Arc::get_mut) {
+            (0..node_count).for_each(|peer| host.raft.handle_disconnection(get_node_id(peer)));
+            if self.budget.restarts == 0 {
+                host.discard_restart_state();
+            }
+        }
+    }
+}
+
+impl GroupModel {
+    fn list_membership_changes(&self, group: &Group, leader: usize, actions: &mut Vec<Action>) {
+        let membership = group.get_raft(leader).get_membership();
+        for member in (0..group.hosts.len()).filter(|member| *member != leader) {
+            let id = group.get_raft(member).get_replica_id();
+            let has_vote = membership.voters.iter().any(|voter| voter.node_index == id.node_index);
+            let has_data = group.get_raft(member).find_unconfirmed_reason()
+                != Some(UnconfirmedReason::DataLost);
+            let roles = [
+                (!membership.has_member(id)).then_some(MemberRole::Learner),
+                (has_data && !membership.voters.contains(&id)).then_some(MemberRole::Voter),
+                // As in the product, a voter is removed only after its replacement is promoted.
+                (has_vote && membership.voters.len() > self.voter_count)
+                    .then_some(MemberRole::Removed),
+            ];
+            actions.extend(roles.into_iter().flatten().map(|role| Action::ChangeMembership {
+                leader,
+                member,
+                role,
+            }));
+        }
+    }
+
+    fn list_restarts(&self, group: &Group, node: usize, actions: &mut Vec<Action>) {
+        use {
+            DiskSource::*,
+            MarkSource::{OtherHost, Rebooted, SameHost},
+        };
+        let mut sources = vec![(Current, Rebooted)];
+        if node < self.unreliable_count {
+            actions.push(Action::CaptureImage(node));
+            sources.extend([(Current, SameHost), (Current, OtherHost)]);
+            let hosts = group.hosts.iter().enumerate();
+            let loss_count =
+                hosts.filter(|(index, host)| *index == node || host.has_lost_data()).count();
+            if 2 * loss_count < self.voter_count || self.defect == Some(Defect::LoseMajority) {
+                sources.extend([
+                    (Image, SameHost),
+                    (Image, Rebooted),
+                    (Image, OtherHost),
+                    (Empty, OtherHost),
+                ]);
+            }
+            if self.defect == Some(Defect::RestoreMarkWithImage) {
+                sources.push((Image, MarkSource::Image));
+            }
+        }
+        actions.extend(sources.into_iter().map(|(disk, mark)| Action::Restart {
+            node,
+            disk,
+            mark,
+        }));
+    }
+}
+
+impl Budget {
+    /// Returns the budget after `action`, or `None` if it is exhausted.
+    fn charge(mut self, action: &Action) -> Option<Self> {
+        let count = match action {
+            Action::Campaign(_) => &mut self.elections,
+            Action::Propose(_) => &mut self.proposals,
+            Action::ChangeMembership { .. } => &mut self.membership_changes,
+            Action::Exchange { delays_reply: true, .. } => &mut self.delays,
+            Action::Exchange { .. } | Action::DeliverDelayedReply => return Some(self),
+            Action::Compare(_) => &mut self.comparisons,
+            Action::CaptureImage(_) => &mut self.images,
+            Action::StopCleanly { .. } => &mut self.clean_stops,
+            Action::Restart { .. } => &mut self.restarts,
+        };
+        *count = count.checked_sub(1)?;
+        if self.restarts == 0 {
+            (self.images, self.clean_stops) = (0, 0);
+        }
+        Some(self)
+    }
+}
+
+impl Model for GroupModel {
+    type State = State;
+    type Action = Action;
+
+    /// The first or the last voter leads, and all know that its first entry is committed.
+    fn init_states(&self) -> Vec<State> {
+        let create_state = |leader| {
+            let mut group = Group::new(self.voter_count, self.voter_count + self.spare_count);
+            group.update_raft(leader, |raft| raft.campaign());
+            group.deliver_all(&Vec::from_iter(0..self.voter_count));
+            let mut state = State { group, budget: self.budget, delayed_reply: None };
+            state.close_connections();
+            state
+        };
+        [0, self.voter_count - 1].map(create_state).into()
+    }
+
+    fn actions(&self, State { group, budget, delayed_reply }: &State, actions: &mut Vec<Action>) {
+        actions.extend(delayed_reply.as_ref().map(|_| Action::DeliverDelayedReply));
+        for (node, raft) in group.hosts.iter().map(|host| &host.raft).enumerate() {
+            let peers = (0..group.hosts.len()).filter(|peer| *peer != node);
+            if node < self.restarting_count {
+                self.list_restarts(group, node, actions);
+                let holders = peers.clone().filter(|_| !raft.is_stopping());
+                actions.extend(holders.map(|holder| Action::StopCleanly { node, holder }));
+            }
+            for recipient in
+                peers.filter(|peer| raft.is_leader() || group.links.contains_key(&(node, *peer)))
+            {
+                let delays = [false].into_iter().chain(delayed_reply.is_none().then_some(true));
+                actions.extend(delays.map(|delays_reply| Action::Exchange {
+                    sender: node,
+                    recipient,
+                    delays_reply,
+                }));
+            }
+            actions.extend((!raft.is_leader()).then_some(Action::Campaign(node)));
+            actions.extend((!raft.is_voter()).then_some(Action::Compare(node)));
+            actions.extend(raft.can_propose().then_some(Action::Propose(node)));
+            if raft.can_change_membership() {
+                self.list_membership_changes(group, node, actions);
+            }
+        }
+        actions.retain(|action| budget.charge(action).is_some());
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = State { budget: previous.budget.charge(&action)?, ..previous.clone() };
+        let group = &mut state.group;
+        match action {
+            Action::Campaign(index) => state.start_election(index),
+            Action::Propose(leader) => group.propose_entry(leader),
+            Action::ChangeMembership { leader, member, role } => {
+                group.change_membership(leader, member, role)
+            }
+            Action::Exchange { sender, recipient, delays_reply } => {
+                state.exchange_messages(sender, recipient, delays_reply)?;
+            }
+            Action::DeliverDelayedReply => {
+                let (link, messages) = state.delayed_reply.take()?;
+                group.deliver_messages(link, messages);
+            }
+            Action::Compare(index) => group.update_raft(index, |raft| raft.compare_with_peers()),
+            Action::CaptureImage(index) => group.update_host(index, |host| host.capture_image()),
+            Action::StopCleanly { node, holder } => {
+                let marks = group.hosts[node].marks;
+                group.links.retain(|link, _| link.0 != node && *link != (holder, node));
+                group.update_raft(node, |raft| raft.begin_stop());
+                (0..group.hosts.len()).for_each(|peer| group.deliver_link((node, peer)));
+                group.deliver_link((holder, node));
+                group.update_raft(node, |raft| raft.issue_stop_token());
+                group.links.retain(|(_, recipient), _| *recipient != node);
+                group.get_raft(node).has_stop_token().then_some(())?;
+                if self.defect == Some(Defect::KeepMarkWithToken) {
+                    Arc::make_mut(&mut group.hosts[node]).marks = marks;
+                }
+            }
+            Action::Restart { node, disk, mark } => {
+                group.update_host(node, |host| host.restart(disk, mark))
+            }
+        }
+        state.close_connections();
+        ((&state.group, &state.delayed_reply) != (&previous.group, &previous.delayed_reply))
+            .then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("each term has at most one leader", |_, state: &State| {
+                !state.group.has_two_leaders_in_term
+            }),
+            Property::always("no committed entry is lost", |_, state: &State| {
+                !state.group.has_lost_committed_entry
+            }),
+            Property::always(
+                "the group resumes once every node runs",
+                |model: &Self, state: &State| {
+                    let is_stopped = state.group.hosts.iter().any(|host| host.raft.is_stopping());
+                    !model.checks_liveness || is_stopped || state.group.can_resume()
+                },
+            ),
+            Property::sometimes(
+                "the first node leads after every election and restart",
+                |_, state: &State| {
+                    (state.budget.elections, state.budget.restarts) == (0, 0)
+                        && state.group.get_raft(0).can_propose()
+                },
+            ),
+        ]
+    }
+}

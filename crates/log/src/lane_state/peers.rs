@@ -1,0 +1,249 @@
+//! The links from one lane to the same lane of other log nodes.
+//!
+//! A link is one connection that carries both directions. Either side dials it; if both do, the
+//! connection of the node with the lower index stays. All messages of one poll for one peer travel
+//! in one frame with this node's health, so heartbeats cost one frame per peer, not per group.
+//! Messages are dropped while there is no link.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tailfold_protocol::{
+    ConnectionId, GroupId, LaneId, MonotonicTime, NodeId, Now, Timestamp,
+    cluster::ClusterMap,
+    machine::Network,
+    message::Message,
+    replication::{GroupMessage, NodeHealth, RaftBody, ReplicationMessage},
+    version::FormatVersion,
+};
+
+use super::TICKS_PER_SECOND;
+
+const KEEPALIVE_TICKS: u64 = TICKS_PER_SECOND / 2;
+/// A link is closed after this much silence, which also bounds what is queued for a frozen peer.
+/// Ticks are counted, not time, so that a process that resumes from a freeze keeps its links.
+const SILENCE_TIMEOUT_TICKS: u64 = 2 * TICKS_PER_SECOND;
+const RECONNECT_TICKS: u64 = 2;
+const MAX_BATCH_BYTES: usize = 4 << 20;
+/// A peer's clock and health are forgotten after this time.
+const HEALTH_LIFETIME: Duration = Duration::from_secs(2);
+/// How long a peer must be healthy before it receives a leadership that the placement prefers.
+const STABILITY_AFTER_OUTAGE: Duration = Duration::from_secs(2);
+const STABILITY_AFTER_SLOW_DISK: Duration = Duration::from_secs(30);
+/// A slow period counts as an outage from this length, and as a slow disk from about the length at
+/// which a leader hands over. A busy disk has short ones all the time.
+const TRANSIENT_SLOW_DISK_TICKS: u64 = 3;
+const PERSISTENT_SLOW_DISK_TICKS: u64 = 7;
+
+/// Returns whether a disk with `latency` is slow in itself and in comparison with `other`.
+fn is_much_slower(latency: Duration, other: Duration) -> bool {
+    latency > Duration::from_millis(20) && latency > other * 4
+}
+
+#[derive(Default)]
+struct Peer {
+    link: Option<ConnectionId>,
+    outbox: Vec<(GroupId, GroupMessage)>,
+    health: Option<(NodeHealth, MonotonicTime)>,
+    runs_version_1: bool,
+    stable_at: MonotonicTime,
+    slow_disk_ticks: u64,
+    sent_map_version: u64,
+    /// The tick until which this node needs the link.
+    needed_until: u64,
+    is_needed_by_peer: bool,
+    last_receipt_tick: u64,
+    next_keepalive_tick: u64,
+    next_connect_tick: u64,
+}
+
+pub struct Peers {
+    node: NodeId,
+    lane: LaneId,
+    own_health: NodeHealth,
+    now: MonotonicTime,
+    tick_count: u64,
+    peers: BTreeMap<NodeId, Peer>,
+}
+
+impl Peers {
+    pub fn new(node: NodeId, lane: LaneId) -> Self {
+        let (own_health, now, tick_count, peers) = Default::default();
+        Self { node, lane, own_health, now, tick_count, peers }
+    }
+
+    pub fn set_own_health(&mut self, now: MonotonicTime, health: NodeHealth) {
+        (self.now, self.own_health) = (now, health);
+    }
+
+    /// Keeps a link to `node` open for the next second.
+    pub fn require_link(&mut self, node: NodeId) {
+        if node != self.node {
+            self.peers.entry(node).or_default().needed_until = self.tick_count + TICKS_PER_SECOND;
+        }
+    }
+
+    pub fn queue_message(&mut self, node: NodeId, group: GroupId, message: GroupMessage) {
+        self.require_link(node);
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.outbox.push((group, message));
+        }
+    }
+
+    fn get_sample(&self, node: NodeId) -> Option<(NodeHealth, MonotonicTime)> {
+        let sample = self.peers.get(&node)?.health;
+        sample.filter(|(_, received_at)| self.now.duration_since(*received_at) < HEALTH_LIFETIME)
+    }
+
+    /// Returns the health of this node, or of a peer that was heard recently.
+    pub fn get_health(&self, node: NodeId) -> Option<NodeHealth> {
+        if node == self.node { Some(self.own_health) } else { Some(self.get_sample(node)?.0) }
+    }
+
+    /// Returns a time that the clock of `node` has reached.
+    pub fn estimate_wall_time(&self, node: NodeId, now: Now) -> Option<Timestamp> {
+        if node == self.node {
+            return Some(now.wall);
+        }
+        let (health, received_at) = self.peers.get(&node)?.health?;
+        let age = now.monotonic.duration_since(received_at);
+        (age < HEALTH_LIFETIME).then(|| health.wall_time.saturating_add(age))
+    }
+
+    /// Returns the largest difference between this node's clock and a peer's.
+    pub fn measure_clock_skew(&self, now: Now) -> Duration {
+        let times = self.peers.keys().filter_map(|node| self.estimate_wall_time(*node, now));
+        Duration::from_micros(times.map(|time| time.0.abs_diff(now.wall.0)).max().unwrap_or(0))
+    }
+
+    pub fn has_faster_disk(&self, node: NodeId) -> bool {
+        let own_latency = self.own_health.write_latency;
+        self.get_health(node)
+            .is_some_and(|health| is_much_slower(own_latency, health.write_latency))
+    }
+
+    pub fn runs_version_1(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.runs_version_1)
+    }
+
+    pub fn is_stable(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.stable_at <= self.now)
+    }
+
+    /// Records a batch's header. Returns whether `connection` has just become the link.
+    pub fn handle_batch(
+        &mut self,
+        network: &mut dyn Network,
+        (node, connection): (NodeId, ConnectionId),
+        now: MonotonicTime,
+        health: NodeHealth,
+        is_link_needed: bool,
+    ) -> bool {
+        let peer = self.peers.entry(node).or_default();
+        let is_adopted = peer.link != Some(connection) && (peer.link.is_none() || node < self.node);
+        if is_adopted {
+            if let Some(previous) = peer.link.replace(connection) {
+                network.close(previous);
+            }
+            (peer.sent_map_version, peer.next_keepalive_tick) = (0, 0);
+        }
+        if peer.link == Some(connection) {
+            peer.last_receipt_tick = self.tick_count;
+        }
+        let previous = peer.health.replace((health, now));
+        let had_outage = previous.is_none_or(|(_, at)| now.duration_since(at) >= HEALTH_LIFETIME);
+        if had_outage || health.is_catching_up || health.is_stopping || health.is_disk_full {
+            peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
+        }
+        peer.is_needed_by_peer = is_link_needed;
+        peer.runs_version_1 = network.get_wire_version(connection) == FormatVersion::V1;
+        is_adopted
+    }
+
+    /// Returns the peer whose link `connection` was, if any.
+    pub fn handle_disconnection(&mut self, connection: ConnectionId) -> Option<NodeId> {
+        let (node, peer) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(connection))?;
+        peer.link = None;
+        peer.next_connect_tick = self.tick_count + RECONNECT_TICKS;
+        peer.stable_at = peer.stable_at.max(self.now + STABILITY_AFTER_OUTAGE);
+        Some(*node)
+    }
+
+    /// Closes silent links and returns their peers.
+    pub fn tick(&mut self, network: &mut dyn Network) -> Vec<NodeId> {
+        self.tick_count += 1;
+        let mut disconnected = Vec::new();
+        self.peers.retain(|node, peer| {
+            let is_silent = self.tick_count > peer.last_receipt_tick + SILENCE_TIMEOUT_TICKS;
+            if let Some(link) = peer.link.take_if(|_| is_silent) {
+                network.close(link);
+                disconnected.push(*node);
+            }
+            let latency = peer.health.map_or(Duration::ZERO, |(health, _)| health.write_latency);
+            let is_slow = !is_silent && is_much_slower(latency, self.own_health.write_latency);
+            peer.slow_disk_ticks = if is_slow { peer.slow_disk_ticks + 1 } else { 0 };
+            if peer.slow_disk_ticks >= PERSISTENT_SLOW_DISK_TICKS {
+                peer.stable_at = self.now + STABILITY_AFTER_SLOW_DISK;
+            } else if peer.slow_disk_ticks >= TRANSIENT_SLOW_DISK_TICKS {
+                peer.stable_at = peer.stable_at.max(self.now + STABILITY_AFTER_OUTAGE);
+            }
+            peer.link.is_some() || peer.needed_until >= self.tick_count
+        });
+        disconnected
+    }
+
+    /// Sends the queued messages and the keepalives that are due, and `map` to peers that lack it.
+    pub fn send_batches(&mut self, network: &mut dyn Network, map: &Arc<ClusterMap>) {
+        for (node, peer) in &mut self.peers {
+            let is_link_needed = peer.needed_until >= self.tick_count;
+            let is_keepalive_due = (is_link_needed || peer.is_needed_by_peer)
+                && self.tick_count >= peer.next_keepalive_tick;
+            if peer.outbox.is_empty() && !is_keepalive_due {
+                continue;
+            }
+            if peer.link.is_none() && is_link_needed && self.tick_count >= peer.next_connect_tick {
+                peer.link = map.get_target(*node, self.lane).map(|target| network.connect(&target));
+                (peer.last_receipt_tick, peer.sent_map_version) = (self.tick_count, 0);
+            }
+            let Some(link) = peer.link else {
+                peer.outbox.clear();
+                continue;
+            };
+            peer.next_keepalive_tick = self.tick_count + KEEPALIVE_TICKS;
+            if network.get_wire_version(link) == FormatVersion::V1 {
+                peer.outbox.retain(|(_, message)| !matches!(message, GroupMessage::Restart(_)));
+            }
+            loop {
+                let remainder = peer.outbox.split_off(count_batch_messages(&peer.outbox));
+                let messages = std::mem::replace(&mut peer.outbox, remainder);
+                let batch =
+                    ReplicationMessage::Batch { health: self.own_health, is_link_needed, messages };
+                network.send(link, &Message::Replication(batch));
+                if peer.outbox.is_empty() {
+                    break;
+                }
+            }
+            // One lane distributes the map for the whole node.
+            let known_version = peer.health.map_or(u64::MAX, |(health, _)| health.map_version);
+            if self.lane == map.get_lane(GroupId::METADATA)
+                && known_version.max(peer.sent_map_version) < map.version
+            {
+                peer.sent_map_version = map.version;
+                network.send(link, &Message::ClusterMap(map.clone()));
+            }
+        }
+    }
+}
+
+/// Returns how many of `messages` fit in one frame: at least one, if there is any.
+fn count_batch_messages(messages: &[(GroupId, GroupMessage)]) -> usize {
+    let mut size_bytes = 0;
+    let fitting = messages.iter().take_while(|(_, message)| {
+        if let GroupMessage::Raft { message, .. } = message
+            && let RaftBody::Append { entries, .. } = &message.body
+        {
+            size_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        }
+        size_bytes <= MAX_BATCH_BYTES
+    });
+    fitting.count().max(1).min(messages.len())
+}

@@ -1,0 +1,99 @@
+//! The parameters of a log node.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use serde::Deserialize;
+use tailfold_protocol::{
+    NodeId, cluster::ClusterMap, machine::Executor, text::deserialize_duration,
+};
+use tailfold_storage::{Storage, fs::FileSystem, wal::WalConfig};
+
+use crate::{isolation::Isolation, shard::dispatch::DispatchConfig};
+
+/// What [`crate::open_lanes`] needs to know about a node.
+#[derive(Clone, Debug)]
+pub struct LogConfig {
+    pub node: NodeId,
+    pub cluster_id: String,
+    pub data_directory: PathBuf,
+    /// On [`Resources::mark_file_system`], and not shared with another node.
+    pub mark_directory: PathBuf,
+    /// The map from when the node was created. It defines the first membership of an initial node.
+    pub initial_map: Arc<ClusterMap>,
+    pub wal: WalConfig,
+    pub replication: ReplicationConfig,
+    pub dispatch: DispatchConfig,
+}
+
+/// The table `[tuning.replication]` of a node's configuration file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicationConfig {
+    /// The entries before its checkpoint that each replica keeps in memory, for followers that it
+    /// may lead later.
+    pub min_log_tail_bytes: u64,
+    /// The entries before its checkpoint that a leader keeps for a lagging follower. A follower
+    /// that is further behind fetches the checkpoint.
+    pub max_log_tail_bytes: u64,
+    /// A leader accepts no proposal while this much is unapplied.
+    pub max_unapplied_bytes: u64,
+    /// The rate at which one lane fetches checkpoints.
+    pub transfer_bytes_per_second: u64,
+    /// The disk counts as full below this much free space, which remains for steps and checkpoints.
+    pub min_available_bytes: u64,
+    /// The longest time between two checkpoints of a group that has new entries.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub seal_interval: Duration,
+    /// The longest time for which a loaded lane collects commands before it proposes them.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub max_proposal_interval: Duration,
+    /// The silence after which a log node's replicas move to other nodes.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub dead_node_timeout: Duration,
+    /// The VMClock device that holds the VM generation counter, if the host has one.
+    pub vmclock_path: PathBuf,
+}
+
+impl Default for ReplicationConfig {
+    fn default() -> Self {
+        Self {
+            min_log_tail_bytes: 2 << 20,
+            max_log_tail_bytes: 16 << 20,
+            max_unapplied_bytes: 16 << 20,
+            transfer_bytes_per_second: 64 << 20,
+            min_available_bytes: 256 << 20,
+            seal_interval: Duration::from_secs(60),
+            max_proposal_interval: Duration::from_micros(8192),
+            dead_node_timeout: Duration::from_secs(60),
+            vmclock_path: "/dev/vmclock0".into(),
+        }
+    }
+}
+
+/// Reports the events of a host that affect a node's marks.
+pub trait HostMonitor: Send + Sync {
+    /// Returns at a graceful stop whether the marks end with the process, because its container or
+    /// its host stops too.
+    fn will_lose_marks(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the process has resumed from a snapshot of its memory.
+    fn was_restored(&self) -> bool {
+        false
+    }
+}
+
+/// Everything through which a node reaches the outside, apart from the network and the clocks.
+pub struct Resources {
+    pub file_system: Arc<dyn FileSystem>,
+    /// Must survive a crash of the process, and must never return to an earlier content.
+    pub mark_file_system: Arc<dyn FileSystem>,
+    pub host: Arc<dyn HostMonitor>,
+    pub storage: Storage,
+    /// One for each lane, the metadata lane last.
+    pub executors: Vec<Arc<dyn Executor>>,
+    pub isolation: Arc<Isolation>,
+    /// Must differ at each start, because replica ids and nonces are drawn from it.
+    pub seed: u64,
+}

@@ -1,0 +1,53 @@
+//! Errors that stop a log node or keep it from starting.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use tailfold_protocol::{NodeId, codec::DecodeError};
+use tailfold_storage::{StorageError, wal::WalError};
+use tailfold_transport::TransportError;
+
+/// Why a log node stops or cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Wal(#[from] WalError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("cannot {operation} {path}: {cause}")]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("fsync of {path} failed: {cause}; check the disk before restarting the node")]
+    SyncFailed { path: PathBuf, cause: io::Error },
+    #[error("cannot decode {name}; run the release that wrote it")]
+    Undecodable { name: String, source: DecodeError },
+    #[error("{0} is not a log node; run it with the command of its role")]
+    WrongRole(NodeId),
+    #[error("{path} is in use by another process; stop it, or correct data_dir")]
+    DirectoryLocked { path: PathBuf },
+    #[error("{path} belongs to {actual}, not to {expected}; correct data_dir")]
+    ForeignDirectory { path: PathBuf, expected: String, actual: String },
+    #[error("{path} must be a directory that user {user_id} owns; remove it")]
+    ForeignMarkDirectory { path: PathBuf, user_id: u32 },
+    #[error("{path} already holds a node's data; a new cluster needs an empty data_dir")]
+    DirectoryNotEmpty { path: PathBuf },
+    #[error(
+        "{0}; no other replica exists to repair it from, so it was left in place. Restore a \
+         backup, or examine it with `tailfold inspect`"
+    )]
+    Irreparable(WalError),
+    #[error(
+        "the virtual machine was restored from a snapshot; start the node again, and it catches up from its peers"
+    )]
+    SnapshotRestored,
+}
+
+impl NodeError {
+    /// Returns a converter for `map_err`.
+    pub(crate) fn map_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { operation, path: path.to_owned(), cause }
+    }
+}

@@ -1,0 +1,20 @@
+//! What the lanes of a log node share: its configuration, its data directory and its state.
+
+mod config;
+mod data_directory;
+mod encoding;
+mod error;
+mod state;
+
+pub use self::{
+    config::{HostMonitor, LogConfig, ReplicationConfig, Resources},
+    data_directory::{
+        WAL_DIRECTORY, get_group_directory, list_stored_groups, write_bootstrap_marker,
+    },
+    error::NodeError,
+};
+pub(crate) use self::{
+    data_directory::DataDirectory,
+    encoding::{decode_versioned, encode_checksummed, encode_versioned, read_checksummed},
+    state::NodeState,
+};

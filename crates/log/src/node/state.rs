@@ -1,0 +1,120 @@
+//! The state that the lanes and jobs of one node share. A poll reads only atomics from it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
+    },
+    task::Waker,
+};
+
+use parking_lot::Mutex;
+use tailfold_protocol::{GroupId, cluster::ClusterMap, replication::GroupReport};
+use tailfold_storage::{Storage, fs::FileSystem, wal::Wal};
+
+use super::{HostMonitor, LogConfig, NodeError, Resources, data_directory::DataDirectory};
+
+pub struct NodeState {
+    pub config: LogConfig,
+    pub directory: DataDirectory,
+    pub mark_file_system: Arc<dyn FileSystem>,
+    pub host: Arc<dyn HostMonitor>,
+    pub storage: Storage,
+    pub isolation: Arc<crate::isolation::Isolation>,
+    pub wal: Wal,
+    map: Mutex<Arc<ClusterMap>>,
+    map_version: AtomicU64,
+    stored_application_count: AtomicUsize,
+    lane_wakers: Vec<Waker>,
+    reports: Mutex<BTreeMap<GroupId, GroupReport>>,
+    available_bytes: AtomicU64,
+    is_disk_full: AtomicBool,
+}
+
+impl NodeState {
+    pub fn new(
+        config: LogConfig,
+        resources: &Resources,
+        directory: DataDirectory,
+        wal: Wal,
+    ) -> Self {
+        Self {
+            directory,
+            mark_file_system: resources.mark_file_system.clone(),
+            host: resources.host.clone(),
+            storage: resources.storage.clone(),
+            isolation: resources.isolation.clone(),
+            wal,
+            map: Mutex::new(config.initial_map.clone()),
+            map_version: AtomicU64::new(config.initial_map.version),
+            stored_application_count: AtomicUsize::new(0),
+            lane_wakers: resources.executors.iter().map(|executor| executor.get_waker()).collect(),
+            reports: Mutex::default(),
+            available_bytes: AtomicU64::new(0),
+            is_disk_full: AtomicBool::new(false),
+            config,
+        }
+    }
+
+    /// Returns the newest map if its version exceeds `version`.
+    pub fn get_map_after(&self, version: u64) -> Option<Arc<ClusterMap>> {
+        (self.map_version.load(Ordering::Acquire) > version).then(|| self.map.lock().clone())
+    }
+
+    /// Passes `map` to every lane, unless the node knows a map that is as new.
+    pub fn publish_map(&self, map: &Arc<ClusterMap>) {
+        if map.version <= self.map_version.load(Ordering::Acquire) {
+            return;
+        }
+        let mut current = self.map.lock();
+        if map.version > current.version {
+            *current = map.clone();
+            self.map_version.store(map.version, Ordering::Release);
+            self.lane_wakers.iter().for_each(Waker::wake_by_ref);
+        }
+    }
+
+    /// Reports that a restart would recover `map`.
+    pub fn record_stored_map(&self, map: &ClusterMap) {
+        self.stored_application_count.store(map.applications.len(), Ordering::Relaxed);
+        self.lane_wakers.iter().for_each(Waker::wake_by_ref);
+    }
+
+    pub fn get_stored_application_count(&self) -> usize {
+        self.stored_application_count.load(Ordering::Relaxed)
+    }
+
+    pub fn publish_report(&self, group: GroupId, report: GroupReport) {
+        self.reports.lock().insert(group, report);
+    }
+
+    pub fn take_reports(&self) -> BTreeMap<GroupId, GroupReport> {
+        std::mem::take(&mut self.reports.lock())
+    }
+
+    /// Updates the free space and whether the disk is full. Blocks.
+    pub fn measure_disk_space(&self) -> Result<(), NodeError> {
+        let available_bytes = self.directory.get_available_bytes()?;
+        self.available_bytes.store(available_bytes, Ordering::Relaxed);
+        metrics::gauge!("tailfold_disk_available_bytes").set(available_bytes as f64);
+        let min_available_bytes = self.config.replication.min_available_bytes;
+        let is_full = available_bytes < min_available_bytes || self.wal.is_out_of_space();
+        match (self.is_disk_full.swap(is_full, Ordering::Relaxed), is_full) {
+            (false, true) => {
+                tracing::error!(available_bytes, min_available_bytes, "the disk is full")
+            }
+            (true, false) => tracing::info!(available_bytes, "the disk is no longer full"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn get_available_bytes(&self) -> u64 {
+        self.available_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full.load(Ordering::Relaxed)
+    }
+}

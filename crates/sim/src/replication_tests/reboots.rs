@@ -1,0 +1,115 @@
+//! Reboots beside a failed node, and rolling ones.
+
+use tailfold_storage::fs::MemoryFileSystem;
+
+use super::*;
+
+impl Simulation {
+    fn wait_for_exit(&mut self, node: NodeId) -> Result<(), Violation> {
+        let has_exited = |simulation: &Self| simulation.world.hosts[&node].process.is_none();
+        assert!(self.run_until(2 * SECOND, has_exited)?, "{node} did not stop");
+        Ok(())
+    }
+}
+
+#[test]
+fn a_clean_stop_proves_the_disk_beside_a_frozen_node() {
+    for (frozen, rebooted, is_announced) in
+        [(0, 1, true), (0, 1, false), (1, 0, true), (1, 0, false), (1, 2, false)]
+    {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.world.freeze_process(nodes[frozen]);
+            let start = simulation.world.scheduler.now;
+            match is_announced {
+                true => simulation.world.reboot_gracefully(nodes[rebooted]),
+                false => simulation.world.stop_gracefully(nodes[rebooted]),
+            }
+            simulation.wait_for_exit(nodes[rebooted])?;
+            simulation.world.get_host(nodes[rebooted]).mark_disk = MemoryFileSystem::new();
+            simulation.start_node(nodes[rebooted])?;
+            let elapsed = simulation.world.scheduler.now.duration_since(start);
+            simulation.require_append_latency(SECOND, 2_000 - elapsed.as_millis() as u64)
+        });
+    }
+}
+
+#[test]
+fn five_replicas_continue_through_a_power_loss_beside_a_frozen_node() {
+    for (frozen, rebooted) in [(0, 1), (1, 0), (1, 2)] {
+        run_scenario(5, 5, |simulation, nodes| {
+            simulation.world.freeze_process(nodes[frozen]);
+            simulation.world.cut_power(nodes[rebooted]);
+            simulation.start_node(nodes[rebooted])?;
+            simulation.require_append_latency(3 * SECOND, 2_000)
+        });
+    }
+}
+
+#[test]
+fn a_rolling_restart_that_loses_every_mark_causes_no_stall() {
+    for is_announced in [true, false] {
+        run_scenario(3, 3, |simulation, nodes| {
+            nodes.iter().cycle().take(6).try_for_each(|&node| {
+                match is_announced {
+                    true => simulation.world.reboot_gracefully(node),
+                    false => simulation.world.stop_gracefully(node),
+                }
+                simulation.require_append_latency(SECOND / 4, 250)?;
+                simulation.wait_for_exit(node)?;
+                simulation.world.get_host(node).mark_disk = MemoryFileSystem::new();
+                simulation.start_node(node)?;
+                simulation.require_append_latency(SECOND, 250)
+            })
+        });
+    }
+}
+
+#[test]
+fn a_restarted_process_needs_no_particular_peer() {
+    for failed in [0, 2] {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.world.stop_gracefully(nodes[1]);
+            simulation.wait_for_exit(nodes[1])?;
+            simulation.world.kill_process(nodes[failed]);
+            simulation.start_node(nodes[1])?;
+            simulation.require_append_latency(SECOND, 2_000)
+        });
+    }
+}
+
+#[test]
+fn any_two_processes_resume_after_all_three_have_stopped_in_turn() {
+    for omitted in 0..3 {
+        run_scenario(3, 3, |simulation, nodes| {
+            for &node in nodes {
+                simulation.world.stop_gracefully(node);
+                simulation.wait_for_exit(node)?;
+            }
+            let mut others = nodes.iter().filter(|node| **node != nodes[omitted]);
+            others.try_for_each(|node| simulation.start_node(*node))
+        });
+    }
+}
+
+#[test]
+fn the_image_of_a_clean_stop_forms_no_majority_with_a_lagging_peer() {
+    for (lagging, current) in [(0, 2), (2, 0)] {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.world.reboot_gracefully(nodes[1]);
+            simulation.wait_for_exit(nodes[1])?;
+            let image = simulation.world.get_host(nodes[1]).disk.capture_image();
+            simulation.start_node(nodes[1])?;
+            simulation.require_convergence()?;
+            simulation.world.kill_process(nodes[lagging]);
+            simulation.measure_append_latency(SECOND)?;
+
+            simulation.world.kill_process(nodes[current]);
+            simulation.world.cut_power(nodes[1]);
+            simulation.world.get_host(nodes[1]).disk.restore_image(&image);
+            [1, lagging].into_iter().try_for_each(|index| simulation.start_node(nodes[index]))?;
+            simulation.require_no_commit()?;
+            simulation.start_node(nodes[current])?;
+            simulation.require_convergence()
+        });
+    }
+}
