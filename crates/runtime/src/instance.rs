@@ -196,12 +196,18 @@ impl Instance {
         let original_bytes = call.undo_log.get_original_memory_bytes();
         if memory.len() > original_bytes {
             discard_pages(&mut memory[original_bytes..]);
-            // Growth by zero pages makes Wasmtime publish the lowered size to compiled code.
-            self.shared_size.store(original_bytes, Relaxed);
-            self.grow_memory(0)?;
-            assert_eq!(self.memory_bytes, original_bytes);
+            self.shrink_memory(original_bytes)?;
         }
         self.dispatcher.call(&mut self.store, (Entry::RestoreGlobals as u32, 0, 0, 0, 0, 0, 0))?;
+        Ok(())
+    }
+
+    /// Lowers the size of the memory, which must be zero from `size_bytes` on.
+    pub fn shrink_memory(&mut self, size_bytes: usize) -> Result<(), RuntimeError> {
+        // Growth by zero pages makes Wasmtime publish the lowered size to compiled code.
+        self.shared_size.store(size_bytes, Relaxed);
+        self.grow_memory(0)?;
+        assert_eq!(self.memory_bytes, size_bytes);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! A compiled deployment, its limits and its initial memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use tailfold_module::MAX_STACK_SIZE;
 use tailfold_protocol::deployment::{Deployment, GuestLimits};
@@ -23,6 +23,8 @@ const OUTPUT_BYTES_PER_MEMORY_BYTE: u64 = 16;
 const MAX_STATE_BYTES: u64 = i32::MAX as u64;
 /// The largest memory whose size is a 32-bit integer.
 pub const MAX_ADDRESSABLE_BYTES: u64 = (4 << 30) - WASM_PAGE_BYTES as u64;
+const MAX_RECYCLED_INSTANCES: usize = 256;
+const MAX_RECYCLED_GROWTH_BYTES: usize = 256 << 10;
 
 #[inline]
 pub fn compute_input_budget(limits: &GuestLimits) -> Budget {
@@ -64,6 +66,9 @@ struct ProgramData {
     module: Arc<CompiledModule>,
     /// The memory after the start function. `None` is a zero page.
     initial_pages: Vec<Option<Box<[u8]>>>,
+    initial_globals: Vec<u128>,
+    /// Instances that were reset to the initial state.
+    recycled_instances: Mutex<Vec<Instance>>,
 }
 
 /// A compiled deployment. Clones share the code.
@@ -75,10 +80,18 @@ impl Program {
         deployment: Deployment,
         module: Arc<CompiledModule>,
     ) -> Result<Self, RuntimeError> {
-        let instance = Instance::new(&module, compute_input_budget(&deployment.limits))?;
+        let mut instance = Instance::new(&module, compute_input_budget(&deployment.limits))?;
         let pages = instance.get_memory().chunks_exact(PAGE_BYTES);
         let initial_pages = pages.map(|page| (!is_zero_page(page)).then(|| page.into())).collect();
-        Ok(Self(Arc::new(ProgramData { deployment, module, initial_pages })))
+        let initial_globals = instance.read_globals(&module);
+        let recycled_instances = Mutex::default();
+        Ok(Self(Arc::new(ProgramData {
+            deployment,
+            module,
+            initial_pages,
+            initial_globals,
+            recycled_instances,
+        })))
     }
 
     #[inline]
@@ -101,7 +114,50 @@ impl Program {
     }
 
     pub(crate) fn create_instance(&self) -> Result<Instance, RuntimeError> {
+        if let Some(instance) =
+            self.0.recycled_instances.lock().expect("no panic holds the lock").pop()
+        {
+            return Ok(instance);
+        }
         Instance::new(&self.0.module, compute_input_budget(&self.0.deployment.limits))
+    }
+
+    /// Returns an instance with the state of `source`, which runs the same module.
+    pub(crate) fn copy_instance(&self, source: &mut Instance) -> Result<Instance, RuntimeError> {
+        let mut instance = self.create_instance()?;
+        instance.grow_memory(source.get_memory_bytes() - instance.get_memory_bytes())?;
+        let source_pages = source.get_memory().chunks(PAGE_BYTES);
+        for (page, source_page) in
+            instance.get_memory_mut().chunks_mut(PAGE_BYTES).zip(source_pages)
+        {
+            if page != source_page {
+                page.copy_from_slice(source_page);
+            }
+        }
+        instance.write_globals(&self.0.module, &source.read_globals(&self.0.module))?;
+        Ok(instance)
+    }
+
+    pub(crate) fn recycle_instance(&self, mut instance: Instance) -> Result<(), RuntimeError> {
+        let initial_bytes = self.0.initial_pages.len() * PAGE_BYTES;
+        if instance.get_memory_bytes() > initial_bytes + MAX_RECYCLED_GROWTH_BYTES {
+            return Ok(());
+        }
+        // A write to an unchanged page would allocate it.
+        for (index, page) in instance.get_memory_mut().chunks_mut(PAGE_BYTES).enumerate() {
+            match self.get_initial_page(index) {
+                Some(initial) if page != initial => page.copy_from_slice(initial),
+                None if !is_zero_page(page) => page.fill(0),
+                _ => {}
+            }
+        }
+        instance.shrink_memory(initial_bytes)?;
+        instance.write_globals(&self.0.module, &self.0.initial_globals)?;
+        let mut instances = self.0.recycled_instances.lock().expect("no panic holds the lock");
+        if instances.len() < MAX_RECYCLED_INSTANCES {
+            instances.push(instance);
+        }
+        Ok(())
     }
 
     /// Returns the initial content of `page`, or `None` if it is zero.

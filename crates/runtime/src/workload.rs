@@ -18,7 +18,7 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    CapturedSnapshot, PAGE_BYTES, Program, QueryError, RuntimeError,
+    CapturedSnapshot, Program, QueryError, RuntimeError,
     call::{Call, Fault},
     chain,
     instance::Instance,
@@ -196,7 +196,13 @@ impl Workload {
             capture.scan_pages(self.instance.get_memory(), usize::MAX);
         }
         let verdict = match self.transfer_state(target)? {
-            Ok(()) => MigrationVerdict::Migrated,
+            Ok(instance) => {
+                if let Some(instance) = instance {
+                    self.instance = instance;
+                }
+                self.program = target.clone();
+                MigrationVerdict::Migrated
+            }
             Err(reason) => MigrationVerdict::Failed { reason },
         };
         let deployment = target.get_deployment();
@@ -206,8 +212,29 @@ impl Workload {
         Ok(verdict)
     }
 
-    /// Switches to `target`, or returns the deterministic reason why that is impossible.
-    fn transfer_state(&mut self, target: &Program) -> Result<Result<(), String>, RuntimeError> {
+    /// Returns a workload that runs `target` on this state, or the reason why the migration fails.
+    /// The copy keeps this position, so its chain hash belongs to no history.
+    pub fn migrate_copy(&mut self, target: &Program) -> Result<Result<Self, String>, RuntimeError> {
+        let instance = match self.transfer_state(target)? {
+            Ok(Some(instance)) => instance,
+            Ok(None) => target.copy_instance(&mut self.instance)?,
+            Err(reason) => return Ok(Err(reason)),
+        };
+        Ok(Ok(Self::from_instance(instance, target, self.position)))
+    }
+
+    /// Drops the workload and lets its program reuse the instance, which saves the system calls
+    /// and page faults of a new one.
+    pub fn recycle_instance(self) -> Result<(), RuntimeError> {
+        self.program.recycle_instance(self.instance)
+    }
+
+    /// Returns the instance for `target`, which is `None` if that has the same module, or the
+    /// deterministic reason why there is none.
+    fn transfer_state(
+        &mut self,
+        target: &Program,
+    ) -> Result<Result<Option<Instance>, String>, RuntimeError> {
         let migration = Migration {
             source_limits: self.program.get_deployment().limits,
             source_memory_bytes: self.get_memory_bytes(),
@@ -220,28 +247,26 @@ impl Workload {
                     Fault::Memory(target.get_deployment().limits.memory_bytes).to_string()
                 ));
             }
-        } else {
-            if !self.program.get_module().has_entry(Entry::ExportState) {
-                return Ok(Err("the running module does not export `export_state`".into()));
-            }
-            if !target.get_module().has_entry(Entry::ImportState) {
-                return Ok(Err("the new module does not export `import_state`".into()));
-            }
-            let budget = migration.compute_export_budget();
-            let state = match self.run_and_roll_back(Entry::ExportState, &[], budget)? {
-                Ok(state) => state,
-                Err(fault) => return Ok(Err(format!("export_state failed: {fault}"))),
-            };
-            let import = migration.import_state(&state)?;
-            self.replay_cost.gas += import.result.gas_used;
-            if let Some(fault) = import.result.fault {
-                self.fault_detail = import.fault_detail.map(Into::into);
-                return Ok(Err(format!("import_state failed: {fault}")));
-            }
-            self.instance = import.instance;
+            return Ok(Ok(None));
         }
-        self.program = target.clone();
-        Ok(Ok(()))
+        if !self.program.get_module().has_entry(Entry::ExportState) {
+            return Ok(Err("the running module does not export `export_state`".into()));
+        }
+        if !target.get_module().has_entry(Entry::ImportState) {
+            return Ok(Err("the new module does not export `import_state`".into()));
+        }
+        let budget = migration.compute_export_budget();
+        let state = match self.run_and_roll_back(Entry::ExportState, &[], budget)? {
+            Ok(state) => state,
+            Err(fault) => return Ok(Err(format!("export_state failed: {fault}"))),
+        };
+        let import = migration.import_state(&state)?;
+        self.replay_cost.gas += import.result.gas_used;
+        if let Some(fault) = import.result.fault {
+            self.fault_detail = import.fault_detail.map(Into::into);
+            return Ok(Err(format!("import_state failed: {fault}")));
+        }
+        Ok(Ok(Some(import.instance)))
     }
 
     /// Calls `entry`, undoes its writes, and returns the concatenation of its outputs.
@@ -307,20 +332,6 @@ impl Workload {
         let budget =
             compute_state_budget(&self.program.get_deployment().limits, self.get_memory_bytes());
         Ok(self.run_and_roll_back(Entry::ExportState, &[], budget)?.ok())
-    }
-
-    /// Returns an independent workload with the same state and position.
-    pub fn try_clone(&mut self) -> Result<Self, RuntimeError> {
-        let (module, mut instance) = (self.program.get_module(), self.program.create_instance()?);
-        instance.grow_memory(self.get_memory_bytes() - instance.get_memory_bytes())?;
-        let pages = self.instance.get_memory().chunks(PAGE_BYTES);
-        for (target, source) in instance.get_memory_mut().chunks_mut(PAGE_BYTES).zip(pages) {
-            if target != source {
-                target.copy_from_slice(source);
-            }
-        }
-        instance.write_globals(module, &self.instance.read_globals(module))?;
-        Ok(Self::from_instance(instance, &self.program, self.position))
     }
 
     fn copy_state(&mut self) -> CapturedSnapshot {

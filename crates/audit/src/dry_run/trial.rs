@@ -1,15 +1,15 @@
 //! Runs one workload on its own module and on a candidate, side by side. Performs no I/O.
 
 use tailfold_protocol::records::InputRecord;
-use tailfold_runtime::{Program, QueryError};
+use tailfold_runtime::{Program, QueryError, RuntimeError, Workload};
 
 use super::{
     ChangedValue, DryRunReport, FailedMigration, NewFault, OutputDifference,
-    comparison::list_losses,
+    comparison::{is_empty_value, list_losses},
 };
 use crate::{
     AuditError, Output, Payload,
-    replay::{Replay, get_failure, visit_inputs},
+    replay::{Replay, visit_inputs},
     span::Span,
 };
 
@@ -44,10 +44,9 @@ impl Trial {
     pub fn fold_span(&mut self, span: &Span) -> Result<(), AuditError> {
         if !std::mem::replace(&mut self.has_started, true) {
             self.baseline.run_migrations()?;
-            let mut workload = self.baseline.workload.try_clone()?;
             // A deployment migrates only the latest state, so a failure here is no finding.
-            let is_migrated = get_failure(workload.migrate_to(&self.program)?).is_none();
-            self.candidate = is_migrated.then(|| Replay::new(workload, Default::default()));
+            let workload = self.baseline.workload.migrate_copy(&self.program)?.ok();
+            self.candidate = workload.map(|workload| Replay::new(workload, Default::default()));
         }
         visit_inputs(span, |input, committed| {
             let outcome = self.baseline.apply_input(input, committed)?;
@@ -92,42 +91,55 @@ impl Trial {
     /// Migrates the latest state through `pending` and then to the candidate.
     pub fn compare_states(self, pending: &[Program]) -> Result<DryRunReport, AuditError> {
         let Self { key, baseline, program, mut report, candidate, .. } = self;
-        drop(candidate);
+        candidate.map(|candidate| candidate.workload.recycle_instance()).transpose()?;
         let mut before = baseline.workload;
         for program in pending {
-            before.migrate_to(program)?;
-        }
-        let mut after = before.try_clone()?;
-        if let Some(mut reason) = get_failure(after.migrate_to(&program)?) {
-            if let Some(detail) = after.get_fault_detail() {
-                reason = format!("import_state failed: {detail}");
+            if let Ok(migrated) = before.migrate_copy(program)? {
+                std::mem::replace(&mut before, migrated).recycle_instance()?;
             }
-            report.failed_migration_count = 1;
-            report.failed_migrations.push(FailedMigration { key, reason });
-            return Ok(report);
         }
-        let states = match (before.run_query(&[]), after.run_query(&[])) {
-            (Ok(before), Ok(after)) => Some((before, after)),
-            (Err(QueryError::Runtime(error)), _) | (_, Err(QueryError::Runtime(error))) => {
-                return Err(error.into());
+        match before.migrate_copy(&program)? {
+            Ok(mut after) => {
+                report_losses(key, &mut before, &mut after, &mut report)?;
+                after.recycle_instance()?;
             }
-            (Ok(_), Err(QueryError::Failed { reason })) if is_fault(&reason) => {
-                report.add_fault(NewFault { key, offset: None, reason });
-                return Ok(report);
+            Err(reason) => {
+                let detail = before.get_fault_detail();
+                let reason =
+                    detail.map_or(reason, |detail| format!("import_state failed: {detail}"));
+                report.failed_migration_count = 1;
+                report.failed_migrations.push(FailedMigration { key, reason });
             }
-            _ => None,
-        };
-        // A `query` that needs an argument shows nothing without one.
-        let states = match states.filter(|(before, _)| !super::comparison::is_empty_value(before)) {
-            None => before.export_state()?.zip(after.export_state()?),
-            states => states,
-        };
-        for change in states.iter().flat_map(|(before, after)| list_losses(before, after)) {
-            report.changed_workload_count = 1;
-            report.changed_values.push(ChangedValue { key: key.clone(), change });
         }
+        before.recycle_instance()?;
         Ok(report)
     }
+}
+
+/// Compares the `query` results if both exist, and otherwise the exported states.
+fn report_losses(
+    key: String,
+    before: &mut Workload,
+    after: &mut Workload,
+    report: &mut DryRunReport,
+) -> Result<(), RuntimeError> {
+    let states = match (before.run_query(&[]), after.run_query(&[])) {
+        (Err(QueryError::Runtime(error)), _) | (_, Err(QueryError::Runtime(error))) => {
+            return Err(error);
+        }
+        // A `query` that needs an argument shows nothing without one.
+        (Ok(before), Ok(after)) if !is_empty_value(&before) => Some((before, after)),
+        (Ok(_), Err(QueryError::Failed { reason })) if is_fault(&reason) => {
+            report.add_fault(NewFault { key, offset: None, reason });
+            return Ok(());
+        }
+        _ => before.export_state()?.zip(after.export_state()?),
+    };
+    for change in states.iter().flat_map(|(before, after)| list_losses(before, after)) {
+        report.changed_workload_count = 1;
+        report.changed_values.push(ChangedValue { key: key.clone(), change });
+    }
+    Ok(())
 }
 
 fn is_fault(reason: &str) -> bool {
