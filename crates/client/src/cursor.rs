@@ -29,7 +29,8 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    pub(crate) fn new(cluster_id: &str, app: AppId, key_prefix: &str) -> Self {
+    /// Returns a cursor without positions.
+    pub fn new(cluster_id: &str, app: AppId, key_prefix: &str) -> Self {
         let app_hash = xxh3_64_with_seed(cluster_id.as_bytes(), app.0.into());
         let scope = xxh3_64_with_seed(key_prefix.as_bytes(), app_hash) as u32;
         Self { scope, positions: BTreeMap::new(), histories: BTreeMap::new() }

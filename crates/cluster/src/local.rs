@@ -40,6 +40,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct ClusterFile {
     /// The first gateway. Empty if there is none.
     pub url: String,
+    /// `HOST:PORT` of the first gateway, which serves Kafka clients on its HTTP port.
+    #[serde(default)]
+    pub kafka_address: String,
     pub token: Token,
     pub nodes: Vec<NodeEntry>,
 }
@@ -144,6 +147,10 @@ impl LocalCluster {
     pub fn get_url(&self) -> String {
         let gateway = self.nodes.values().find(|node| node.config.id.role == Role::Gateway);
         gateway.map(|node| format!("http://{}", node.config.listen_address)).unwrap_or_default()
+    }
+
+    pub fn get_kafka_address(&self) -> String {
+        self.get_url().trim_start_matches("http://").to_owned()
     }
 
     pub fn list_nodes(&self, role: Role) -> Vec<NodeId> {
@@ -330,7 +337,12 @@ impl LocalCluster {
             log_file: node.get_log_path(),
         };
         let nodes = self.nodes.values().filter(|node| node.last_pid != 0).map(describe_node);
-        ClusterFile { url: self.get_url(), token: self.get_token(), nodes: nodes.collect() }
+        ClusterFile {
+            url: self.get_url(),
+            kafka_address: self.get_kafka_address(),
+            token: self.get_token(),
+            nodes: nodes.collect(),
+        }
     }
 
     /// Writes `cluster.json`, whose presence means that the cluster is ready.

@@ -52,7 +52,7 @@ fn parse_token(parts: &Parts) -> Option<Token> {
 }
 
 /// Returns a map with every token created so far, or the cached map if the metadata group is down.
-async fn refresh_map(gateway: &Gateway) -> Result<Arc<ClusterMap>, Error> {
+pub(crate) async fn refresh_map(gateway: &Gateway) -> Result<Arc<ClusterMap>, Error> {
     let client = gateway.client.with_timeout(REFRESH_TIMEOUT);
     timeout(STARTUP_TIMEOUT, client.wait_for_cluster_map(0)).await.map_err(|_| {
         Error::Unavailable("the gateway cannot check tokens until it reaches a log node".into())

@@ -39,7 +39,7 @@ pub fn install_exporter(config: &NodeConfig) -> Result<(), GatewayError> {
         .route("/readyz", get(async move || check_readiness(role)));
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
         let (_sender, shutdown) = ShutdownSignal::create_pair();
-        runtime.block_on(serve_router(listener, || None, router, shutdown));
+        runtime.block_on(serve_router(listener, || None, router, None, shutdown));
     })?;
     Ok(())
 }

@@ -13,6 +13,7 @@ mod exporter;
 mod extract;
 mod https;
 mod idempotency_key;
+mod kafka;
 pub mod lines;
 mod node;
 mod recorder;

@@ -18,7 +18,7 @@ use crate::{
     coalescer::Coalescer,
     exporter, https,
     idempotency_key::SpellingResolver,
-    routes,
+    kafka, routes,
     server::{ShutdownSignal, serve_router},
     status::{ClusterReport, fetch_cluster_report},
 };
@@ -95,7 +95,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
     if let Some(address) = config.metrics_address {
         let listener = bind_listener(&address.to_string()).await?;
         let router = routes::create_metrics_router(gateway.clone());
-        tokio::spawn(serve_router(listener, || None, router, shutdown.clone()));
+        tokio::spawn(serve_router(listener, || None, router, None, shutdown.clone()));
     }
 
     let listener = bind_listener(&config.listen_address).await?;
@@ -110,6 +110,8 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
     tracing::info!(node = %config.id, url = %format_args!("{scheme}://{address}"), "listening");
 
     let get_acceptor = move || acceptor.as_ref().map(|acceptor| acceptor.borrow().clone());
+    let kafka =
+        kafka::create_server(gateway.clone(), &config.cluster_id, &config.create_memory_budget()?);
     let stop_on_signal = async {
         tokio::select! {
             _ = interrupt.recv() => {}
@@ -119,7 +121,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         shutdown_sender.send_replace(true);
     };
     tokio::join!(
-        serve_router(listener, get_acceptor, routes::create_router(gateway), shutdown),
+        serve_router(listener, get_acceptor, routes::create_router(gateway), Some(kafka), shutdown),
         stop_on_signal
     );
     Ok(())

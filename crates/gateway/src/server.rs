@@ -1,4 +1,4 @@
-//! Accepts HTTP/1.1 connections, with or without TLS.
+//! Accepts HTTP/1.1 and Kafka connections, with or without TLS.
 //!
 //! # Invariants
 //!
@@ -6,7 +6,7 @@
 //! - A connection closes with a lingering close. Closing a socket with unread data sends a reset,
 //!   which would destroy an early response, such as a 413, before the client reads it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::server::conn::http1;
@@ -15,14 +15,17 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use rustix::net::sockopt;
+use tailfold_kafka::KafkaServer;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
     sync::watch,
     task::JoinSet,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
+
+use crate::kafka::is_kafka_connection;
 
 const MAX_CONNECTION_COUNT: usize = 16_384;
 /// Also bounds the idle time of a keep-alive connection.
@@ -58,6 +61,7 @@ pub(crate) async fn serve_router(
     listener: TcpListener,
     get_acceptor: impl Fn() -> Option<TlsAcceptor>,
     router: Router,
+    kafka: Option<Arc<KafkaServer>>,
     shutdown: ShutdownSignal,
 ) {
     let mut connections = JoinSet::new();
@@ -68,7 +72,7 @@ pub(crate) async fn serve_router(
             Some(_) = connections.join_next() => {}
             result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
                 Ok((socket, _)) => {
-                    connections.spawn(serve_socket(socket, get_acceptor(), router.clone(), shutdown.clone()));
+                    connections.spawn(serve_socket(socket, get_acceptor(), router.clone(), kafka.clone(), shutdown.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -86,15 +90,16 @@ async fn serve_socket(
     socket: TcpStream,
     acceptor: Option<TlsAcceptor>,
     router: Router,
+    kafka: Option<Arc<KafkaServer>>,
     shutdown: ShutdownSignal,
 ) {
     // This fails only if the peer has already closed the socket.
     let _ = configure_socket(&socket);
     let Some(acceptor) = acceptor else {
-        return serve_connection(socket, router, shutdown).await;
+        return serve_stream(socket, router, kafka, shutdown).await;
     };
     match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
-        Ok(Ok(stream)) => serve_connection(stream, router, shutdown).await,
+        Ok(Ok(stream)) => serve_stream(stream, router, kafka, shutdown).await,
         Ok(Err(error)) => tracing::debug!(%error, "the TLS handshake failed"),
         Err(_) => tracing::debug!("the TLS handshake timed out"),
     }
@@ -108,6 +113,24 @@ fn configure_socket(socket: &TcpStream) -> rustix::io::Result<()> {
     sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBE_COUNT)?;
     sockopt::set_socket_keepalive(socket, true)
+}
+
+async fn serve_stream(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    kafka: Option<Arc<KafkaServer>>,
+    shutdown: ShutdownSignal,
+) {
+    let mut stream = BufReader::new(stream);
+    let first_bytes = tokio::select! {
+        result = timeout(HEADER_TIMEOUT, stream.fill_buf()) => result,
+        () = shutdown.clone().wait_until_set() => return,
+    };
+    let Ok(Ok(first_bytes)) = first_bytes else { return };
+    match kafka.filter(|_| is_kafka_connection(first_bytes)) {
+        Some(kafka) => Box::pin(kafka.serve_connection(stream, shutdown.wait_until_set())).await,
+        None => serve_connection(stream, router, shutdown).await,
+    }
 }
 
 async fn serve_connection(
@@ -151,7 +174,7 @@ mod tests {
         let (socket, _) = listener.accept().await.unwrap();
         let duplicate = rustix::io::dup(&socket).unwrap();
         let (_sender, shutdown) = ShutdownSignal::create_pair();
-        serve_socket(socket, None, Router::new(), shutdown).now_or_never();
+        serve_socket(socket, None, Router::new(), None, shutdown).now_or_never();
         assert!(sockopt::socket_keepalive(&duplicate).unwrap());
         let probe_time =
             sockopt::tcp_keepintvl(&duplicate).unwrap() * sockopt::tcp_keepcnt(&duplicate).unwrap();

@@ -45,6 +45,7 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct Summary {
     url: String,
+    kafka_address: String,
     cluster_file: PathBuf,
     log_node_count: usize,
     agent_count: usize,
@@ -131,6 +132,7 @@ fn print_summary(cluster: &LocalCluster, arguments: &Arguments) -> anyhow::Resul
     let count_nodes = |role| pids.iter().filter(|(node, _)| node.role == role).count();
     let summary = Summary {
         url: cluster.get_url(),
+        kafka_address: cluster.get_kafka_address(),
         cluster_file: arguments.data_dir.join("cluster.json"),
         log_node_count: count_nodes(Role::Log),
         agent_count: count_nodes(Role::Agent),
@@ -143,12 +145,13 @@ fn print_summary(cluster: &LocalCluster, arguments: &Arguments) -> anyhow::Resul
     arguments.output.print_result(&summary, |summary| {
         format!(
             "Tailfold is running with {} log nodes and {} agents. Press Ctrl-C to stop it.\n\n  \
-             HTTP API and console  {}\n  Token and pids        {}\n\n\
+             HTTP API and console  {}\n  Kafka clients         {}\n  Token and pids        {}\n\n\
              Next, in another terminal:\n  tailfold deploy APP MODULE.wasm{cluster_option}\n  \
              tailfold status{cluster_option}",
             summary.log_node_count,
             summary.agent_count,
             summary.url,
+            summary.kafka_address,
             summary.cluster_file.display(),
         )
     })

@@ -1,0 +1,105 @@
+//! The token of a connection, and the topics that it can use.
+
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError;
+use tailfold_protocol::{
+    AppId, Digest, Error, GroupId,
+    access::{Action, Grant, Scope},
+    cluster::ClusterMap,
+    memory::MemoryBudget,
+};
+use tailfold_transport::Clock;
+
+use crate::{OUTPUT_TOPIC_SUFFIX, broker::Broker, error::Refusal};
+
+/// An authenticated connection.
+pub(crate) struct Caller {
+    pub broker: Arc<Broker>,
+    pub grant: Grant,
+    pub memory: MemoryBudget,
+    token_hash: Digest,
+}
+
+impl Caller {
+    pub fn new(broker: Arc<Broker>, token_hash: Digest) -> Result<Self, Error> {
+        let grant = broker.client.get_cluster_map().find_grant(&token_hash)?.clone();
+        let caller =
+            Self { memory: broker.get_token_budget(token_hash), broker, grant, token_hash };
+        caller.check_token().map(|()| caller)
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.broker.client.get_cluster_map()
+    }
+
+    /// Fails once the token is revoked or has expired.
+    pub fn check_token(&self) -> Result<(), Error> {
+        match self.get_map().find_grant(&self.token_hash)?.has_expired(Clock::read_system_time()) {
+            true => Err(Error::Unauthenticated),
+            false => Ok(()),
+        }
+    }
+
+    /// Authorizes before the lookup, so that a refusal does not reveal whether `app` exists.
+    pub fn authorize_application(&self, action: Action, app: &str) -> Result<AppId, Refusal> {
+        let scope = Scope::Workloads { app, key_prefix: &self.grant.key_prefix };
+        (self.grant.authorize_action(action, scope))
+            .map_err(|error| Refusal::new(ResponseError::TopicAuthorizationFailed, error))?;
+        (self.get_map().find_application(app))
+            .map_err(|error| Refusal::new(ResponseError::UnknownTopicOrPartition, error))
+    }
+
+    pub fn can_read_outputs(&self, app: AppId) -> bool {
+        can_read_outputs(&self.grant, &self.get_map(), app)
+    }
+
+    /// A name that is both an application and another one's output topic has the latter's count.
+    pub fn count_partitions(&self, topic: &str) -> Result<usize, Refusal> {
+        let describe = |app| self.authorize_application(Action::Describe, app);
+        let inputs = describe(topic).map(|_| 1);
+        match topic.strip_suffix(OUTPUT_TOPIC_SUFFIX).map(describe) {
+            Some(Ok(_)) => Ok(self.get_map().shards.len()),
+            Some(Err(refusal)) => inputs.or(Err(refusal)),
+            None => inputs,
+        }
+    }
+
+    fn check_partition(&self, topic: &str, partition: i32) -> Result<(), Refusal> {
+        if (0..self.count_partitions(topic)? as i32).contains(&partition) {
+            return Ok(());
+        }
+        let message = format!("topic {topic:?} has no partition {partition}");
+        Err(Refusal::new(ResponseError::UnknownTopicOrPartition, message))
+    }
+
+    /// Returns the application that receives the records of a partition.
+    pub fn resolve_input(&self, topic: &str, partition: i32) -> Result<AppId, Refusal> {
+        self.check_partition(topic, partition)?;
+        self.authorize_application(Action::Append, topic).map_err(|refusal| match refusal.code {
+            ResponseError::UnknownTopicOrPartition => Refusal::new(
+                ResponseError::TopicAuthorizationFailed,
+                format!("topic {topic:?} is read-only; produce to the application's name"),
+            ),
+            _ => refusal,
+        })
+    }
+
+    /// Returns the application and the shard whose outputs a partition holds.
+    pub fn resolve_output(&self, topic: &str, partition: i32) -> Result<(AppId, GroupId), Refusal> {
+        self.check_partition(topic, partition)?;
+        let app = topic.strip_suffix(OUTPUT_TOPIC_SUFFIX).ok_or_else(|| {
+            let message =
+                format!("topic {topic:?} is write-only; consume {topic}{OUTPUT_TOPIC_SUFFIX}");
+            Refusal::new(ResponseError::TopicAuthorizationFailed, message)
+        })?;
+        Ok((self.authorize_application(Action::ReadOutputs, app)?, GroupId(partition as u32)))
+    }
+}
+
+pub(crate) fn can_read_outputs(grant: &Grant, map: &ClusterMap, app: AppId) -> bool {
+    map.applications.get(app.0 as usize).is_some_and(|application| {
+        let scope = Scope::Workloads { app: &application.name, key_prefix: &grant.key_prefix };
+        grant.authorize_action(Action::ReadOutputs, scope).is_ok()
+    })
+}

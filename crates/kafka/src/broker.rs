@@ -1,0 +1,93 @@
+//! What the connections of one gateway share, and their requests to shards.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tailfold_client::Client;
+use tailfold_protocol::{
+    Digest, Error, GroupId, NodeId,
+    cluster::ClusterMap,
+    kafka::{KafkaCommand, KafkaQuery, KafkaResponse},
+    memory::MemoryBudget,
+    shard::{ShardRequest, ShardResponse},
+};
+
+/// Below the clients' default request timeout of 30 s, so that they receive the cause.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
+const TOKEN_MEMORY_PERCENT: usize = 50;
+
+/// Returns a map with every token and application that was created before the call.
+pub type MapSource =
+    Box<dyn Fn() -> BoxFuture<'static, Result<Arc<ClusterMap>, Error>> + Send + Sync>;
+
+/// What a gateway provides to its [`crate::KafkaServer`].
+pub struct BrokerConfig {
+    pub node: NodeId,
+    pub cluster_id: String,
+    pub client: Client,
+    /// Is charged for requests, decompressed batches, unfetched outputs and group members.
+    pub memory: MemoryBudget,
+    pub refresh_map: MapSource,
+}
+
+/// One gateway in the role of a Kafka broker.
+pub(crate) struct Broker {
+    pub node: NodeId,
+    pub cluster_id: String,
+    pub client: Client,
+    pub memory: MemoryBudget,
+    pub refresh_map: MapSource,
+    token_budgets: Mutex<BTreeMap<Digest, MemoryBudget>>,
+}
+
+impl Broker {
+    pub fn new(config: BrokerConfig) -> Self {
+        let BrokerConfig { node, cluster_id, client, memory, refresh_map } = config;
+        let client = client.with_timeout(SHARD_TIMEOUT);
+        Self { node, cluster_id, client, memory, refresh_map, token_budgets: Mutex::default() }
+    }
+
+    /// Returns the share of the memory that all connections of a token use together.
+    pub fn get_token_budget(&self, token_hash: Digest) -> MemoryBudget {
+        let (map, mut budgets) = (self.client.get_cluster_map(), self.token_budgets.lock());
+        budgets.retain(|hash, _| map.tokens.contains_key(hash));
+        let create_share = || self.memory.create_share(TOKEN_MEMORY_PERCENT);
+        budgets.entry(token_hash).or_insert_with(create_share).clone()
+    }
+
+    /// Sends `command` at once, after the earlier ones for `shard`.
+    pub fn send_command(
+        &self,
+        shard: GroupId,
+        command: KafkaCommand,
+    ) -> impl Future<Output = Result<KafkaResponse, Error>> + use<> {
+        self.send_request(shard, ShardRequest::KafkaCommand(Box::new(command)))
+    }
+
+    pub async fn send_query(
+        &self,
+        shard: GroupId,
+        query: KafkaQuery,
+    ) -> Result<KafkaResponse, Error> {
+        self.send_request(shard, ShardRequest::KafkaQuery(query)).await
+    }
+
+    fn send_request(
+        &self,
+        shard: GroupId,
+        request: ShardRequest,
+    ) -> impl Future<Output = Result<KafkaResponse, Error>> + use<> {
+        let response = self.client.request_shard(shard, request);
+        async move {
+            match response.await? {
+                ShardResponse::Kafka(response) => Ok(*response),
+                other => Err(describe_wrong_response(other)),
+            }
+        }
+    }
+}
+
+pub(crate) fn describe_wrong_response(response: impl std::fmt::Debug) -> Error {
+    Error::Unavailable(format!("the shard's response does not match the request: {response:?}"))
+}

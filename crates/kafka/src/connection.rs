@@ -1,0 +1,161 @@
+//! Serves one connection. Requests start in order and responses leave in order. Only `Produce`
+//! requests overlap, because their clients depend on pipelining.
+
+use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures_util::{FutureExt, future::BoxFuture};
+use kafka_protocol::messages::ApiKey;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::{Semaphore, mpsc},
+    time::timeout,
+};
+
+use crate::{
+    access::Caller,
+    broker::{Broker, BrokerConfig},
+    error::ConnectionError,
+    fetch::{Fetcher, list_offsets},
+    frames::{MAX_FRAME_BYTES, Request, read_frame, write_frame},
+    groups::{Coordinators, GroupApi},
+    metadata::describe_cluster,
+    produce::{Appender, allocate_producer_id},
+    sasl::authenticate_connection,
+};
+
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection is not read while its unanswered requests and unsent responses reach either limit.
+const MAX_PENDING_COUNT: usize = 256;
+const MAX_PENDING_BYTES: usize = 8 << 20;
+
+/// Resolves to a frame, which is empty if the request has no response.
+type PendingResponse = BoxFuture<'static, Result<Bytes, ConnectionError>>;
+
+/// The Kafka side of a gateway.
+pub struct KafkaServer {
+    broker: Arc<Broker>,
+    coordinators: Coordinators,
+}
+
+impl KafkaServer {
+    pub fn new(config: BrokerConfig) -> Self {
+        Self { broker: Arc::new(Broker::new(config)), coordinators: Coordinators::default() }
+    }
+
+    /// Serves `stream` until it closes or `shutdown` resolves, then answers the started appends.
+    pub async fn serve_connection(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        shutdown: impl Future<Output = ()>,
+    ) {
+        let serve = async {
+            let authentication = authenticate_connection(&self.broker, &mut stream);
+            let caller = timeout(AUTHENTICATION_TIMEOUT, authentication).await??;
+            let (appender, fetcher) = Default::default();
+            let session = Session { caller, coordinators: &self.coordinators, appender, fetcher };
+            session.serve_requests(stream, shutdown).await
+        };
+        match serve.await {
+            Ok(()) | Err(ConnectionError::Io(_) | ConnectionError::Timeout(_)) => {}
+            Err(error) => {
+                metrics::counter!("tailfold_kafka_errors_total", "code" => "ConnectionClosed")
+                    .increment(1);
+                tracing::debug!(%error, "closed a Kafka connection");
+            }
+        }
+    }
+}
+
+struct Session<'a> {
+    caller: Caller,
+    coordinators: &'a Coordinators,
+    appender: Appender,
+    fetcher: Fetcher,
+}
+
+impl Session<'_> {
+    async fn serve_requests(
+        mut self,
+        stream: impl AsyncRead + AsyncWrite,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<(), ConnectionError> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let pending_bytes = &Semaphore::new(MAX_PENDING_BYTES);
+        let (sender, mut responses) = mpsc::channel(MAX_PENDING_COUNT);
+        let read_requests = async move {
+            loop {
+                let (frame, mut charge) =
+                    read_frame(&mut reader, MAX_FRAME_BYTES, &self.caller.memory).await?;
+                let (response, size_bytes) = self.start_request(Request::parse(frame)?).await?;
+                charge.resize(size_bytes);
+                let permit =
+                    pending_bytes.acquire_many(size_bytes.min(MAX_PENDING_BYTES) as u32).await;
+                let _ = sender.send((response, charge, permit)).await;
+            }
+        };
+        let read_until_shutdown = async {
+            Ok(tokio::select! {
+                Err::<Infallible, ConnectionError>(error) = read_requests => Err(error),
+                () = shutdown => Ok(()),
+            })
+        };
+        let write_responses = async {
+            while let Some((response, _charge, _permit)) = responses.recv().await {
+                write_frame(&mut writer, &response.await?).await?;
+            }
+            Ok::<_, ConnectionError>(())
+        };
+        tokio::try_join!(read_until_shutdown, write_responses)?.0
+    }
+
+    /// Also returns the memory in bytes that the request holds until its response is sent.
+    async fn start_request(
+        &mut self,
+        request: Request,
+    ) -> Result<(PendingResponse, usize), ConnectionError> {
+        self.caller.check_token()?;
+        let envelope = request.envelope;
+        metrics::counter!("tailfold_kafka_requests_total", "api" => format!("{:?}", envelope.api_key)).increment(1);
+        if envelope.api_key == ApiKey::Produce {
+            let pending = self.appender.start_request(&self.caller, &request).await?;
+            let size_bytes = pending.size_bytes;
+            return Ok((pending.encode_response(envelope).boxed(), size_bytes));
+        }
+        let response = self.answer_request(&request).await?;
+        // A fetch can have waited for outputs beyond the token's lifetime.
+        self.caller.check_token()?;
+        let size_bytes = response.len();
+        Ok((ready(Ok(response)).boxed(), size_bytes))
+    }
+
+    async fn answer_request(&mut self, request: &Request) -> Result<Bytes, ConnectionError> {
+        let (caller, envelope) = (&self.caller, request.envelope);
+        let groups = GroupApi { caller, coordinators: self.coordinators };
+        macro_rules! respond {
+            ($handler:expr $(, $argument:expr)*) => {
+                envelope.encode_response(&$handler($($argument,)* request.decode_body()?).await)
+            };
+        }
+        match envelope.api_key {
+            ApiKey::ApiVersions => envelope.encode_versions(),
+            ApiKey::Metadata => respond!(describe_cluster, caller, envelope.version),
+            ApiKey::InitProducerId => respond!(allocate_producer_id, caller),
+            ApiKey::Fetch => respond!(Fetcher::fetch_outputs, &mut self.fetcher, caller),
+            ApiKey::ListOffsets => respond!(list_offsets, caller),
+            ApiKey::FindCoordinator => respond!(GroupApi::find_coordinator, groups),
+            ApiKey::JoinGroup => {
+                respond!(GroupApi::join_group, groups, &request.client_id, envelope.version)
+            }
+            ApiKey::SyncGroup => respond!(GroupApi::sync_group, groups),
+            ApiKey::Heartbeat => respond!(GroupApi::record_heartbeat, groups),
+            ApiKey::LeaveGroup => respond!(GroupApi::leave_group, groups),
+            ApiKey::OffsetCommit => respond!(GroupApi::commit_offsets, groups),
+            ApiKey::OffsetFetch => respond!(GroupApi::fetch_offsets, groups),
+            ApiKey::ListGroups => envelope.encode_response(&groups.list_groups().await),
+            ApiKey::DescribeGroups => respond!(GroupApi::describe_groups, groups),
+            ApiKey::DeleteGroups => respond!(GroupApi::delete_groups, groups),
+            _ => Err(envelope.build_unsupported_error()),
+        }
+    }
+}

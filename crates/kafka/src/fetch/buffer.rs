@@ -1,0 +1,156 @@
+//! The encoded outputs of one partition that a consumer has not yet passed.
+//!
+//! # Invariant
+//!
+//! `batches` holds every output that the consumer may see from `fetch_offset` to `scanned_end`.
+
+use std::collections::VecDeque;
+
+use tailfold_client::OutputChunk;
+use tailfold_protocol::{
+    Error,
+    memory::{MemoryBudget, MemoryCharge},
+    records::{KeyedOutput, OutputBody},
+};
+
+use crate::{
+    error::Refusal,
+    records::{BatchWriter, INPUT_OFFSET_HEADER, OUTPUT_OFFSET_HEADER, REJECTED_HEADER},
+};
+
+const FULL_BATCH_BYTES: usize = 64 << 10;
+/// Twice the default `partition_max_bytes`: one response in transit, and the next one ready.
+const FULL_BUFFER_BYTES: usize = 2 << 20;
+
+pub(super) struct EncodedBatch {
+    end_offset: i64,
+    bytes: Vec<u8>,
+}
+
+pub(super) fn encode_chunk(chunk: &OutputChunk) -> Result<Vec<EncodedBatch>, Error> {
+    let capacity_bytes = (2 * chunk.outputs.get_size_bytes()).min(FULL_BATCH_BYTES + 1024);
+    let mut writers = Vec::<BatchWriter>::new();
+    for output in chunk.outputs.iter() {
+        let output = output?;
+        let offset = output.sequence.0 as i64;
+        if !writers.last().is_some_and(|writer| {
+            writer.get_size_bytes() < FULL_BATCH_BYTES && writer.can_hold_offset(offset)
+        }) {
+            writers.push(BatchWriter::new(offset, capacity_bytes));
+        }
+        write_output(writers.last_mut().expect("a writer was added"), &output);
+    }
+    let finish_batch = |writer: BatchWriter| EncodedBatch {
+        end_offset: writer.get_end_offset(),
+        bytes: writer.finish_batch(None),
+    };
+    Ok(writers.into_iter().map(finish_batch).collect())
+}
+
+#[inline]
+fn write_output(writer: &mut BatchWriter, output: &KeyedOutput<'_>) {
+    let [mut input_digits, mut output_digits] = [itoa::Buffer::new(); 2];
+    let input_offset = (INPUT_OFFSET_HEADER, input_digits.format(output.input_offset.0).as_bytes());
+    let output_offset = (OUTPUT_OFFSET_HEADER, output_digits.format(output.offset.0).as_bytes());
+    let (offset, key) = (output.sequence.0 as i64, output.key.as_bytes());
+    match output.body {
+        OutputBody::Data(data) => {
+            writer.push_record(offset, key, Some(data), &[input_offset, output_offset])
+        }
+        OutputBody::Rejected { reason } => {
+            let headers = [input_offset, output_offset, (REJECTED_HEADER, reason.as_bytes())];
+            writer.push_record(offset, key, None, &headers);
+        }
+    }
+}
+
+pub(super) struct OutputBuffer {
+    fetch_offset: i64,
+    scanned_end: i64,
+    batches: VecDeque<EncodedBatch>,
+    /// The size of `batches`.
+    charge: MemoryCharge,
+    memory: MemoryBudget,
+    /// `None` until the shard has answered.
+    pub log_start_offset: Option<i64>,
+    pub high_watermark: Option<i64>,
+    pub failure: Option<Refusal>,
+}
+
+impl OutputBuffer {
+    pub fn new(fetch_offset: i64, memory: MemoryBudget) -> Self {
+        let (batches, log_start_offset, high_watermark, failure) = Default::default();
+        let (scanned_end, charge) = (fetch_offset, memory.charge(0));
+        Self {
+            fetch_offset,
+            scanned_end,
+            batches,
+            charge,
+            memory,
+            log_start_offset,
+            high_watermark,
+            failure,
+        }
+    }
+
+    pub fn push_batches(&mut self, batches: Vec<EncodedBatch>, scanned_end: i64) {
+        let size_bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
+        self.charge.resize(self.charge.get_size_bytes() + size_bytes);
+        self.high_watermark = self.high_watermark.max(batches.last().map(|batch| batch.end_offset));
+        self.batches.extend(batches);
+        self.scanned_end = self.scanned_end.max(scanned_end);
+    }
+
+    pub fn is_full(&self) -> bool {
+        !self.batches.is_empty()
+            && (self.charge.get_size_bytes() >= FULL_BUFFER_BYTES
+                || self.memory.get_available_bytes() < self.memory.get_limit_bytes() / 2)
+    }
+
+    /// Discards the outputs before `fetch_offset`. Returns false if the buffer does not cover it.
+    pub fn advance_offset(&mut self, fetch_offset: i64) -> bool {
+        if !(self.fetch_offset..=self.scanned_end).contains(&fetch_offset) {
+            return false;
+        }
+        self.fetch_offset = fetch_offset;
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.end_offset <= fetch_offset)
+        {
+            self.charge.resize(self.charge.get_size_bytes() - batch.bytes.len());
+        }
+        true
+    }
+
+    /// Returns the offset of a marker that takes the consumer to the high watermark, if no output
+    /// that it may see does so.
+    fn find_marker_offset(&self) -> Option<i64> {
+        let end = self.high_watermark?.min(self.scanned_end);
+        (self.batches.is_empty() && self.fetch_offset < end).then(|| end - 1)
+    }
+
+    pub fn get_ready_bytes(&self) -> usize {
+        self.charge.get_size_bytes() + usize::from(self.find_marker_offset().is_some())
+    }
+
+    /// Returns whether the shard has yet to send outputs that may already exist.
+    pub fn is_loading(&self) -> bool {
+        self.failure.is_none()
+            && self.batches.is_empty()
+            && self.high_watermark.is_none_or(|end| self.scanned_end < end)
+    }
+
+    /// Copies whole batches up to `limit_bytes`. The first of a response can exceed the limit.
+    pub fn copy_records(&self, limit_bytes: usize, is_first: bool) -> Vec<u8> {
+        if let Some(offset) = self.find_marker_offset() {
+            return BatchWriter::encode_marker(offset);
+        }
+        let mut records = Vec::with_capacity(limit_bytes.min(self.charge.get_size_bytes()));
+        for batch in &self.batches {
+            if records.len() + batch.bytes.len() > limit_bytes && !(is_first && records.is_empty())
+            {
+                break;
+            }
+            records.extend_from_slice(&batch.bytes);
+        }
+        records
+    }
+}

@@ -1,0 +1,146 @@
+//! A task that fills one partition's buffer from a subscription, ahead of the consumer's fetches.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use kafka_protocol::ResponseError;
+use parking_lot::{Mutex, MutexGuard};
+use tailfold_client::{Cursor, Start, SubscribeOptions, Subscription};
+use tailfold_protocol::{
+    AppId, Error, GroupId, OutputSequence,
+    kafka::{OutputLocation, OutputTarget},
+};
+use tokio::{
+    sync::Notify,
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
+
+use super::{
+    buffer::{OutputBuffer, encode_chunk},
+    offsets::locate_outputs,
+};
+use crate::{access::Caller, broker::Broker, error::Refusal};
+
+const WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Dropping it ends the subscription.
+pub(super) struct PartitionReader {
+    shared: Arc<SharedState>,
+    task: JoinHandle<()>,
+    pub last_fetched_at: Instant,
+}
+
+struct SharedState {
+    broker: Arc<Broker>,
+    partition: (AppId, GroupId),
+    buffer: Mutex<OutputBuffer>,
+    buffer_changed: Arc<Notify>,
+    offset_advanced: Notify,
+    chunk_received: Notify,
+}
+
+impl PartitionReader {
+    pub fn start(
+        caller: &Caller,
+        partition: (AppId, GroupId),
+        offset: i64,
+        buffer_changed: Arc<Notify>,
+    ) -> Self {
+        let shared = Arc::new(SharedState {
+            broker: caller.broker.clone(),
+            partition,
+            buffer: OutputBuffer::new(offset, caller.memory.clone()).into(),
+            buffer_changed,
+            offset_advanced: Notify::new(),
+            chunk_received: Notify::new(),
+        });
+        let (state, key_prefix) = (shared.clone(), caller.grant.key_prefix.clone());
+        let task = tokio::spawn(async move {
+            let Err(refusal) = state.read_outputs(offset, key_prefix).await;
+            state.buffer.lock().failure = Some(refusal);
+            state.buffer_changed.notify_one();
+        });
+        Self { shared, task, last_fetched_at: Instant::now() }
+    }
+
+    /// Returns false if a fetch from `offset` needs another reader.
+    pub fn advance_offset(&mut self, offset: i64) -> bool {
+        self.last_fetched_at = Instant::now();
+        let is_covered = self.lock_buffer().advance_offset(offset);
+        self.shared.offset_advanced.notify_one();
+        is_covered
+    }
+
+    pub fn lock_buffer(&self) -> MutexGuard<'_, OutputBuffer> {
+        self.shared.buffer.lock()
+    }
+}
+
+impl Drop for PartitionReader {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// The consumer fetches the same offset again, and a new reader checks whether it is in range.
+fn convert_error(error: Error) -> Refusal {
+    Refusal::new(ResponseError::NotLeaderOrFollower, error)
+}
+
+impl SharedState {
+    async fn read_outputs(&self, offset: i64, key_prefix: String) -> Result<Infallible, Refusal> {
+        let location = self.refresh_location(OutputTarget::Sequence(OutputSequence(offset as u64)));
+        let OutputLocation { first, high_watermark, target } =
+            location.await.map_err(convert_error)?;
+        let start = target.ok_or_else(|| {
+            let message = format!("offset {offset} is outside {first} to {high_watermark}");
+            Refusal::new(ResponseError::OffsetOutOfRange, message)
+        })?;
+        let (app, shard) = self.partition;
+        let mut cursor = Cursor::new(&self.broker.cluster_id, app, &key_prefix);
+        cursor.set_position(shard, start.into());
+        let (start, shards) = (Start::Cursor(cursor), Some(vec![shard]));
+        let options = SubscribeOptions { start, key_prefix, shards, ..Default::default() };
+        let subscription =
+            self.broker.client.subscribe(app, options).await.map_err(convert_error)?;
+        let Err(error) = tokio::select! {
+            result = self.fill_buffer(subscription) => result,
+            result = self.follow_watermark() => result,
+        };
+        Err(convert_error(error))
+    }
+
+    async fn refresh_location(&self, target: OutputTarget) -> Result<OutputLocation, Error> {
+        let location = locate_outputs(&self.broker, self.partition, target).await?;
+        if location.target.is_some() {
+            let mut buffer = self.buffer.lock();
+            buffer.log_start_offset = Some(location.first.0 as i64);
+            buffer.high_watermark =
+                buffer.high_watermark.max(Some(location.high_watermark.0 as i64));
+            self.buffer_changed.notify_one();
+        }
+        Ok(location)
+    }
+
+    async fn fill_buffer(&self, mut subscription: Subscription) -> Result<Infallible, Error> {
+        loop {
+            while self.buffer.lock().is_full() {
+                self.offset_advanced.notified().await;
+            }
+            let chunk = subscription.next_batch().await?;
+            let batches = encode_chunk(&chunk)?;
+            self.buffer.lock().push_batches(batches, chunk.next_sequence.0 as i64);
+            self.buffer_changed.notify_one();
+            self.chunk_received.notify_one();
+        }
+    }
+
+    /// The subscription of a consumer that lags, or that has a key prefix, does not show the end.
+    async fn follow_watermark(&self) -> Result<Infallible, Error> {
+        loop {
+            self.chunk_received.notified().await;
+            sleep(WATERMARK_INTERVAL).await;
+            self.refresh_location(OutputTarget::Latest).await?;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The requests with which tools list, describe and delete groups.
+
+use futures_util::future::try_join_all;
+use kafka_protocol::{
+    ResponseError,
+    messages::{
+        DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse,
+        GroupId, ListGroupsResponse, delete_groups_response::DeletableGroupResult,
+        list_groups_response::ListedGroup,
+    },
+};
+use tailfold_protocol::kafka::{GroupSummary, KafkaQuery, KafkaResponse};
+
+use super::{
+    api::{GroupApi, report_result},
+    membership::PROTOCOL_TYPE,
+};
+use crate::{broker::describe_wrong_response, error::Refusal};
+
+impl GroupApi<'_> {
+    /// Tools ask every broker, so a gateway omits the groups of the other registered gateways.
+    pub async fn list_groups(self) -> ListGroupsResponse {
+        let (caller, map) = (self.caller, self.caller.get_map());
+        let summaries = map.list_shards().map(|shard| async move {
+            let query = KafkaQuery::ListGroups { key_prefix: caller.grant.key_prefix.clone() };
+            match caller.broker.send_query(shard, query).await? {
+                KafkaResponse::Groups(groups) => Ok(groups),
+                other => Err(describe_wrong_response(other)),
+            }
+        });
+        let list = async {
+            self.authorize_consumer()?;
+            try_join_all(summaries)
+                .await
+                .map_err(Refusal::map_transient(ResponseError::CoordinatorNotAvailable))
+        };
+        let result = list.await;
+        let is_listed = |group: &GroupSummary| {
+            (group.coordinator == caller.broker.node || !map.nodes.contains_key(&group.coordinator))
+                && group.apps.iter().all(|app| caller.can_read_outputs(*app))
+        };
+        let error_code = report_result(&result);
+        let groups = result.into_iter().flatten().flatten().filter(is_listed).map(|group| {
+            ListedGroup::default()
+                .with_group_id(GroupId(group.name.into()))
+                .with_protocol_type(PROTOCOL_TYPE.into())
+        });
+        ListGroupsResponse::default().with_error_code(error_code).with_groups(groups.collect())
+    }
+
+    pub async fn describe_groups(self, request: DescribeGroupsRequest) -> DescribeGroupsResponse {
+        let mut response = DescribeGroupsResponse::default();
+        for name in std::collections::BTreeSet::from_iter(request.groups) {
+            let result =
+                self.run_operation(&name, |group, _| Ok(group.membership.describe_group())).await;
+            let error_code = report_result(&result);
+            response
+                .groups
+                .push(result.unwrap_or_default().with_group_id(name).with_error_code(error_code));
+        }
+        response
+    }
+
+    pub async fn delete_groups(self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
+        let mut response = DeleteGroupsResponse::default();
+        for name in request.groups_names {
+            let deletion = self.run_operation(&name, |group, _| {
+                if !group.membership.is_empty() {
+                    return Err(ResponseError::NonEmptyGroup);
+                }
+                group.list_applications().next().ok_or(ResponseError::GroupIdNotFound)?;
+                group.clear_offsets();
+                Ok(())
+            });
+            let error_code = report_result(&deletion.await);
+            response.results.push(
+                DeletableGroupResult::default().with_group_id(name).with_error_code(error_code),
+            );
+        }
+        response
+    }
+}

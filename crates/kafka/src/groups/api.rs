@@ -1,0 +1,145 @@
+//! Authorizes a connection's group requests and routes them to the coordinator.
+
+use kafka_protocol::{
+    ResponseError,
+    messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse},
+};
+use tailfold_protocol::{
+    Error,
+    access::{Action, Scope},
+    kafka::{GroupKey, KafkaCommand, KafkaResponse},
+};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    coordinator::{Coordinators, Group, locate_group},
+    membership::Waiter,
+};
+use crate::{
+    access::{Caller, can_read_outputs},
+    broker::describe_wrong_response,
+    error::Refusal,
+    metadata::describe_gateway,
+};
+
+const MAX_GROUP_NAME_BYTES: usize = 255;
+const GROUP_KEY_TYPE: i8 = 0;
+
+/// The group requests of one connection.
+#[derive(Clone, Copy)]
+pub(crate) struct GroupApi<'a> {
+    pub caller: &'a Caller,
+    pub coordinators: &'a Coordinators,
+}
+
+impl GroupApi<'_> {
+    /// A group holds no outputs, so the token's own scope suffices.
+    pub(super) fn authorize_consumer(self) -> Result<(), Refusal> {
+        let grant = &self.caller.grant;
+        let scope = Scope::Workloads {
+            app: grant.app.as_deref().unwrap_or_default(),
+            key_prefix: &grant.key_prefix,
+        };
+        (grant.authorize_action(Action::ReadOutputs, scope))
+            .map_err(|error| Refusal::new(ResponseError::GroupAuthorizationFailed, error))
+    }
+
+    fn resolve_group(self, name: &str) -> Result<GroupKey, Refusal> {
+        self.authorize_consumer()?;
+        if !(1..=MAX_GROUP_NAME_BYTES).contains(&name.len()) {
+            let message = format!(
+                "the group id has {} bytes, expected 1 to {MAX_GROUP_NAME_BYTES}",
+                name.len()
+            );
+            return Err(Refusal::new(ResponseError::InvalidGroupId, message));
+        }
+        Ok(GroupKey { key_prefix: self.caller.grant.key_prefix.clone(), name: name.to_owned() })
+    }
+
+    /// Runs `operation` on the coordinator, if the token can read every application in which the
+    /// group has offsets, and returns what the operation's waiter receives.
+    pub(super) async fn wait_for_operation<T: Send + 'static>(
+        self,
+        name: &str,
+        operation: impl FnOnce(&mut Group, Instant, Waiter<T>) + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (waiter, response) = oneshot::channel();
+        let (grant, map) = (self.caller.grant.clone(), self.caller.get_map());
+        let authorize_and_run = move |group: &mut Group, now| {
+            if grant.app.is_none()
+                || group.list_applications().all(|app| can_read_outputs(&grant, &map, app))
+            {
+                operation(group, now, waiter);
+            } else {
+                group
+                    .membership
+                    .replies
+                    .push_reply(waiter, Err(ResponseError::GroupAuthorizationFailed));
+            }
+        };
+        self.coordinators.submit_operation(
+            &self.caller.broker,
+            self.resolve_group(name)?,
+            Box::new(authorize_and_run),
+        );
+        let result = response.await.unwrap_or(Err(ResponseError::NotCoordinator));
+        result.map_err(|code| Refusal::new(code, format!("consumer group {name:?}")))
+    }
+
+    /// Like [`Self::wait_for_operation`], for an operation that does not wait for other members.
+    pub(super) async fn run_operation<T: Send + 'static>(
+        self,
+        name: &str,
+        operation: impl FnOnce(&mut Group, Instant) -> Result<T, ResponseError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let run_and_reply = move |group: &mut Group, now, waiter| {
+            let result = operation(group, now);
+            group.membership.replies.push_reply(waiter, result);
+        };
+        self.wait_for_operation(name, run_and_reply).await
+    }
+
+    pub async fn find_coordinator(
+        self,
+        request: FindCoordinatorRequest,
+    ) -> FindCoordinatorResponse {
+        let broker = &self.caller.broker;
+        let find = async {
+            if request.key_type != GROUP_KEY_TYPE {
+                return Err(Refusal::for_transaction());
+            }
+            let group = self.resolve_group(&request.key)?;
+            let shard = locate_group(broker, &group);
+            let error = match broker
+                .send_command(
+                    shard,
+                    KafkaCommand::FindCoordinator { group, candidate: broker.node },
+                )
+                .await
+            {
+                Ok(KafkaResponse::Coordinator(node)) => match describe_gateway(self.caller, node) {
+                    Some(gateway) => return Ok(gateway),
+                    None => Error::NotFound(format!("the coordinator {node}")),
+                },
+                Ok(other) => describe_wrong_response(other),
+                Err(error) => error,
+            };
+            Err(Refusal::new(ResponseError::CoordinatorNotAvailable, error))
+        };
+        let response = FindCoordinatorResponse::default().with_error_message(None);
+        match find.await {
+            Ok(gateway) => response
+                .with_node_id(gateway.node_id)
+                .with_host(gateway.host)
+                .with_port(gateway.port),
+            Err(refusal) => (response.with_node_id(BrokerId(-1)).with_port(-1))
+                .with_error_code(refusal.report_code())
+                .with_error_message(refusal.into_message()),
+        }
+    }
+}
+
+/// Returns the `error_code` of a response.
+pub(super) fn report_result<T>(result: &Result<T, Refusal>) -> i16 {
+    result.as_ref().err().map_or(0, Refusal::report_code)
+}

@@ -1,0 +1,130 @@
+//! One task for each group that this gateway coordinates.
+//!
+//! The task runs the waiting operations, stores their changes in one write, and only then releases
+//! their responses. If the write fails, the task ends and its clients look for the coordinator again.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tailfold_protocol::{
+    AppId, Error, GroupId,
+    kafka::{COORDINATOR_LEASE, GroupKey, GroupOffsets, GroupUpdate, KafkaCommand, KafkaResponse},
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+
+use super::membership::Membership;
+use crate::broker::Broker;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(1500);
+
+pub(super) type Operation = Box<dyn FnOnce(&mut Group, Instant) + Send>;
+
+/// The coordinator's copy of a group.
+pub(super) struct Group {
+    pub membership: Membership,
+    offsets: GroupOffsets,
+    update: Option<GroupUpdate>,
+}
+
+impl Group {
+    pub fn list_applications(&self) -> impl Iterator<Item = AppId> {
+        self.offsets.keys().map(|(app, _)| *app)
+    }
+
+    /// The write that follows proves that no other coordinator has newer offsets.
+    pub fn read_offsets(&mut self) -> GroupOffsets {
+        self.update.get_or_insert_default();
+        self.offsets.clone()
+    }
+
+    pub fn commit_offsets(&mut self, offsets: GroupOffsets) {
+        self.offsets.extend(offsets.clone());
+        self.update.get_or_insert_default().offsets.extend(offsets);
+    }
+
+    pub fn clear_offsets(&mut self) {
+        self.offsets.clear();
+        self.update = Some(GroupUpdate { clears_offsets: true, ..Default::default() });
+    }
+}
+
+pub(super) fn locate_group(broker: &Broker, key: &GroupKey) -> GroupId {
+    broker.client.locate_shard(AppId(0), &format!("{}{}", key.key_prefix, key.name))
+}
+
+/// The queues of the running tasks. A connection has at most one operation in them.
+#[derive(Clone, Default)]
+pub(crate) struct Coordinators(Arc<Mutex<BTreeMap<GroupKey, mpsc::UnboundedSender<Operation>>>>);
+
+impl Coordinators {
+    /// Drops `operation` if this gateway cannot coordinate the group.
+    pub(super) fn submit_operation(
+        &self,
+        broker: &Arc<Broker>,
+        key: GroupKey,
+        operation: Operation,
+    ) {
+        let mut queues = self.0.lock();
+        let queue = queues.entry(key).or_insert_with_key(|key| {
+            let (sender, mut receiver) = mpsc::unbounded_channel();
+            let (coordinators, broker, key) = (self.clone(), broker.clone(), key.clone());
+            tokio::spawn(async move {
+                if let Err(error) = coordinate_group(&broker, &key, &mut receiver).await {
+                    tracing::warn!(group = key.name, %error, "cannot coordinate a consumer group");
+                }
+                coordinators.0.lock().remove(&key);
+            });
+            sender
+        });
+        let _ = queue.send(operation);
+    }
+}
+
+/// Returns when the group is idle or has another coordinator.
+async fn coordinate_group(
+    broker: &Broker,
+    key: &GroupKey,
+    queue: &mut mpsc::UnboundedReceiver<Operation>,
+) -> Result<(), Error> {
+    let shard = locate_group(broker, key);
+    let load = KafkaCommand::LoadGroup { group: key.clone(), candidate: broker.node };
+    let KafkaResponse::Group(stored) = broker.send_command(shard, load).await? else {
+        return Ok(());
+    };
+    let [mut renewed_at, mut used_at, mut deadline] = [Instant::now(); 3];
+    let membership = Membership::restore(stored.generation, renewed_at);
+    let mut group = Group { membership, offsets: stored.offsets, update: None };
+    let (mut revision, mut charge, mut operations) =
+        (stored.revision, broker.memory.charge(0), Vec::new());
+    loop {
+        let _ = timeout_at(deadline, queue.recv_many(&mut operations, usize::MAX)).await;
+        let now = Instant::now();
+        if !operations.is_empty() || !group.membership.is_empty() {
+            used_at = now;
+        } else if now >= used_at + COORDINATOR_LEASE {
+            return Ok(());
+        }
+        operations.drain(..).for_each(|operation| operation(&mut group, now));
+        let member_deadline = group.membership.poll(now);
+        charge.resize(group.membership.get_size_bytes());
+        let generation = group.membership.unsaved_generation.take();
+        if group.update.is_some() || generation.is_some() || now >= renewed_at + RENEWAL_INTERVAL {
+            (revision, renewed_at) = (revision + 1, now);
+            let update = GroupUpdate { generation, ..group.update.take().unwrap_or_default() };
+            let command = KafkaCommand::UpdateGroup {
+                group: key.clone(),
+                coordinator: broker.node,
+                revision,
+                update,
+            };
+            if broker.send_command(shard, command).await? != KafkaResponse::Done {
+                return Ok(());
+            }
+        }
+        group.membership.replies.send_all();
+        deadline = member_deadline.into_iter().fold(renewed_at + RENEWAL_INTERVAL, Instant::min);
+    }
+}

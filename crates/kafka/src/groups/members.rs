@@ -1,0 +1,119 @@
+//! The requests with which consumers join a group, stay in it and leave it.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use bytes::Bytes;
+use kafka_protocol::{
+    ResponseError,
+    messages::{
+        HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse,
+        LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+    },
+};
+
+use super::{
+    api::{GroupApi, report_result},
+    membership::{MemberSettings, PROTOCOL_TYPE},
+};
+use crate::error::Refusal;
+
+const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 1000..=30 * 60 * 1000;
+const MAX_PROTOCOL_COUNT: usize = 16;
+/// From this version of `JoinGroup`, a new member receives its id before it joins.
+const MEMBER_ID_REQUIRED_VERSION: i16 = 4;
+
+fn parse_settings(client_id: &str, request: &JoinGroupRequest) -> Result<MemberSettings, Refusal> {
+    let timeout_ms = request.session_timeout_ms;
+    if !SESSION_TIMEOUTS_MS.contains(&timeout_ms) {
+        let message = format!("session_timeout_ms={timeout_ms}, expected {SESSION_TIMEOUTS_MS:?}");
+        return Err(Refusal::new(ResponseError::InvalidSessionTimeout, message));
+    } else if request.protocol_type != *PROTOCOL_TYPE
+        || request.protocols.len() > MAX_PROTOCOL_COUNT
+    {
+        let message =
+            format!("expected at most {MAX_PROTOCOL_COUNT} protocols of type {PROTOCOL_TYPE:?}");
+        return Err(Refusal::new(ResponseError::InconsistentGroupProtocol, message));
+    }
+    let session_timeout = Duration::from_millis(timeout_ms as u64);
+    let protocols = (request.protocols.iter())
+        .map(|protocol| (protocol.name.to_string(), Bytes::copy_from_slice(&protocol.metadata)));
+    Ok(MemberSettings {
+        client_id: client_id.to_owned(),
+        session_timeout,
+        rebalance_timeout: u64::try_from(request.rebalance_timeout_ms)
+            .map_or(session_timeout, Duration::from_millis),
+        protocols: protocols.collect(),
+    })
+}
+
+impl GroupApi<'_> {
+    pub async fn join_group(
+        self,
+        client_id: &str,
+        version: i16,
+        request: JoinGroupRequest,
+    ) -> JoinGroupResponse {
+        let mut reported_id = request.member_id.clone();
+        let join = async {
+            let settings = parse_settings(client_id, &request)?;
+            let mut id = request.member_id.to_string();
+            if id.is_empty() {
+                id = format!("{:032x}", rand::random::<u128>());
+                let (reserved_id, timeout) = (id.clone(), settings.session_timeout);
+                self.run_operation(&request.group_id, move |group, now| {
+                    group.membership.reserve_id(reserved_id, now + timeout)
+                })
+                .await?;
+                if version >= MEMBER_ID_REQUIRED_VERSION {
+                    reported_id = id.into();
+                    return Err(Refusal::new(
+                        ResponseError::MemberIdRequired,
+                        "join again with the member id",
+                    ));
+                }
+            }
+            self.wait_for_operation(&request.group_id, |group, now, waiter| {
+                group.membership.join_member(now, id, settings, waiter)
+            })
+            .await
+        };
+        let result = join.await;
+        result.unwrap_or_else(|refusal| {
+            JoinGroupResponse::default()
+                .with_error_code(refusal.report_code())
+                .with_member_id(reported_id)
+        })
+    }
+
+    pub async fn sync_group(self, request: SyncGroupRequest) -> SyncGroupResponse {
+        let SyncGroupRequest { group_id, generation_id, member_id, assignments, .. } = request;
+        let assignments = (assignments.iter())
+            .map(|member| {
+                (member.member_id.to_string(), Bytes::copy_from_slice(&member.assignment))
+            })
+            .collect();
+        let sync = self.wait_for_operation(&group_id, move |group, now, waiter| {
+            group.membership.sync_member(now, (&member_id, generation_id), assignments, waiter);
+        });
+        let result = sync.await;
+        SyncGroupResponse::default()
+            .with_error_code(report_result(&result))
+            .with_assignment(result.unwrap_or_default())
+    }
+
+    pub async fn record_heartbeat(self, request: HeartbeatRequest) -> HeartbeatResponse {
+        let HeartbeatRequest { group_id, generation_id, member_id, .. } = request;
+        let heartbeat = self.run_operation(&group_id, move |group, now| {
+            group.membership.record_heartbeat(now, &member_id, generation_id)
+        });
+        HeartbeatResponse::default().with_error_code(report_result(&heartbeat.await))
+    }
+
+    pub async fn leave_group(self, request: LeaveGroupRequest) -> LeaveGroupResponse {
+        let LeaveGroupRequest { group_id, member_id, .. } = request;
+        let removal = self.run_operation(&group_id, move |group, now| {
+            group.membership.remove_member(now, &member_id)
+        });
+        LeaveGroupResponse::default().with_error_code(report_result(&removal.await))
+    }
+}

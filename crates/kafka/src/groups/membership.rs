@@ -1,0 +1,358 @@
+//! The members of one consumer group under Kafka's classic protocol. It reads no clock.
+//!
+//! # Invariant
+//!
+//! A generation starts only after every member of the previous one has rejoined, left or timed out,
+//! also if another coordinator started the previous one.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use kafka_protocol::{
+    ResponseError,
+    messages::{
+        JoinGroupResponse,
+        describe_groups_response::{DescribedGroup, DescribedGroupMember},
+        join_group_response::JoinGroupResponseMember,
+    },
+};
+use tailfold_protocol::kafka::Generation;
+use tokio::{sync::oneshot, time::Instant};
+
+pub(super) const PROTOCOL_TYPE: &str = "consumer";
+const MAX_MEMBER_COUNT: usize = 1024;
+
+pub(super) type Waiter<T> = oneshot::Sender<Result<T, ResponseError>>;
+
+/// Responses that must not leave before the changes that preceded them are durable.
+#[derive(Default)]
+pub(super) struct Replies(Vec<Box<dyn FnOnce() + Send>>);
+
+impl Replies {
+    pub fn push_reply<T: Send + 'static>(
+        &mut self,
+        waiter: Waiter<T>,
+        result: Result<T, ResponseError>,
+    ) {
+        self.0.push(Box::new(move || drop(waiter.send(result))));
+    }
+
+    pub fn send_all(&mut self) {
+        self.0.drain(..).for_each(|send_reply| send_reply());
+    }
+}
+
+/// What a member states when it joins.
+#[derive(Default)]
+pub(super) struct MemberSettings {
+    pub client_id: String,
+    pub session_timeout: Duration,
+    pub rebalance_timeout: Duration,
+    /// The name and the subscription of each assignor, in order of preference.
+    pub protocols: Vec<(String, Bytes)>,
+}
+
+impl MemberSettings {
+    fn find_subscription(&self, protocol: &str) -> Option<Bytes> {
+        self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, bytes)| bytes.clone())
+    }
+}
+
+struct Member {
+    /// Has no protocols if the member is known only from the stored generation.
+    settings: MemberSettings,
+    last_seen_at: Instant,
+    assignment: Bytes,
+    join_waiter: Option<Waiter<JoinGroupResponse>>,
+    sync_waiter: Option<Waiter<Bytes>>,
+}
+
+impl Member {
+    fn new(
+        settings: MemberSettings,
+        now: Instant,
+        join_waiter: Option<Waiter<JoinGroupResponse>>,
+    ) -> Self {
+        Self {
+            settings,
+            last_seen_at: now,
+            assignment: Bytes::new(),
+            join_waiter,
+            sync_waiter: None,
+        }
+    }
+
+    /// A member cannot send heartbeats while it waits for a response.
+    fn get_deadline(&self, phase: Phase) -> Option<Instant> {
+        let session_end = self.last_seen_at + self.settings.session_timeout;
+        (self.join_waiter.is_none() && self.sync_waiter.is_none()).then(|| match phase {
+            Phase::Joining { since } | Phase::Syncing { since } => {
+                session_end.min(since + self.settings.rebalance_timeout)
+            }
+            Phase::Stable => session_end,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Joining { since: Instant },
+    Syncing { since: Instant },
+    Stable,
+}
+
+pub(super) struct Membership {
+    generation_id: i32,
+    phase: Phase,
+    protocol: String,
+    /// The first one is the group's leader.
+    members: BTreeMap<String, Member>,
+    /// Ids that were issued and have not joined, with their deadlines.
+    reserved_ids: BTreeMap<String, Instant>,
+    /// A generation that the coordinator has yet to store.
+    pub unsaved_generation: Option<Generation>,
+    pub replies: Replies,
+}
+
+impl Membership {
+    /// The members of `generation` can commit their offsets, and must then rejoin.
+    pub fn restore(generation: Generation, now: Instant) -> Self {
+        let members = generation.members.into_iter().map(|(id, session_timeout)| {
+            let settings = MemberSettings {
+                session_timeout,
+                rebalance_timeout: session_timeout,
+                ..Default::default()
+            };
+            (id, Member::new(settings, now, None))
+        });
+        let members: BTreeMap<_, _> = members.collect();
+        let phase = if members.is_empty() { Phase::Stable } else { Phase::Joining { since: now } };
+        let (protocol, reserved_ids, unsaved_generation, replies) = Default::default();
+        Self {
+            generation_id: generation.id,
+            phase,
+            protocol,
+            members,
+            reserved_ids,
+            unsaved_generation,
+            replies,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        let measure_member = |member: &Member| {
+            let protocols = member.settings.protocols.iter();
+            member.assignment.len()
+                + protocols.map(|(name, bytes)| name.len() + bytes.len()).sum::<usize>()
+        };
+        self.members.values().map(measure_member).sum()
+    }
+
+    pub fn reserve_id(&mut self, id: String, deadline: Instant) -> Result<(), ResponseError> {
+        if self.members.len() + self.reserved_ids.len() >= MAX_MEMBER_COUNT {
+            return Err(ResponseError::GroupMaxSizeReached);
+        }
+        self.reserved_ids.insert(id, deadline);
+        Ok(())
+    }
+
+    pub fn join_member(
+        &mut self,
+        now: Instant,
+        id: String,
+        settings: MemberSettings,
+        waiter: Waiter<JoinGroupResponse>,
+    ) {
+        if self.reserved_ids.remove(&id).is_none() && !self.members.contains_key(&id) {
+            return self.replies.push_reply(waiter, Err(ResponseError::UnknownMemberId));
+        } else if self.select_protocol(&id, &settings).is_none() {
+            return self.replies.push_reply(waiter, Err(ResponseError::InconsistentGroupProtocol));
+        }
+        self.begin_rebalance(now);
+        self.members.insert(id, Member::new(settings, now, Some(waiter)));
+    }
+
+    /// Returns the first protocol of the member `id` that all other members support.
+    fn select_protocol(&self, id: &str, settings: &MemberSettings) -> Option<String> {
+        let others = (self.members.iter())
+            .filter(|(other, member)| *other != id && !member.settings.protocols.is_empty());
+        let is_common = |name: &&String| {
+            others.clone().all(|(_, other)| other.settings.find_subscription(name).is_some())
+        };
+        settings.protocols.iter().map(|(name, _)| name).find(is_common).cloned()
+    }
+
+    pub fn sync_member(
+        &mut self,
+        now: Instant,
+        (id, generation_id): (&str, i32),
+        mut assignments: BTreeMap<String, Bytes>,
+        waiter: Waiter<Bytes>,
+    ) {
+        if let Err(error) = self.record_heartbeat(now, id, generation_id) {
+            return self.replies.push_reply(waiter, Err(error));
+        }
+        self.members.get_mut(id).expect("the heartbeat found the member").sync_waiter =
+            Some(waiter);
+        if self.phase != Phase::Stable
+            && self.members.keys().next().is_some_and(|leader| leader == id)
+        {
+            self.phase = Phase::Stable;
+            for (id, member) in &mut self.members {
+                member.assignment = assignments.remove(id).unwrap_or_default();
+            }
+        }
+        if self.phase == Phase::Stable {
+            self.answer_sync_waiters(now, |member| Ok(member.assignment.clone()));
+        }
+    }
+
+    fn answer_sync_waiters(
+        &mut self,
+        now: Instant,
+        get_result: fn(&Member) -> Result<Bytes, ResponseError>,
+    ) {
+        for member in self.members.values_mut() {
+            if let Some(waiter) = member.sync_waiter.take() {
+                member.last_seen_at = now;
+                self.replies.push_reply(waiter, get_result(member));
+            }
+        }
+    }
+
+    fn record_activity(
+        &mut self,
+        now: Instant,
+        id: &str,
+        generation_id: i32,
+    ) -> Result<Phase, ResponseError> {
+        let member = self.members.get_mut(id).ok_or(ResponseError::UnknownMemberId)?;
+        if generation_id != self.generation_id {
+            return Err(ResponseError::IllegalGeneration);
+        }
+        member.last_seen_at = now;
+        Ok(self.phase)
+    }
+
+    pub fn record_heartbeat(
+        &mut self,
+        now: Instant,
+        id: &str,
+        generation_id: i32,
+    ) -> Result<(), ResponseError> {
+        match self.record_activity(now, id, generation_id)? {
+            Phase::Joining { .. } => Err(ResponseError::RebalanceInProgress),
+            Phase::Syncing { .. } | Phase::Stable => Ok(()),
+        }
+    }
+
+    /// A consumer that assigns its own partitions has no generation, and needs an empty group.
+    pub fn authorize_commit(
+        &mut self,
+        now: Instant,
+        id: &str,
+        generation_id: i32,
+    ) -> Result<(), ResponseError> {
+        if generation_id < 0 && self.members.is_empty() {
+            return Ok(());
+        }
+        match self.record_activity(now, id, generation_id)? {
+            Phase::Syncing { .. } => Err(ResponseError::RebalanceInProgress),
+            Phase::Joining { .. } | Phase::Stable => Ok(()),
+        }
+    }
+
+    pub fn remove_member(&mut self, now: Instant, id: &str) -> Result<(), ResponseError> {
+        self.members.remove(id).ok_or(ResponseError::UnknownMemberId)?;
+        self.begin_rebalance(now);
+        Ok(())
+    }
+
+    fn begin_rebalance(&mut self, now: Instant) {
+        if !matches!(self.phase, Phase::Joining { .. }) {
+            self.phase = Phase::Joining { since: now };
+            self.answer_sync_waiters(now, |_| Err(ResponseError::RebalanceInProgress));
+        }
+    }
+
+    /// Removes the members that timed out and completes a rebalance. Returns the next deadline.
+    pub fn poll(&mut self, now: Instant) -> Option<Instant> {
+        self.reserved_ids.retain(|_, deadline| now < *deadline);
+        let (member_count, phase) = (self.members.len(), self.phase);
+        self.members
+            .retain(|_, member| member.get_deadline(phase).is_none_or(|deadline| now < deadline));
+        if self.members.len() < member_count {
+            self.begin_rebalance(now);
+        }
+        if matches!(self.phase, Phase::Joining { .. })
+            && self.members.values().all(|member| member.join_waiter.is_some())
+        {
+            self.begin_generation(now);
+        }
+        self.members.values().filter_map(|member| member.get_deadline(self.phase)).min()
+    }
+
+    fn begin_generation(&mut self, now: Instant) {
+        self.generation_id = self.generation_id.checked_add(1).unwrap_or(1);
+        let members =
+            self.members.iter().map(|(id, member)| (id.clone(), member.settings.session_timeout));
+        self.unsaved_generation =
+            Some(Generation { id: self.generation_id, members: members.collect() });
+        let Some((leader_id, leader)) = self.members.first_key_value() else {
+            self.phase = Phase::Stable;
+            return;
+        };
+        self.phase = Phase::Syncing { since: now };
+        self.protocol = self
+            .select_protocol(leader_id, &leader.settings)
+            .expect("each join kept a common protocol");
+        let response = JoinGroupResponse::default()
+            .with_generation_id(self.generation_id)
+            .with_protocol_name(Some(self.protocol.clone().into()))
+            .with_leader(leader_id.clone().into());
+        let subscriptions = self.members.iter().map(|(id, member)| {
+            JoinGroupResponseMember::default().with_member_id(id.clone().into()).with_metadata(
+                member.settings.find_subscription(&self.protocol).unwrap_or_default(),
+            )
+        });
+        let mut subscriptions = subscriptions.collect();
+        for (id, member) in &mut self.members {
+            member.last_seen_at = now;
+            let response = response
+                .clone()
+                .with_member_id(id.clone().into())
+                .with_members(std::mem::take(&mut subscriptions));
+            self.replies.push_reply(
+                member.join_waiter.take().expect("every member has joined"),
+                Ok(response),
+            );
+        }
+    }
+
+    pub fn describe_group(&self) -> DescribedGroup {
+        let state = match self.phase {
+            Phase::Joining { .. } => "PreparingRebalance",
+            Phase::Syncing { .. } => "CompletingRebalance",
+            Phase::Stable if self.is_empty() => "Empty",
+            Phase::Stable => "Stable",
+        };
+        let members = self.members.iter().map(|(id, member)| {
+            DescribedGroupMember::default()
+                .with_member_id(id.clone().into())
+                .with_client_id(member.settings.client_id.clone().into())
+                .with_member_metadata(
+                    member.settings.find_subscription(&self.protocol).unwrap_or_default(),
+                )
+                .with_member_assignment(member.assignment.clone())
+        });
+        DescribedGroup::default()
+            .with_group_state(state.into())
+            .with_protocol_type(PROTOCOL_TYPE.into())
+            .with_protocol_data(self.protocol.clone().into())
+            .with_members(members.collect())
+    }
+}

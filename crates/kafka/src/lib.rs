@@ -1,0 +1,24 @@
+//! Serves the Kafka protocol on a gateway's connections. docs/kafka.md describes the mapping.
+//!
+//! The topic `APP` takes an application's inputs, and `APP.outputs` returns its outputs with one
+//! partition for each shard. Every gateway serves every partition, and all durable state is on the
+//! shards.
+
+mod access;
+mod broker;
+mod connection;
+mod error;
+mod fetch;
+mod frames;
+mod groups;
+mod metadata;
+mod produce;
+pub mod records;
+mod sasl;
+
+pub use broker::{BrokerConfig, MapSource};
+pub use connection::KafkaServer;
+pub use error::Refusal;
+
+/// Appended to an application's name, it names the topic of its outputs.
+pub const OUTPUT_TOPIC_SUFFIX: &str = ".outputs";

@@ -1,0 +1,81 @@
+//! Describes gateways as brokers and applications as topics.
+
+use std::collections::BTreeSet;
+
+use kafka_protocol::{
+    ResponseError,
+    messages::{
+        BrokerId, MetadataRequest, MetadataResponse, TopicName,
+        metadata_response::{
+            MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+        },
+    },
+};
+use tailfold_protocol::{NodeId, Role};
+
+use crate::{OUTPUT_TOPIC_SUFFIX, access::Caller};
+
+/// Returns `None` if the gateway is not in the cluster map.
+pub(crate) fn describe_gateway(caller: &Caller, node: NodeId) -> Option<MetadataResponseBroker> {
+    let map = caller.get_map();
+    let info = map.nodes.get(&node)?;
+    let address = caller.broker.client.get_address_override(node).unwrap_or(&info.address);
+    let (host, port) = address.rsplit_once(':')?;
+    let broker = MetadataResponseBroker::default()
+        .with_node_id(BrokerId(node.index as i32))
+        .with_host(host.trim_matches(['[', ']']).to_owned().into())
+        .with_port(port.parse().ok()?)
+        .with_rack(Some(info.zone.clone().into()));
+    Some(broker)
+}
+
+pub(crate) async fn describe_cluster(
+    caller: &Caller,
+    version: i16,
+    request: MetadataRequest,
+) -> MetadataResponse {
+    let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty())
+    {
+        Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
+        None => list_topics(caller),
+    };
+    let mut refusals = names.iter().filter_map(|name| caller.count_partitions(name).err());
+    if refusals.any(|refusal| refusal.code == ResponseError::UnknownTopicOrPartition) {
+        // On a failure the topic stays unknown, which clients retry.
+        let _ = (caller.broker.refresh_map)().await;
+    }
+    // The gateway that answers is reachable, so it names itself the leader of every partition.
+    let leader = BrokerId(caller.broker.node.index as i32);
+    let map = caller.get_map();
+    let brokers =
+        map.list_nodes(Role::Gateway).filter_map(|(node, _)| describe_gateway(caller, node));
+    MetadataResponse::default()
+        .with_brokers(brokers.collect())
+        .with_cluster_id(Some(caller.broker.cluster_id.clone().into()))
+        .with_controller_id(leader)
+        .with_topics(names.into_iter().map(|name| describe_topic(caller, name, leader)).collect())
+}
+
+fn list_topics(caller: &Caller) -> BTreeSet<TopicName> {
+    (caller.get_map().applications.iter())
+        .flat_map(|app| ["", OUTPUT_TOPIC_SUFFIX].map(|suffix| format!("{}{suffix}", app.name)))
+        .filter(|name| caller.count_partitions(name).is_ok())
+        .map(|name| TopicName(name.into()))
+        .collect()
+}
+
+fn describe_topic(caller: &Caller, name: TopicName, leader: BrokerId) -> MetadataResponseTopic {
+    let describe_partition = |index| {
+        MetadataResponsePartition::default()
+            .with_partition_index(index as i32)
+            .with_leader_id(leader)
+            .with_replica_nodes(vec![leader])
+            .with_isr_nodes(vec![leader])
+    };
+    let topic = MetadataResponseTopic::default();
+    match caller.count_partitions(&name) {
+        Ok(count) => topic.with_partitions((0..count).map(describe_partition).collect()),
+        Err(refusal) => topic.with_error_code(refusal.report_code()),
+    }
+    .with_name(Some(name))
+}

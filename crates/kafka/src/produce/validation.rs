@@ -1,0 +1,136 @@
+//! Converts the records of a Kafka batch to inputs, or refuses the batch.
+
+use anyhow::Context;
+use kafka_protocol::ResponseError;
+use tailfold_protocol::{
+    AppId, Error,
+    access::{Grant, has_prefix},
+    memory::MemoryCharge,
+    records::AppendRecord,
+};
+
+use crate::{
+    error::{ConnectionError, Refusal},
+    records::{Batch, FieldReader, ProducerSequence, Record},
+};
+
+/// The limit on the sum of a request's topics and partitions.
+const MAX_ARRAY_ITEM_COUNT: u32 = 8192;
+
+/// Checks the array lengths of a `Produce` body, from which its decoder allocates.
+pub(super) fn check_partition_count(body: &[u8]) -> Result<(), ConnectionError> {
+    let mut remaining_count = MAX_ARRAY_ITEM_COUNT;
+    let mut read_count = |fields: &mut FieldReader<'_>| {
+        let count = u32::try_from(fields.read_i32()?).ok()?;
+        remaining_count = remaining_count.checked_sub(count)?;
+        Some(count)
+    };
+    let skip_string = |fields: &mut FieldReader<'_>| {
+        let length = fields.read_i16()?;
+        fields.read_bytes(length.max(0)).map(drop)
+    };
+    let mut skip_body = |fields: &mut FieldReader<'_>| {
+        skip_string(fields)?;
+        let (_acks, _timeout_ms) = (fields.read_i16()?, fields.read_i32()?);
+        for _ in 0..read_count(fields)? {
+            skip_string(fields)?;
+            for _ in 0..read_count(fields)? {
+                let (_index, length) = (fields.read_i32()?, fields.read_i32()?);
+                fields.read_bytes(length.max(0))?;
+            }
+        }
+        Some(())
+    };
+    Ok(skip_body(&mut FieldReader(body)).with_context(|| {
+        format!("the request is truncated or exceeds {MAX_ARRAY_ITEM_COUNT} topics and partitions")
+    })?)
+}
+
+/// The only batch of one partition in a request.
+pub(super) struct InputBatch<'a> {
+    pub app: AppId,
+    grant: &'a Grant,
+    batch: Batch<'a>,
+}
+
+impl<'a> InputBatch<'a> {
+    pub fn decode(
+        app: AppId,
+        grant: &'a Grant,
+        mut encoded: &'a [u8],
+        charge: &mut MemoryCharge,
+    ) -> Result<Self, Refusal> {
+        let batch = Batch::decode(&mut encoded, charge)?;
+        let defect = if batch.is_transactional() {
+            return Err(Refusal::for_transaction());
+        } else if !encoded.is_empty() {
+            "a partition must have exactly one record batch"
+        } else if batch.record_count.checked_sub(1).map(i64::from)
+            != Some(batch.last_offset_delta.into())
+        {
+            "the batch is empty, or its last offset does not match its record count"
+        } else if batch
+            .sequence
+            .is_some_and(|sequence| sequence.epoch < 0 || sequence.first_sequence < 0)
+        {
+            "the batch has a producer id with a negative epoch or sequence"
+        } else {
+            return Ok(Self { app, grant, batch });
+        };
+        Err(Refusal::new(ResponseError::InvalidRecord, defect))
+    }
+
+    pub fn get_sequence(&self) -> Option<ProducerSequence> {
+        self.batch.sequence
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.batch.get_size_bytes()
+    }
+
+    /// `visit` checks the limits of each input.
+    #[inline]
+    pub fn visit_inputs(
+        &self,
+        mut visit: impl FnMut(&AppendRecord<'_>) -> Result<(), Error>,
+    ) -> Result<(), Refusal> {
+        self.batch.visit_records(|index, record| {
+            let result = self.convert_record(record).and_then(|input| visit(&input));
+            result.map_err(|error| {
+                let code = match error {
+                    Error::TooLarge { .. }
+                        if record.key.is_some_and(|key| {
+                            key.len() <= tailfold_protocol::limits::MAX_KEY_BYTES
+                        }) =>
+                    {
+                        ResponseError::MessageTooLarge
+                    }
+                    Error::PermissionDenied(_) => ResponseError::TopicAuthorizationFailed,
+                    _ => ResponseError::InvalidRecord,
+                };
+                Refusal::new(code, format!("record {index} of the batch: {error}"))
+            })
+        })
+    }
+
+    #[inline]
+    fn convert_record<'b>(&self, record: Record<'b>) -> Result<AppendRecord<'b>, Error> {
+        let key = record.key.ok_or_else(|| {
+            Error::InvalidRequest("the key is missing; it names the workload".into())
+        })?;
+        let key = str::from_utf8(key)
+            .map_err(|_| Error::InvalidRequest("the key is not valid UTF-8".into()))?;
+        let Grant { name, key_prefix, .. } = self.grant;
+        if !has_prefix(key, key_prefix) {
+            return Err(Error::PermissionDenied(format!(
+                "token {name:?} covers only keys that start with {key_prefix:?}"
+            )));
+        }
+        Ok(AppendRecord {
+            app: self.app,
+            key,
+            idempotency_key: b"",
+            data: record.value.unwrap_or_default(),
+        })
+    }
+}
