@@ -38,6 +38,23 @@ FAULTS = [
     "slow-log-leader-disk",
     "one-way-partition",
 ]
+NEIGHBOR_LOADS = [
+    "stalled-subscribers",
+    "reading-subscribers",
+    "stalled-uploads",
+    "chunked-uploads",
+    "incomplete-uploads",
+    "looping-guest",
+    "large-outputs",
+    "large-records",
+    "new-keys",
+    "new-keys-in-one-shard",
+    "idle-workloads",
+    "large-state-readers",
+    "large-guest-queries",
+    "abandoned-queries",
+    "key-retries",
+]
 POLICIES = ["lease_only", "hedging_only", "standbys_for_all", "standbys_by_cost"]
 LARGE_STATE = "--guest digest --state-size 100MB"
 POLICY_LOADS = {
@@ -78,6 +95,12 @@ CASES = {
         f"policy/{name}/{policy}": f"{options} --tuning dispatch.takeover_policy={policy}"
         for name, options in POLICY_LOADS.items()
         for policy in POLICIES
+    },
+    **{
+        f"neighbor/{scale}x/{load}": f"{PEAK} --neighbor {load} --neighbor-scale {scale}"
+        for scale in (1, 10)
+        for load in NEIGHBOR_LOADS
+        if (scale, load) != (10, "idle-workloads")
     },
     "soak/30-minutes": "--rate 250000 --agents 300 --duration 30m --audit-horizon 2m",
 }
@@ -124,6 +147,7 @@ DISTURBANCE_COLUMNS: list[Column] = [
     ("Stall afterward ms", 0, lambda report: report["disturbance"]["max_stall_after_end_ms"]),
     ("Recovery ms", 0, get_recovery_ms),
     ("Normal p99 ms", 1, lambda report: report["disturbance"]["normal_p99_ms"]),
+    ("Disturbed p99 ms", 1, lambda report: report["disturbance"]["p99_ms"]),
     ("Unaffected p99 ms", 1, lambda report: report["disturbance"]["unaffected_p99_ms"]),
     ("Unaffected stall ms", 0, lambda report: report["disturbance"]["unaffected_max_stall_ms"]),
     ("Elections", 0, lambda report: report["election_count"]),

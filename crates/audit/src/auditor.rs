@@ -6,23 +6,34 @@ use std::{
 };
 
 use bytes::Bytes;
+use tailfold_client::Client;
 use tailfold_protocol::{
-    Error,
+    AppId, Error,
     deployment::{Deployment, GuestLimits},
+    memory::MemoryBudget,
+    throttle::ThrottledResource,
 };
 use tailfold_runtime::{PreparedModule, Program, Runtime};
-use tokio::sync::Semaphore;
 
 use crate::{
     AuditError,
     admission::{Admission, RequestLimit},
+    fair_limit::{FairLimit, FairLimitConfig, Requester, ThrottleSet},
+    replay_pool::{ReplayPool, Reservation},
+    source::WorkloadSource,
 };
 
-/// State queries and explanations.
-const MAX_CONCURRENT_QUERIES: usize = 16;
+/// State queries and explanations. Of this and the next limits, one token gets half.
+const MAX_CONCURRENT_QUERIES: usize = 64;
 /// Verifications, exports and dry runs. They have their own limit because they can run for hours.
-const MAX_CONCURRENT_SCANS: usize = 4;
-const MAX_REPLAY_THREADS: usize = 8;
+const MAX_CONCURRENT_SCANS: usize = 8;
+const MIN_REPLAY_THREADS: usize = 8;
+const MAX_REPLAY_THREADS: usize = 16;
+const MAX_WAITING_QUERIES: usize = 1024;
+/// Each can occupy a blocked thread.
+const MAX_WAITING_REPLAYS: usize = 128;
+/// The memory for replays in a process without a budget.
+const DEFAULT_MEMORY_BYTES: usize = 8 << 30;
 const PROGRAM_CACHE_COUNT: usize = 32;
 
 /// A program and the instrumented module that it was compiled from.
@@ -33,10 +44,9 @@ pub(crate) struct LoadedProgram {
 }
 
 struct Resources {
-    runtime: Runtime,
+    pool: Arc<ReplayPool>,
     query_limit: RequestLimit,
     scan_limit: RequestLimit,
-    thread_permits: Arc<Semaphore>,
     /// Oldest first.
     programs: Mutex<VecDeque<LoadedProgram>>,
 }
@@ -44,25 +54,99 @@ struct Resources {
 /// Answers audit requests with bounded concurrency. Clones share the limits and the module cache.
 /// Every method needs a Tokio runtime, and replays on its blocking threads.
 #[derive(Clone)]
-pub struct Auditor(Arc<Resources>);
+pub struct Auditor {
+    resources: Arc<Resources>,
+    pub(crate) reservation: Arc<Reservation>,
+}
 
 impl Auditor {
     pub fn new(runtime: Runtime) -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self(Arc::new(Resources {
+        Self::with_budget(
             runtime,
-            query_limit: RequestLimit::new("state queries", MAX_CONCURRENT_QUERIES),
-            scan_limit: RequestLimit::new(
-                "verifications, exports and dry runs",
+            &MemoryBudget::new(DEFAULT_MEMORY_BYTES),
+            &ThrottleSet::default(),
+        )
+    }
+
+    /// Keeps replays within the limit of `memory`, and adds delayed requesters to `throttles`.
+    pub fn with_budget(runtime: Runtime, memory: &MemoryBudget, throttles: &ThrottleSet) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let create_limit = |description, capacity, max_waiter_count| {
+            let (resource, throttles) = (ThrottledResource::Replays, throttles.clone());
+            FairLimit::new(FairLimitConfig {
+                description,
+                resource,
+                capacity,
+                max_waiter_count,
+                throttles,
+            })
+        };
+        let (thread_count, quarter_bytes) = (
+            core_count.clamp(MIN_REPLAY_THREADS, MAX_REPLAY_THREADS),
+            memory.get_limit_bytes() / 4,
+        );
+        let pool = Arc::new(ReplayPool {
+            runtime,
+            threads: create_limit("the replay threads", thread_count, MAX_WAITING_REPLAYS),
+            small_memory: create_limit(
+                "the bytes for small states",
+                quarter_bytes,
+                MAX_WAITING_REPLAYS,
+            ),
+            large_memory: create_limit(
+                "the bytes for large states",
+                3 * quarter_bytes,
+                MAX_WAITING_REPLAYS,
+            ),
+        });
+        let create_request_limit = |description, count| {
+            RequestLimit::new(create_limit(description, count, MAX_WAITING_QUERIES))
+        };
+        let reservation = Reservation::new(pool.clone(), Requester::default(), None);
+        let resources = Arc::new(Resources {
+            pool,
+            query_limit: create_request_limit(
+                "the concurrent state queries",
+                MAX_CONCURRENT_QUERIES,
+            ),
+            scan_limit: create_request_limit(
+                "the concurrent verifications, exports and dry runs",
                 MAX_CONCURRENT_SCANS,
             ),
-            thread_permits: Semaphore::new((core_count / 2).clamp(2, MAX_REPLAY_THREADS)).into(),
             programs: Mutex::default(),
-        }))
+        });
+        Self { resources, reservation }
+    }
+
+    /// Returns a handle whose requests use the shares of the token named `token`.
+    pub fn with_token(&self, token: String) -> Self {
+        self.with_requester(Requester { token, ..Requester::default() }, None)
+    }
+
+    /// Returns a handle with a reservation for one workload's replay. A query's handle has one.
+    pub(crate) fn with_workload(&self, source: &WorkloadSource) -> Self {
+        match self.reservation.requester.key {
+            Some(_) => self.clone(),
+            None => self.with_requester(self.create_requester(source.app, Some(&source.key)), None),
+        }
+    }
+
+    fn with_requester(&self, requester: Requester, query: Option<&Arc<Admission>>) -> Self {
+        let reservation =
+            Reservation::new(self.resources.pool.clone(), requester, query.map(Arc::downgrade));
+        Self { resources: self.resources.clone(), reservation }
+    }
+
+    fn create_requester(&self, app: AppId, key: Option<&str>) -> Requester {
+        Requester {
+            app: Some(app),
+            token: self.reservation.requester.token.clone(),
+            key: key.map(Into::into),
+        }
     }
 
     pub(crate) fn get_runtime(&self) -> Runtime {
-        self.0.runtime.clone()
+        self.resources.pool.runtime.clone()
     }
 
     /// Validates, instruments and compiles a module on a replay thread.
@@ -75,12 +159,22 @@ impl Auditor {
         self.run_job(move || Ok(runtime.prepare_module(&source, &limits)?)).await
     }
 
-    pub(crate) async fn admit_query(&self) -> Result<Arc<Admission>, Error> {
-        self.0.query_limit.admit_request().await
+    /// Returns the handle for the query's replay, its source, and the permit that it must hold.
+    pub(crate) async fn admit_query(
+        &self,
+        client: &Client,
+        app: &str,
+        key: &str,
+    ) -> Result<(Self, WorkloadSource, Arc<Admission>), Error> {
+        let app = client.find_application(app).await?;
+        let requester = self.create_requester(app, Some(key));
+        let admission = self.resources.query_limit.admit_request(requester.clone()).await?;
+        let source = WorkloadSource::new(client, app, key.into(), &admission);
+        Ok((self.with_requester(requester, Some(&admission)), source, admission))
     }
 
-    pub(crate) async fn admit_scan(&self) -> Result<Arc<Admission>, Error> {
-        self.0.scan_limit.admit_request().await
+    pub(crate) async fn admit_scan(&self, app: AppId) -> Result<Arc<Admission>, Error> {
+        self.resources.scan_limit.admit_request(self.create_requester(app, None)).await
     }
 
     /// Runs `job` on one of a limited number of threads.
@@ -88,12 +182,13 @@ impl Auditor {
         &self,
         job: impl FnOnce() -> Result<T, AuditError> + Send + 'static,
     ) -> Result<T, AuditError> {
-        let permit = self.0.thread_permits.clone().acquire_owned().await;
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            job()
-        });
-        task.await.map_err(std::io::Error::from)?
+        match &self.reservation.requester {
+            Requester { key: Some(_), .. } => self.reservation.run_job(job).await,
+            // Outside a replay, no instance outlives its job.
+            requester => {
+                self.with_requester(requester.clone(), None).reservation.run_job(job).await
+            }
+        }
     }
 
     /// Returns the cached program of `deployment`, or awaits `module` and compiles it.
@@ -102,7 +197,7 @@ impl Auditor {
         deployment: &Deployment,
         module: impl Future<Output = Result<Bytes, Error>>,
     ) -> Result<LoadedProgram, AuditError> {
-        let lock_cache = || self.0.programs.lock().expect("no panic holds the lock");
+        let lock_cache = || self.resources.programs.lock().expect("no panic holds the lock");
         // `created_at` differs between shards.
         let is_match = |loaded: &&LoadedProgram| {
             let cached = loaded.program.get_deployment();

@@ -89,9 +89,8 @@ impl Auditor {
         period: Period,
         input_limit: u32,
     ) -> Result<Explanation, AuditError> {
-        let admission = self.admit_query().await?;
-        let source = WorkloadSource::open(client, app, key, &admission).await?;
-        source.retry_after_trim(|| self.explain_once(&source, period, input_limit.max(1))).await
+        let (auditor, source, _admission) = self.admit_query(client, app, key).await?;
+        source.retry_after_trim(|| auditor.explain_once(&source, period, input_limit.max(1))).await
     }
 
     async fn explain_once(

@@ -58,16 +58,19 @@ impl Auditor {
         period: Period,
         writer: impl Write + Send + 'static,
     ) -> Result<WorkloadVerification, AuditError> {
-        let admission = self.admit_scan().await?;
-        let source = WorkloadSource::open(client, app, key, &admission).await?;
+        let app_id = client.find_application(app).await?;
+        let admission = self.admit_scan(app_id).await?;
+        let source = WorkloadSource::new(client, app_id, key.into(), &admission);
         check_key(client, source.app, key).await?;
         let start_replay = || async {
             let history = History::open(self, &source, period).await?;
             Ok((history.start_replay().await?, history))
         };
         let (mut replay, history) = source.retry_after_trim(start_replay).await?;
-        let (snapshot, mut replay) =
-            self.run_job(move || Ok((replay.workload.capture_snapshot().encode(), replay))).await?;
+        let (snapshot, mut replay) = history
+            .auditor
+            .run_job(move || Ok((replay.workload.capture_snapshot().encode(), replay)))
+            .await?;
 
         let start = snapshot.manifest.position;
         let is_in_period = |boundary: &&Boundary| history.range.contains(&boundary.input_offset);
@@ -93,14 +96,18 @@ impl Auditor {
 
         let mut reader = history.create_reader(history.range.clone(), true);
         while let Some(mut span) = reader.read_span().await? {
-            (replay, span) =
-                self.run_job(move || replay.replay_span(&span).map(|()| (replay, span))).await?;
+            (replay, span) = history
+                .auditor
+                .run_job(move || replay.replay_span(&span).map(|()| (replay, span)))
+                .await?;
             writer = write_frames(writer, vec![Frame::Span(span)]).await?;
         }
         history.check_committed_position(&replay)?;
         let position = replay.workload.get_position();
-        let report =
-            self.run_job(move || Ok(describe_replay(app, key, start, &mut replay))).await?;
+        let report = history
+            .auditor
+            .run_job(move || Ok(describe_replay(app, key, start, &mut replay)))
+            .await?;
         write_frames(writer, vec![Frame::End { position, state_digest: report.state_digest }])
             .await?;
         Ok(report)

@@ -8,6 +8,7 @@ use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, DeploymentId, Error, InputOffset, Timestamp,
     deployment::{Boundary, Deployment},
+    limits::MAX_CHUNK_BYTES,
     shard::{WorkloadInfo, WorkloadQuery},
     step::{Position, SnapshotRecord},
 };
@@ -131,7 +132,7 @@ impl History {
             );
             return Err(Error::InvalidRequest(message).into());
         }
-        let auditor = auditor.clone();
+        let auditor = auditor.with_workload(source);
         let source = source.clone();
         let first_offset = first.min(range.start);
         Ok(Self {
@@ -156,7 +157,7 @@ impl History {
     ) -> Self {
         let end = info.position.next_input_offset;
         Self {
-            auditor: auditor.clone(),
+            auditor: auditor.with_workload(source),
             source: source.clone(),
             range: end..end,
             first_offset: end,
@@ -203,6 +204,7 @@ impl History {
             return self.auditor.run_job(move || Ok(Workload::new(&program)?)).await;
         };
         let program = self.load_program(manifest.running_deployment).await?.program;
+        self.auditor.reservation.reserve_memory(chunk_offsets.len() * MAX_CHUNK_BYTES).await?;
         let reads = stream::iter(chunk_offsets).map(|offset| self.source.read_chunk(offset));
         let chunks: Vec<Bytes> = reads.buffered(CONCURRENT_CHUNK_READS).try_collect().await?;
         let restore = move || match Workload::restore(&program, &manifest, &chunks) {

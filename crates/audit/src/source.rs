@@ -44,15 +44,6 @@ impl WorkloadSource {
         Self { client: client.clone(), app, key, admission: Arc::downgrade(admission) }
     }
 
-    pub async fn open(
-        client: &Client,
-        app: &str,
-        key: &str,
-        admission: &Arc<Admission>,
-    ) -> Result<Self, Error> {
-        Ok(Self::new(client, client.find_application(app).await?, key.into(), admission))
-    }
-
     /// Returns a source whose reads fail at once if the archive is unavailable.
     pub fn without_archive_retries(&self) -> Self {
         Self { admission: Weak::new(), ..self.clone() }

@@ -10,7 +10,6 @@ use crate::{
     AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport,
     history::{History, wait_until_processed},
     replay::get_failure,
-    source::WorkloadSource,
 };
 
 /// How long a query of the latest state waits for acknowledged inputs. Below the attempt timeouts
@@ -61,11 +60,10 @@ impl Auditor {
             let app = client.find_application(app).await?;
             wait_until_processed(client, app, key, None, LATEST_STATE_TIMEOUT).await?;
         }
-        let admission = self.admit_query().await?;
-        let source = WorkloadSource::open(client, app, key, &admission).await?;
+        let (auditor, source, _admission) = self.admit_query(client, app, key).await?;
         let period = Period { from: point, to: point };
         let attempt = || async {
-            let mut history = History::open(self, &source, period).await?;
+            let mut history = History::open(&auditor, &source, period).await?;
             if let StatePoint::Time(time) = point
                 && history.range.end.0 == 0
             {
@@ -75,7 +73,7 @@ impl Auditor {
         };
         let mut replay = source.retry_after_trim(attempt).await?;
         let argument = query_argument.to_vec();
-        self.run_job(move || StateReport::from_workload(&mut replay.workload, &argument)).await
+        auditor.run_job(move || StateReport::from_workload(&mut replay.workload, &argument)).await
     }
 
     /// Lists the deployments of `app`, oldest first, and their effect on the workload `key`.

@@ -20,8 +20,8 @@ impl Auditor {
         key: Option<&str>,
         report_progress: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<Verification, AuditError> {
-        let admission = &self.admit_scan().await?;
         let app = client.find_application(app).await?;
+        let admission = &self.admit_scan(app).await?;
         let keys = match key {
             Some(key) => vec![check_key(client, app, key).await?],
             None => {

@@ -6,6 +6,10 @@ use axum::{
     extract::FromRequestParts,
     http::{header::AUTHORIZATION, request::Parts},
 };
+use tailfold_audit::{
+    Auditor,
+    fair_limit::{FairPermit, Requester},
+};
 use tailfold_protocol::{
     AppId, Digest, Error,
     access::{Action, Grant, Scope, Token},
@@ -13,7 +17,9 @@ use tailfold_protocol::{
 };
 use tokio::time::timeout;
 
-use crate::{error::ApiError, extract::WorkloadPath, node::Gateway};
+use crate::{
+    connection_activity::ConnectionActivity, error::ApiError, extract::WorkloadPath, node::Gateway,
+};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -23,6 +29,8 @@ pub(crate) struct Caller {
     pub gateway: Arc<Gateway>,
     pub grant: Grant,
     token_hash: Digest,
+    _request_permit: FairPermit,
+    _connection: Option<Arc<ConnectionActivity>>,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -42,8 +50,21 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         if grant.has_expired(tailfold_transport::Clock::read_system_time()) {
             return Err(Error::Unauthenticated.into());
         }
-        Ok(Self { gateway: gateway.clone(), grant, token_hash })
+        let mut permit = gateway.limits.requests.create_permit(create_requester(&grant, None));
+        permit.grow_to(1, Some(Duration::ZERO)).await?;
+        let connection = parts.extensions.get().and_then(ConnectionActivity::begin_request);
+        Ok(Self {
+            gateway: gateway.clone(),
+            grant,
+            token_hash,
+            _request_permit: permit,
+            _connection: connection,
+        })
     }
+}
+
+pub(crate) fn create_requester(grant: &Grant, app: Option<AppId>) -> Requester {
+    Requester { app, token: grant.name.clone(), key: None }
 }
 
 fn parse_token(parts: &Parts) -> Option<Token> {
@@ -83,6 +104,10 @@ impl Caller {
         path: &WorkloadPath,
     ) -> Result<AppId, Error> {
         self.authorize_prefix(action, &path.app, &path.key).await
+    }
+
+    pub(crate) fn get_auditor(&self) -> Auditor {
+        self.gateway.auditor.with_token(self.grant.name.clone())
     }
 
     /// Returns the name that the administration log records.

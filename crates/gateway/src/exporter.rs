@@ -19,6 +19,8 @@ use crate::{
     server::{ShutdownSignal, serve_router},
 };
 
+const MAX_CONNECTION_COUNT: usize = 256;
+
 /// Records the metrics of a log node or an agent, and serves them on `config.metrics_address`
 /// from one thread that sleeps between requests. Does nothing if that address is not set.
 pub fn install_exporter(config: &NodeConfig) -> Result<(), GatewayError> {
@@ -39,7 +41,14 @@ pub fn install_exporter(config: &NodeConfig) -> Result<(), GatewayError> {
         .route("/readyz", get(async move || check_readiness(role)));
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
         let (_sender, shutdown) = ShutdownSignal::create_pair();
-        runtime.block_on(serve_router(listener, || None, router, None, shutdown));
+        runtime.block_on(serve_router(
+            listener,
+            || None,
+            router,
+            None,
+            MAX_CONNECTION_COUNT,
+            shutdown,
+        ));
     })?;
     Ok(())
 }

@@ -1,30 +1,53 @@
 //! Connects the Kafka protocol to the gateway. It shares the port and the certificate of HTTP.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures_util::FutureExt;
+use tailfold_audit::fair_limit::{FairLimit, Requester};
 use tailfold_kafka::{BrokerConfig, KafkaServer};
-use tailfold_protocol::memory::MemoryBudget;
+use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{access::refresh_map, node::Gateway};
+use crate::{access::refresh_map, connection_activity::ConnectionActivity, node::Gateway};
 
-const MEMORY_PERCENT: usize = 50;
+pub(crate) struct KafkaService {
+    server: KafkaServer,
+    requests: Arc<FairLimit>,
+}
 
-pub(crate) fn create_server(
-    gateway: Arc<Gateway>,
-    cluster_id: &str,
-    memory: &MemoryBudget,
-) -> Arc<KafkaServer> {
-    Arc::new(KafkaServer::new(BrokerConfig {
-        node: gateway.node,
-        cluster_id: cluster_id.to_owned(),
-        client: gateway.client.clone(),
-        memory: memory.create_share(MEMORY_PERCENT),
-        refresh_map: Box::new(move || {
-            let gateway = gateway.clone();
-            async move { refresh_map(&gateway).await }.boxed()
-        }),
-    }))
+impl KafkaService {
+    pub(crate) fn new(gateway: Arc<Gateway>, cluster_id: &str) -> Arc<Self> {
+        let requests = gateway.limits.requests.clone();
+        let server = KafkaServer::new(BrokerConfig {
+            node: gateway.node,
+            cluster_id: cluster_id.to_owned(),
+            client: gateway.client.clone(),
+            memory: gateway.limits.kafka_memory.clone(),
+            refresh_map: Box::new(move || {
+                let gateway = gateway.clone();
+                async move { refresh_map(&gateway).await }.boxed()
+            }),
+        });
+        Arc::new(Self { server, requests })
+    }
+
+    /// An authenticated connection counts as one request of its token until it closes.
+    pub(crate) async fn serve_connection(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        activity: Weak<ConnectionActivity>,
+        shutdown: impl Future<Output = ()>,
+    ) {
+        let admit_token = |token| async move {
+            let mut permit =
+                self.requests.create_permit(Requester { token, ..Requester::default() });
+            permit.grow_to(1, Some(Duration::ZERO)).await?;
+            Ok((permit, ConnectionActivity::begin_request(&activity)))
+        };
+        self.server.serve_connection(stream, admit_token, shutdown).await;
+    }
 }
 
 /// A Kafka connection starts with the 32-bit length of a small request, and HTTP with a letter.

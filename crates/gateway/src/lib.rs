@@ -6,7 +6,9 @@
 
 mod access;
 pub mod administration;
+mod body;
 mod coalescer;
+mod connection_activity;
 mod content_coding;
 mod error;
 mod exporter;
@@ -14,6 +16,7 @@ mod extract;
 mod https;
 mod idempotency_key;
 mod kafka;
+mod limits;
 pub mod lines;
 mod node;
 mod recorder;

@@ -18,7 +18,9 @@ use crate::{
     coalescer::Coalescer,
     exporter, https,
     idempotency_key::SpellingResolver,
-    kafka, routes,
+    kafka,
+    limits::{Limits, report_throttles},
+    routes,
     server::{ShutdownSignal, serve_router},
     status::{ClusterReport, fetch_cluster_report},
 };
@@ -43,6 +45,7 @@ pub(crate) struct Gateway {
     /// Has its own connections, so that live queries wait for neither appends nor replays.
     pub query_client: Client,
     pub auditor: Auditor,
+    pub limits: Limits,
     pub shutdown: ShutdownSignal,
     pub key_spellings: SpellingResolver,
     pub map_refresh: Coalescer<()>,
@@ -65,6 +68,8 @@ pub fn run_node(config: NodeConfig) -> Result<(), GatewayError> {
     let default_thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(4);
     let executor = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(tuning.thread_count.unwrap_or(default_thread_count).max(1))
+        // A replay that waits for memory blocks its thread.
+        .max_blocking_threads(2000)
         .thread_name("http")
         .enable_all()
         .build()?;
@@ -78,24 +83,40 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let (shutdown_sender, shutdown) = ShutdownSignal::create_pair();
-    let client_config = ClientConfig::from_node(config)?;
-    let runtime = Runtime::new(RuntimeConfig::default())?;
+    let limits = Limits::new(&config.create_memory_budget()?);
+    let (max_connection_count, subscription_memory) =
+        (limits.max_connection_count, limits.subscription_memory.clone());
+    let client_config = ClientConfig { subscription_memory, ..ClientConfig::from_node(config)? };
+    let runtime = Runtime::new_interruptible(RuntimeConfig::default())?;
     let gateway = Arc::new(Gateway {
         node: config.id,
         client: Client::start(client_config.clone())?,
         query_client: Client::start(client_config.clone())?,
         audit_client: Client::start(client_config)?,
-        auditor: Auditor::new(runtime),
+        auditor: Auditor::with_budget(runtime, &limits.replay_memory, &limits.throttles),
+        limits,
         shutdown: shutdown.clone(),
         key_spellings: SpellingResolver::default(),
         map_refresh: Coalescer::default(),
         readiness_probe: Coalescer::default(),
         report_refresh: Coalescer::default(),
     });
+    tokio::spawn(report_throttles(
+        gateway.query_client.clone(),
+        config.id,
+        gateway.limits.throttles.clone(),
+    ));
     if let Some(address) = config.metrics_address {
         let listener = bind_listener(&address.to_string()).await?;
         let router = routes::create_metrics_router(gateway.clone());
-        tokio::spawn(serve_router(listener, || None, router, None, shutdown.clone()));
+        tokio::spawn(serve_router(
+            listener,
+            || None,
+            router,
+            None,
+            max_connection_count,
+            shutdown.clone(),
+        ));
     }
 
     let listener = bind_listener(&config.listen_address).await?;
@@ -110,8 +131,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
     tracing::info!(node = %config.id, url = %format_args!("{scheme}://{address}"), "listening");
 
     let get_acceptor = move || acceptor.as_ref().map(|acceptor| acceptor.borrow().clone());
-    let kafka =
-        kafka::create_server(gateway.clone(), &config.cluster_id, &config.create_memory_budget()?);
+    let kafka = kafka::KafkaService::new(gateway.clone(), &config.cluster_id);
     let stop_on_signal = async {
         tokio::select! {
             _ = interrupt.recv() => {}
@@ -121,7 +141,14 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         shutdown_sender.send_replace(true);
     };
     tokio::join!(
-        serve_router(listener, get_acceptor, routes::create_router(gateway), Some(kafka), shutdown),
+        serve_router(
+            listener,
+            get_acceptor,
+            routes::create_router(gateway),
+            Some(kafka),
+            max_connection_count,
+            shutdown
+        ),
         stop_on_signal
     );
     Ok(())

@@ -2,32 +2,43 @@
 //!
 //! # Invariants
 //!
-//! - At most `MAX_CONNECTION_COUNT` connections are open; further ones wait in the listen backlog.
+//! - At most `max_connection_count` connections are open. At that limit, connections without a
+//!   recent authenticated request are closed, and further ones wait in the listen backlog.
 //! - A connection closes with a lingering close. Closing a socket with unread data sends a reset,
 //!   which would destroy an early response, such as a 413, before the client reads it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use axum::Router;
-use hyper::server::conn::http1;
+use futures_util::{FutureExt, future::select};
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use rustix::net::sockopt;
-use tailfold_kafka::KafkaServer;
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
-    sync::watch,
+    sync::{Notify, watch},
     task::JoinSet,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::kafka::is_kafka_connection;
+use crate::{
+    connection_activity::ConnectionActivity,
+    kafka::{KafkaService, is_kafka_connection},
+};
 
-const MAX_CONNECTION_COUNT: usize = 16_384;
+/// Bounds the read buffer, and so the request head, and the buffered part of a stream.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Also bounds the idle time of a keep-alive connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,21 +72,30 @@ pub(crate) async fn serve_router(
     listener: TcpListener,
     get_acceptor: impl Fn() -> Option<TlsAcceptor>,
     router: Router,
-    kafka: Option<Arc<KafkaServer>>,
+    kafka: Option<Arc<KafkaService>>,
+    max_connection_count: usize,
     shutdown: ShutdownSignal,
 ) {
-    let mut connections = JoinSet::new();
+    let (mut connections, limit_reached) = (JoinSet::new(), Arc::new(Notify::new()));
     let mut stopping = std::pin::pin!(shutdown.clone().wait_until_set());
     loop {
         tokio::select! {
             () = &mut stopping => break,
             Some(_) = connections.join_next() => {}
-            result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
+            () = tokio::time::sleep(ACCEPT_RETRY_DELAY), if connections.len() >= max_connection_count => {
+                limit_reached.notify_waiters();
+            }
+            result = listener.accept(), if connections.len() < max_connection_count => match result {
                 Ok((socket, _)) => {
-                    connections.spawn(serve_socket(socket, get_acceptor(), router.clone(), kafka.clone(), shutdown.clone()));
+                    let activity = ConnectionActivity::new();
+                    let handler = (router.clone(), Arc::downgrade(&activity));
+                    let serving = serve_socket(socket, get_acceptor(), handler, kafka.clone(), shutdown.clone());
+                    let eviction = activity.wait_until_evicted(limit_reached.clone());
+                    connections.spawn(select(Box::pin(serving), Box::pin(eviction)).map(drop));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
+                    limit_reached.notify_waiters();
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 }
             },
@@ -89,17 +109,17 @@ pub(crate) async fn serve_router(
 async fn serve_socket(
     socket: TcpStream,
     acceptor: Option<TlsAcceptor>,
-    router: Router,
-    kafka: Option<Arc<KafkaServer>>,
+    handler: (Router, Weak<ConnectionActivity>),
+    kafka: Option<Arc<KafkaService>>,
     shutdown: ShutdownSignal,
 ) {
     // This fails only if the peer has already closed the socket.
     let _ = configure_socket(&socket);
     let Some(acceptor) = acceptor else {
-        return serve_stream(socket, router, kafka, shutdown).await;
+        return serve_stream(socket, handler, kafka, shutdown).await;
     };
     match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
-        Ok(Ok(stream)) => serve_stream(stream, router, kafka, shutdown).await,
+        Ok(Ok(stream)) => serve_stream(stream, handler, kafka, shutdown).await,
         Ok(Err(error)) => tracing::debug!(%error, "the TLS handshake failed"),
         Err(_) => tracing::debug!("the TLS handshake timed out"),
     }
@@ -117,8 +137,8 @@ fn configure_socket(socket: &TcpStream) -> rustix::io::Result<()> {
 
 async fn serve_stream(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    router: Router,
-    kafka: Option<Arc<KafkaServer>>,
+    handler: (Router, Weak<ConnectionActivity>),
+    kafka: Option<Arc<KafkaService>>,
     shutdown: ShutdownSignal,
 ) {
     let mut stream = BufReader::new(stream);
@@ -128,20 +148,28 @@ async fn serve_stream(
     };
     let Ok(Ok(first_bytes)) = first_bytes else { return };
     match kafka.filter(|_| is_kafka_connection(first_bytes)) {
-        Some(kafka) => Box::pin(kafka.serve_connection(stream, shutdown.wait_until_set())).await,
-        None => serve_connection(stream, router, shutdown).await,
+        Some(kafka) => {
+            Box::pin(kafka.serve_connection(stream, handler.1, shutdown.wait_until_set())).await
+        }
+        None => serve_connection(stream, handler, shutdown).await,
     }
 }
 
 async fn serve_connection(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    router: Router,
+    (router, activity): (Router, Weak<ConnectionActivity>),
     shutdown: ShutdownSignal,
 ) {
+    let service = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(activity.clone());
+        service.call(request)
+    });
     let mut connection = http1::Builder::new()
+        .max_buf_size(MAX_BUFFER_BYTES)
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(&mut stream), service);
     let result = tokio::select! {
         result = &mut connection => result,
         () = shutdown.wait_until_set() => {
@@ -163,9 +191,33 @@ async fn serve_connection(
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
-
     use super::*;
+
+    #[tokio::test]
+    async fn the_connection_limit_closes_only_connections_without_a_request() {
+        use tokio::io::AsyncReadExt;
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        // The first request ends only when the second one arrives.
+        let barrier = Arc::new(tokio::sync::Barrier::new(2));
+        let router = Router::new().fallback(async move |request: axum::extract::Request| {
+            let _activity = request.extensions().get().and_then(ConnectionActivity::begin_request);
+            barrier.wait().await;
+        });
+        let (_sender, shutdown) = ShutdownSignal::create_pair();
+        let mut sockets = Vec::new();
+        for head in ["GET / HTTP/1.1\r\n\r\n", "GET / HT", "GET / HTTP/1.1\r\n\r\n"] {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            socket.write_all(head.as_bytes()).await.unwrap();
+            sockets.push(socket);
+        }
+        tokio::spawn(serve_router(listener, || None, router, None, 2, shutdown));
+        for (socket, expects_response) in sockets.iter_mut().zip([true, false, true]) {
+            let first_byte = timeout(HEADER_TIMEOUT / 2, socket.read_u8()).await.unwrap();
+            assert_eq!(first_byte.is_ok(), expects_response);
+        }
+    }
 
     #[tokio::test]
     async fn the_kernel_probes_an_idle_connection() {
@@ -174,7 +226,7 @@ mod tests {
         let (socket, _) = listener.accept().await.unwrap();
         let duplicate = rustix::io::dup(&socket).unwrap();
         let (_sender, shutdown) = ShutdownSignal::create_pair();
-        serve_socket(socket, None, Router::new(), None, shutdown).now_or_never();
+        serve_socket(socket, None, (Router::new(), Weak::new()), None, shutdown).now_or_never();
         assert!(sockopt::socket_keepalive(&duplicate).unwrap());
         let probe_time =
             sockopt::tcp_keepintvl(&duplicate).unwrap() * sockopt::tcp_keepcnt(&duplicate).unwrap();

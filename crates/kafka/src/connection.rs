@@ -44,14 +44,20 @@ impl KafkaServer {
     }
 
     /// Serves `stream` until it closes or `shutdown` resolves, then answers the started appends.
-    pub async fn serve_connection(
+    /// `admit_token` receives the token's name, and its result is kept until the connection closes.
+    pub async fn serve_connection<
+        Permit,
+        Admission: Future<Output = Result<Permit, tailfold_protocol::Error>>,
+    >(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        admit_token: impl FnOnce(String) -> Admission,
         shutdown: impl Future<Output = ()>,
     ) {
         let serve = async {
             let authentication = authenticate_connection(&self.broker, &mut stream);
             let caller = timeout(AUTHENTICATION_TIMEOUT, authentication).await??;
+            let _permit = admit_token(caller.grant.name.clone()).await?;
             let (appender, fetcher) = Default::default();
             let session = Session { caller, coordinators: &self.coordinators, appender, fetcher };
             session.serve_requests(stream, shutdown).await

@@ -49,6 +49,8 @@ pub enum ShardRequest {
     KafkaCommand(Box<KafkaCommand>),
     /// Returns `Kafka`. For gateways only.
     KafkaQuery(KafkaQuery),
+    /// From a gateway: adds its throttles to the leader's status. Returns empty `Bytes`.
+    ReportThrottles(Vec<crate::throttle::Throttle>),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the

@@ -26,6 +26,12 @@ pub enum ThrottledResource {
     /// Guest execution.
     Compute,
     Memory,
+    /// Request bodies in a gateway.
+    Uploads,
+    /// Audit requests in a gateway.
+    Replays,
+    /// Concurrent requests and streams in a gateway.
+    Requests,
 }
 
 /// Names whose work `node` delays or refuses. Without `app` and `token`, it is everyone's.

@@ -9,10 +9,11 @@ use std::{
 };
 
 use tailfold_module::format::{HOST_MODULE, HostFunction};
+use tailfold_module::undo::ARENA_BYTES;
 use tailfold_protocol::version::FormatVersion;
 use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, Trap};
 
-use crate::{RuntimeError, undo::UndoLog};
+use crate::{RuntimeError, monitor::check_monitor, undo::UndoLog};
 
 /// If the last record before an `unreachable` trap has this prefix, the rest is the reason.
 const ABORT_PREFIX: &[u8] = b"tailfold:abort:";
@@ -242,7 +243,7 @@ pub struct HostState {
 impl ResourceLimiter for HostState {
     fn memory_growing(
         &mut self,
-        _current: usize,
+        current: usize,
         desired: usize,
         maximum: Option<usize>,
     ) -> wasmtime::Result<bool> {
@@ -251,6 +252,10 @@ impl ResourceLimiter for HostState {
         let maximum = maximum.unwrap_or(usize::MAX);
         if desired.min(maximum) as u64 > limit_bytes {
             return Err(Fault::Memory(limit_bytes).into());
+        }
+        // All instances share the undo arena.
+        if desired <= maximum && (current, desired, maximum) != (0, ARENA_BYTES, ARENA_BYTES) {
+            check_monitor(|monitor| monitor.reserve_memory(desired))?;
         }
         // Growth past the module's own maximum returns -1, as WebAssembly specifies.
         Ok(desired <= maximum)

@@ -73,9 +73,10 @@ struct RuntimeData {
 #[derive(Clone)]
 pub struct Runtime(Arc<RuntimeData>);
 
-fn create_engine() -> wasmtime::Result<Engine> {
+fn create_engine(is_interruptible: bool) -> wasmtime::Result<Engine> {
     let mut config = Config::new();
     config
+        .epoch_interruption(is_interruptible)
         .cranelift_nan_canonicalization(true)
         .wasm_relaxed_simd(false)
         .wasm_memory64(false)
@@ -108,8 +109,23 @@ fn check_module_size(name: &'static str, module: &[u8]) -> Result<(), Validation
 
 impl Runtime {
     pub fn new(config: RuntimeConfig) -> Result<Self, RuntimeError> {
+        Self::with_engine(config, create_engine(false)?)
+    }
+
+    /// Returns a runtime whose calls a [`crate::CallMonitor`] can cancel. Its code is slower, because
+    /// each loop and function checks for an interruption.
+    pub fn new_interruptible(config: RuntimeConfig) -> Result<Self, RuntimeError> {
+        Self::with_engine(config, create_engine(true)?)
+    }
+
+    /// Makes each running call check whether its monitor has cancelled it.
+    pub fn interrupt_calls(&self) {
+        self.0.linker.engine().increment_epoch();
+    }
+
+    fn with_engine(config: RuntimeConfig, engine: Engine) -> Result<Self, RuntimeError> {
         Ok(Self(Arc::new(RuntimeData {
-            linker: create_linker(&create_engine()?)?,
+            linker: create_linker(&engine)?,
             disk_cache: config.cache_directory.map(CompileCache::new),
             modules: Mutex::default(),
         })))

@@ -13,6 +13,7 @@ use crate::{
     call::{Budget, Call, Fault, HostState, OUT_OF_MEMORY_REASON},
     data_image::DataImage,
     memory::{self, SharedSize},
+    monitor::check_monitor,
     native_stack::run_on_guest_stack,
     prefetch::WorkingSet,
     region::discard_pages,
@@ -68,6 +69,10 @@ impl Instance {
     pub fn new(module: &CompiledModule, budget: Budget) -> Result<Self, RuntimeError> {
         let mut store = Store::new(module.template.module().engine(), HostState::default());
         store.limiter(|state| state);
+        store.epoch_deadline_callback(|_| {
+            check_monitor(|monitor| !monitor.is_cancelled())?;
+            Ok(wasmtime::UpdateDeadline::Continue(1))
+        });
         let (instance, shared_size) = memory::create_with_image(&module.data_image, || {
             module.template.instantiate(&mut store)
         });

@@ -19,6 +19,7 @@ mod error;
 mod instance;
 mod memory;
 mod migration;
+mod monitor;
 mod native_stack;
 mod prefetch;
 mod program;
@@ -27,6 +28,7 @@ mod snapshot;
 mod undo;
 mod workload;
 
+pub use monitor::{CallMonitor, run_monitored};
 pub use tailfold_module::ValidationError;
 use tailfold_module::WASM_PAGE_BYTES;
 

@@ -58,8 +58,8 @@ impl Auditor {
         source: Bytes,
         options: DryRunOptions,
     ) -> Result<DryRunReport, AuditError> {
-        let admission = &self.admit_scan().await?;
         let app = client.find_application(app).await?;
+        let admission = &self.admit_scan(app).await?;
         let (runtime, limits) = (self.get_runtime(), options.limits);
         let candidate = self
             .run_job(move || Ok(runtime.load_source(&source, DeploymentId(u32::MAX), limits)?))
@@ -163,7 +163,7 @@ impl Scan<'_> {
         let replay = history.start_replay_from(snapshot).await?;
         let mut trial = Trial::new(source.key.clone(), replay, self.candidate.clone(), is_sampled);
         while let Some(span) = reader.read_span().await? {
-            trial = self.auditor.run_job(move || trial.fold_span(&span).map(|()| trial)).await?;
+            trial = history.auditor.run_job(move || trial.fold_span(&span).map(|()| trial)).await?;
         }
         history.check_committed_position(trial.get_baseline())?;
 
@@ -171,7 +171,7 @@ impl Scan<'_> {
         for id in self.list_pending_deployments(&history) {
             pending.push(history.load_program(id).await?.program);
         }
-        self.auditor.run_job(move || trial.compare_states(&pending)).await
+        history.auditor.run_job(move || trial.compare_states(&pending)).await
     }
 
     /// Returns the deployments that the workload has yet to pass before the candidate. Deploying

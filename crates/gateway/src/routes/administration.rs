@@ -9,7 +9,7 @@ use crate::{
     access::Caller,
     administration::{AdminLogEntry, RetentionChange, RetentionReport},
     error::ApiError,
-    extract::{NoParameters, Path, Query, read_json},
+    extract::{NoParameters, Path, Query},
     lines::LineEncoder,
     tokens::{CreatedToken, TokenDefinition, list_grants},
 };
@@ -25,7 +25,7 @@ pub(super) async fn create_token(
     request: Request,
 ) -> Result<Json<CreatedToken>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
-    let definition: TokenDefinition = read_json(request).await?;
+    let definition: TokenDefinition = caller.read_json(request).await?;
     let grant = definition.into_grant(tailfold_transport::Clock::read_system_time())?;
     let name = grant.name.clone();
     let token = caller.gateway.client.create_token(grant, caller.get_actor()).await?;
@@ -97,7 +97,7 @@ pub(super) async fn change_retention(
     request: Request,
 ) -> Result<Json<RetentionReport>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
-    let request: RetentionRequest = read_json(request).await?;
+    let request: RetentionRequest = caller.read_json(request).await?;
     let change = RetentionChange {
         audit_horizon: request.audit_horizon.as_deref().map(parse_duration).transpose()?,
         idempotency_key_lifetime: request

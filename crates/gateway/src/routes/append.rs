@@ -21,7 +21,7 @@ use super::{calls::Calls, openapi::Binary, streams::create_lines_response};
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, Path, Query, WorkloadPath, read_body},
+    extract::{AppPath, Path, Query, WorkloadPath},
     idempotency_key::IdempotencyKey,
     lines::{AppendLine, Encoding, LineDecoder, LineEncoder},
 };
@@ -96,7 +96,7 @@ pub(super) async fn append_input(
             }
             None => Vec::new(),
         };
-        let body = read_body(request, "the record", MAX_RECORD_BYTES).await?;
+        let body = caller.read_body(&path.app, request, "the record", MAX_RECORD_BYTES).await?;
         Ok((caller, app, path.key, idempotency_key, body, call))
     };
     let (caller, app, key, idempotency_key, body, (wait, encoding)) =
@@ -145,7 +145,8 @@ pub(super) async fn append_lines(
                 "the Idempotency-Key header covers one record; put `idempotency_key` in each line";
             return Err(ApiError::new_invalid(message));
         }
-        let body = read_body(request, "the request body", MAX_LINES_BYTES).await?;
+        let body =
+            caller.read_body(&path.app, request, "the request body", MAX_LINES_BYTES).await?;
         let mut keys = Vec::new();
         let record_key = |key: &str| keys.extend(wait.map(|_| key.to_owned()));
         let decode_body = || decode_batch(&caller, &path.app, app, &body.bytes, record_key);

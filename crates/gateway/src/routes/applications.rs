@@ -14,7 +14,7 @@ use super::openapi::Binary;
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, NoParameters, Path, Query, read_body},
+    extract::{AppPath, NoParameters, Path, Query},
     status::{ApplicationReport, list_application_reports},
 };
 
@@ -80,10 +80,12 @@ pub(super) async fn deploy_module(
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.grant.authorize_action(Action::Administer, Scope::Application(&app))?;
-    let mut body = read_body(request, "the module", MAX_MODULE_BYTES).await?;
+    let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
     let (gateway, options) = (&caller.gateway, parameters.into_options(caller.get_actor()));
-    Ok(Json(deploy_source(&gateway.audit_client, &gateway.auditor, &app, source, options).await?))
+    Ok(Json(
+        deploy_source(&gateway.audit_client, &caller.get_auditor(), &app, source, options).await?,
+    ))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -108,7 +110,7 @@ pub(super) async fn list_deployments(
         .authorize_prefix(Action::Describe, &app, key.as_ref().unwrap_or(&caller.grant.key_prefix))
         .await?;
     let gateway = &caller.gateway;
-    Ok(Json(gateway.auditor.list_deployments(&gateway.client, &app, key.as_deref()).await?))
+    Ok(Json(caller.get_auditor().list_deployments(&gateway.client, &app, key.as_deref()).await?))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -136,7 +138,7 @@ pub(super) async fn run_candidate(
     request: Request,
 ) -> Result<Json<DryRunReport>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
-    let mut body = read_body(request, "the module", MAX_MODULE_BYTES).await?;
+    let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
     let (client, defaults) = (&caller.gateway.audit_client, DryRunOptions::default());
     let options = DryRunOptions {
@@ -145,5 +147,5 @@ pub(super) async fn run_candidate(
         workload_limit: parameters.workload_limit.unwrap_or(defaults.workload_limit),
         input_limit: parameters.input_limit.unwrap_or(defaults.input_limit),
     };
-    Ok(Json(caller.gateway.auditor.run_candidate(client, &app, source, options).await?))
+    Ok(Json(caller.get_auditor().run_candidate(client, &app, source, options).await?))
 }

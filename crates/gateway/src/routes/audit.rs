@@ -86,8 +86,8 @@ pub(super) async fn get_state(
     };
     let (gateway, argument) = (&caller.gateway, parameters.argument.as_bytes());
     Ok(Json(
-        gateway
-            .auditor
+        caller
+            .get_auditor()
             .fetch_state(&gateway.audit_client, &path.app, &path.key, point, argument)
             .await?,
     ))
@@ -146,8 +146,8 @@ pub(super) async fn explain_inputs(
     let limit =
         parameters.limit.unwrap_or(DEFAULT_EXPLAINED_INPUT_COUNT).min(MAX_EXPLAINED_INPUT_COUNT);
     Ok(Json(
-        gateway
-            .auditor
+        caller
+            .get_auditor()
             .explain_period(&gateway.audit_client, &path.app, &path.key, period, limit)
             .await?,
     ))
@@ -186,7 +186,7 @@ async fn verify_history(
 ) -> Result<Json<Verification>, ApiError> {
     caller.authorize_prefix(Action::Audit, app, key.unwrap_or_default()).await?;
     let gateway = &caller.gateway;
-    Ok(Json(gateway.auditor.verify_history(&gateway.audit_client, app, key, |_| {}).await?))
+    Ok(Json(caller.get_auditor().verify_history(&gateway.audit_client, app, key, |_| {}).await?))
 }
 
 /// Export a period to a file that `tailfold verify` checks with no cluster
@@ -200,7 +200,7 @@ pub(super) async fn export_period(
     Query(parameters): Query<PeriodParameters>,
 ) -> Result<Response, ApiError> {
     caller.authorize_workload(Action::Audit, &path).await?;
-    let gateway = caller.gateway.clone();
+    let (gateway, auditor) = (caller.gateway.clone(), caller.get_auditor());
     let period = parameters.parse_period()?;
     if parameters.limit.is_some() {
         return Err(ApiError::new_invalid("limit does not apply to an export; pass from and to"));
@@ -208,14 +208,13 @@ pub(super) async fn export_period(
     let (sender, mut receiver) = mpsc::channel(2);
     tokio::spawn(async move {
         let writer = BufWriter::with_capacity(EXPORT_CHUNK_BYTES, ChannelWriter(sender.clone()));
-        let export = gateway.auditor.export_period(
-            &gateway.audit_client,
-            &path.app,
-            &path.key,
-            period,
-            writer,
-        );
-        if let Err(error) = export.await {
+        let export =
+            auditor.export_period(&gateway.audit_client, &path.app, &path.key, period, writer);
+        let result = tokio::select! {
+            result = export => result,
+            () = sender.closed() => return,
+        };
+        if let Err(error) = result {
             let _ = sender.send(Err(ApiError::from(error))).await;
         }
     });

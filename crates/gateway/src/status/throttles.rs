@@ -61,6 +61,9 @@ fn describe_effect(resource: ThrottledResource) -> &'static str {
         ThrottledResource::Subscriptions => "its subscribers do not read, or exceed its share",
         ThrottledResource::Workloads => "inputs for new keys are refused",
         ThrottledResource::Compute => "its guest calls wait for CPU time",
+        ThrottledResource::Uploads => "its request bodies exceed its share of the buffers",
+        ThrottledResource::Replays => "its audit requests wait",
+        ThrottledResource::Requests => "it has too many open requests",
         ThrottledResource::Memory => "the memory budget is used up",
     }
 }

@@ -78,6 +78,10 @@ pub fn check_request(
         ShardRequest::Subscribe { app, key_prefix, .. } => {
             session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix)
         }
+        ShardRequest::ReportThrottles(_) => match session.peer.role {
+            Role::Gateway => Ok(()),
+            _ => Err(Error::PermissionDenied("only gateways report throttles".into())),
+        },
         ShardRequest::GetStatus => session.authorize_action(map, Action::Describe, Scope::Cluster),
         ShardRequest::AddCredit { .. } | ShardRequest::Unsubscribe { .. } => Ok(()),
     }

@@ -57,6 +57,7 @@ pub fn select_answer(
             let (app, key_prefix, start, limit) = (*app, key_prefix.clone(), *start, *limit);
             return Ok(Answer::ListWorkloads(WorkloadSelection { app, key_prefix, start, limit }));
         }
+        ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
         ShardRequest::GetStatus => ShardResponse::Status(Box::new(describer.describe_shard())),
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());

@@ -362,6 +362,11 @@ impl Leader {
         store: &GroupStore,
         read: PendingRead,
     ) -> Result<(), Error> {
+        if let ShardRequest::ReportThrottles(throttles) = &read.request {
+            for throttle in throttles {
+                self.dispatcher.throttles.record_throttle(context.now.monotonic, throttle.clone());
+            }
+        }
         if let ShardRequest::GetStatus = read.request {
             self.summary_scanner.start_pass(context.now.monotonic, state);
         }

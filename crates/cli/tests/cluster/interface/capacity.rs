@@ -1,4 +1,4 @@
-//! Appends while disks or the gateway's request buffers are full.
+//! Appends while disks are full or other uploads are stalled.
 
 use serde_json::json;
 use tailfold_protocol::Role;
@@ -41,7 +41,7 @@ async fn full_disks_return_507_until_space_returns() {
 }
 
 #[tokio::test]
-async fn full_request_buffers_return_429_until_uploads_end() {
+async fn uploads_that_send_nothing_delay_no_append() {
     let fixture = Fixture::start().await;
     let head = format!(
         "POST /v1/apps/echo/inputs HTTP/1.1\r\nAuthorization: Bearer {}\r\n\
@@ -50,19 +50,15 @@ async fn full_request_buffers_return_429_until_uploads_end() {
         16 << 20
     );
     let mut uploads = Vec::new();
-    for _ in 0..16 {
+    for _ in 0..160 {
         let url = fixture.cluster.get_url();
         let mut socket = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
         socket.write_all(head.as_bytes()).await.unwrap();
-        // The gateway requests the body after it has reserved the buffer.
+        // The gateway requests the body when it starts to read it.
         let mut status_line = [0; 12];
         socket.read_exact(&mut status_line).await.unwrap();
         assert_eq!(&status_line, b"HTTP/1.1 100");
         uploads.push(socket);
     }
-    let reply = fixture.send(&format!("POST {WORKLOAD}/inputs"), "a").await;
-    assert_eq!(reply.assert_error(429, "overloaded", "buffers")["outcome"], "not_saved");
-    assert_eq!(fixture.get(WORKLOAD).await.parse_json()["input_tail"], 0);
-    drop(uploads);
-    assert_eq!(fixture.append("a").await["offset"], 0);
+    assert_eq!(fixture.append(vec![0; 1 << 20]).await["offset"], 0);
 }

@@ -1,0 +1,171 @@
+//! Reads request bodies, and charges their senders for the bytes that have arrived.
+
+use std::time::Duration;
+
+use axum::{
+    extract::Request,
+    http::{StatusCode, header::CONTENT_LENGTH},
+};
+use futures_util::StreamExt;
+use serde::de::DeserializeOwned;
+use tailfold_audit::fair_limit::FairPermit;
+use tailfold_protocol::{Error, text::strip_byte_order_mark};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{access::Caller, content_coding::ContentCoding, error::ApiError};
+
+/// A body up to this size is part of its connection's cost, so it never waits for other bodies.
+const MAX_UNCHARGED_BYTES: usize = 32 << 10;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest pause in a body that is charged.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_JSON_BYTES: usize = 64 << 10;
+
+/// A request body, which counts against its sender's share until it is dropped.
+pub(crate) struct BufferedBody {
+    pub bytes: Vec<u8>,
+    permit: Option<FairPermit>,
+}
+
+impl BufferedBody {
+    async fn charge_bytes(
+        &mut self,
+        size_bytes: usize,
+        create_permit: impl Fn() -> FairPermit,
+    ) -> Result<(), Error> {
+        if size_bytes <= MAX_UNCHARGED_BYTES {
+            return Ok(());
+        }
+        self.permit
+            .get_or_insert_with(create_permit)
+            .grow_to(size_bytes, Some(ADMISSION_TIMEOUT))
+            .await
+    }
+}
+
+impl Caller {
+    /// Reads and decompresses the body of `request`, which is for the application `app`. A declared
+    /// size above `limit_bytes` is refused before any read.
+    pub(crate) async fn read_body(
+        &self,
+        app: &str,
+        request: Request,
+        name: &str,
+        limit_bytes: usize,
+    ) -> Result<BufferedBody, ApiError> {
+        let create_permit = || {
+            let app = self.gateway.client.get_cluster_map().find_application(app).ok();
+            self.gateway
+                .limits
+                .bodies
+                .create_permit(crate::access::create_requester(&self.grant, app))
+        };
+        read_charged_body(request, name, limit_bytes, create_permit).await
+    }
+
+    /// Reads a JSON body whatever its `Content-Type`.
+    pub(crate) async fn read_json<T: DeserializeOwned>(
+        &self,
+        request: Request,
+    ) -> Result<T, ApiError> {
+        let body = self.read_body("", request, "the request body", MAX_JSON_BYTES).await?;
+        serde_json::from_slice(strip_byte_order_mark(&body.bytes))
+            .map_err(|error| ApiError::new_invalid(format!("invalid request body: {error}")))
+    }
+}
+
+async fn read_charged_body(
+    request: Request,
+    name: &str,
+    limit_bytes: usize,
+    create_permit: impl Fn() -> FairPermit + Copy,
+) -> Result<BufferedBody, ApiError> {
+    let header = request.headers().get(CONTENT_LENGTH);
+    let declared_bytes = header.and_then(|value| value.to_str().ok()?.parse::<usize>().ok());
+    Error::check_size(name, declared_bytes.unwrap_or(0), limit_bytes)?;
+    let coding = ContentCoding::from_headers(request.headers())?;
+    let mut body = BufferedBody { bytes: Vec::new(), permit: None };
+    let (mut chunks, end) = (request.into_body().into_data_stream(), Instant::now() + BODY_TIMEOUT);
+    loop {
+        let deadline =
+            if body.permit.is_some() { end.min(Instant::now() + IDLE_TIMEOUT) } else { end };
+        let chunk = timeout_at(deadline, chunks.next()).await.map_err(|_| {
+            let cause = match deadline == end {
+                true => format!("did not arrive within {BODY_TIMEOUT:?}"),
+                false => format!("paused for {IDLE_TIMEOUT:?}"),
+            };
+            let message = format!("{name} {cause}: received_bytes={}", body.bytes.len());
+            ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+        })?;
+        let Some(chunk) = chunk else { break };
+        let chunk =
+            chunk.map_err(|error| ApiError::new_invalid(format!("cannot read {name}: {error}")))?;
+        let size_bytes = body.bytes.len() + chunk.len();
+        Error::check_size(name, size_bytes, limit_bytes)?;
+        if size_bytes > body.bytes.capacity() {
+            let capacity =
+                (2 * body.bytes.len()).min(declared_bytes.unwrap_or(limit_bytes)).max(size_bytes);
+            body.charge_bytes(capacity, create_permit).await?;
+            body.bytes.reserve_exact(capacity - body.bytes.len());
+        }
+        body.bytes.extend_from_slice(&chunk);
+    }
+    if let Some(coding) = coding {
+        body.charge_bytes(body.bytes.len() + limit_bytes, create_permit).await?;
+        body.bytes =
+            tokio::task::block_in_place(|| coding.decode_body(name, &body.bytes, limit_bytes))?;
+        body.permit.iter_mut().for_each(|permit| permit.shrink_to(body.bytes.len()));
+    }
+    Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{body::Body, response::IntoResponse};
+    use futures_util::stream;
+    use tailfold_audit::fair_limit::Requester;
+    use tailfold_protocol::memory::MemoryBudget;
+
+    use super::*;
+    use crate::limits::Limits;
+
+    /// Sends `size_bytes` of an open or a complete body, and returns the status and its delay.
+    async fn send_body(
+        limits: &Limits,
+        token: &str,
+        size_bytes: usize,
+        is_open: bool,
+    ) -> (u16, Duration) {
+        let end = stream::pending().take(is_open.into());
+        let body = Body::from_stream(
+            stream::iter([Ok::<_, std::io::Error>(vec![0; size_bytes])]).chain(end),
+        );
+        let create_permit = || {
+            limits.bodies.create_permit(Requester { token: token.into(), ..Requester::default() })
+        };
+        let started_at = Instant::now();
+        let result =
+            read_charged_body(Request::new(body), "the body", 16 << 20, create_permit).await;
+        (result.map(drop).into_response().status().as_u16(), started_at.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_body_delays_only_large_bodies_of_its_token_and_times_out() {
+        let limits = Limits::new(&MemoryBudget::new(100 << 20));
+        let bodies = [
+            (("a", 1, true), (408, BODY_TIMEOUT)),
+            (("a", 4 << 20, true), (408, IDLE_TIMEOUT)),
+            (("a", 1 << 20, false), (429, ADMISSION_TIMEOUT)),
+            (("a", 1000, false), (200, Duration::ZERO)),
+            (("b", 1 << 20, false), (200, Duration::ZERO)),
+        ];
+        let requests = bodies.map(|((token, size_bytes, is_open), _)| {
+            send_body(&limits, token, size_bytes, is_open)
+        });
+        assert_eq!(
+            futures_util::future::join_all(requests).await,
+            bodies.map(|(_, expected)| expected)
+        );
+    }
+}
