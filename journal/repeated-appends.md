@@ -52,10 +52,15 @@ version sent 40,000 lookups at once. One workload with 600,000 saved records, on
 | **That, and sending only a file's unsaved records** (one run) | 14 s | 1 |
 | Version 0.1.0, which sends every record (one run) | 19 s | 3 |
 
+## Concurrent runs
+
+Two runs with one prefix and different files can both pass the lookup. With an inserted line, the second run's records
+conflict except for its last one, which is saved twice. Format version 2 allows the third option above: the shard skips
+every record of a session after its first conflict. A run then saves record N only if it agrees on all earlier ones.
+
 ## What remains
 
 - Many repeated keys from a pipe, `--idempotency-field` or another client still cost that time in each replica's lane.
 - After all of a workload's keys have expired, a second run saves its records again.
-- Two concurrent runs with one prefix and different files can both pass the lookup.
 - The search can miss the keys of a file that 0.1.0 appended only in part, if more lines of a workload were
   removed since than were saved.

@@ -50,7 +50,7 @@ fn get_hint(error: &Error) -> Option<&'static str> {
         Error::Trimmed { .. } | Error::BeforeHorizon { .. } => {
             "`tailfold retention` shows the horizon"
         }
-        Error::HistoryLost { .. } | Error::OutputLost { .. } => {
+        Error::HistoryLost { .. } | Error::OutputLost { .. } | Error::InputLost { .. } => {
             "see \"After a rewind\" in docs/operations.md"
         }
         Error::DiskFull { .. } => "follow \"Full disk\" in docs/operations.md",

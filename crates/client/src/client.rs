@@ -121,9 +121,15 @@ impl Client {
 
     /// Returns the id of an application. Asks the metadata group only if the name is not cached.
     pub async fn find_application(&self, name: &str) -> Result<AppId, Error> {
-        match self.get_cluster_map().find_application(name) {
+        // A rewind of the metadata group can leave an application without any deployment.
+        let find_deployed = |map: &ClusterMap| {
+            let app = map.find_application(name)?;
+            let is_deployed = map.applications[app.0 as usize].latest_deployment.0 > 0;
+            is_deployed.then_some(app).ok_or_else(|| Error::UnknownApplication(name.into()))
+        };
+        match find_deployed(&self.get_cluster_map()) {
             Ok(app) => Ok(app),
-            Err(_) => self.fetch_cluster_map().await?.find_application(name),
+            Err(_) => find_deployed(&*self.fetch_cluster_map().await?),
         }
     }
 

@@ -15,6 +15,8 @@ use tailfold_protocol::{Error, codec::DecodeError};
 use tailfold_runtime::{ModuleError, RuntimeError};
 use tailfold_transport::TransportError;
 
+const HISTORY_LOST: &str = "history_lost";
+
 /// Why a gateway or a metrics exporter cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
@@ -97,6 +99,9 @@ impl ApiError {
 
     /// Marks a call whose record was saved.
     pub(crate) fn mark_saved(mut self, receipt: &Receipt) -> Self {
+        if self.error.code == HISTORY_LOST {
+            return self.mark_not_saved();
+        }
         self.error.outcome = Some(Outcome::Saved);
         let prefix =
             format!("saved at offset {}, but its outputs are unreadable: ", receipt.offset);
@@ -121,9 +126,10 @@ impl From<Error> for ApiError {
             Error::Trimmed { .. } | Error::BeforeHorizon { .. } => {
                 (StatusCode::GONE, "before_horizon")
             }
-            Error::PositionLost { .. } | Error::HistoryLost { .. } | Error::OutputLost { .. } => {
-                (StatusCode::CONFLICT, "history_lost")
-            }
+            Error::PositionLost { .. }
+            | Error::HistoryLost { .. }
+            | Error::OutputLost { .. }
+            | Error::InputLost { .. } => (StatusCode::CONFLICT, HISTORY_LOST),
             Error::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Error::InFuture { .. } => (StatusCode::RANGE_NOT_SATISFIABLE, "out_of_range"),
             Error::VersionNotActive { .. } => (StatusCode::CONFLICT, "version_not_active"),
@@ -133,6 +139,7 @@ impl From<Error> for ApiError {
             Error::NotLeader { .. }
             | Error::Unavailable(_)
             | Error::ProducerExpired
+            | Error::ProducerRewound
             | Error::SequenceGap { .. }
             | Error::SequenceReused { .. } => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Error::OutcomeUnknown(_) => (StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown"),

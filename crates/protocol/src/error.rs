@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    GroupId, NodeId, OutputOffset, OutputSequence, Timestamp,
+    GroupId, InputOffset, NodeId, OutputOffset, OutputSequence, Timestamp,
     codec::{DecodeError, scope::Scope},
     history::OutputPosition,
     version::FormatVersion,
@@ -79,6 +79,13 @@ pub enum Error {
          outputs again and compare them with those that you have"
     )]
     OutputLost { offset: OutputOffset },
+    #[error(
+        "a recovery or a restore has removed the input that was saved at offset {offset} and time {timestamp}; append it again"
+    )]
+    InputLost { offset: InputOffset, timestamp: Timestamp },
+    /// Unlike `ProducerExpired`, it proves that no transmission of the batch is or will be saved.
+    #[error("a recovery or a restore has removed the producer session or its last batches")]
+    ProducerRewound,
 }
 
 impl Serialize for Error {
@@ -118,9 +125,11 @@ impl Error {
             | Self::BeforeHorizon { .. }
             | Self::InFuture { .. } => None,
             Self::QuotaExceeded(_) => Some(Self::InvalidRequest(self.to_string())),
+            Self::ProducerRewound => Some(Self::ProducerExpired),
             Self::PositionLost { .. }
             | Self::HistoryLost { .. }
             | Self::OutputLost { .. }
+            | Self::InputLost { .. }
             | Self::VersionNotActive { .. } => Some(Self::InvalidRequest(self.to_string())),
         }
     }

@@ -51,11 +51,14 @@ pub enum ShardRequest {
     KafkaQuery(KafkaQuery),
     /// From a gateway: adds its throttles to the leader's status. Returns empty `Bytes`.
     ReportThrottles(Vec<crate::throttle::Throttle>),
+    /// Returns `Status`, after the shard has started an epoch. It reports a possible rewind that
+    /// the shard's log does not show.
+    BeginEpoch,
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
 /// original result.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Append {
     pub producer: ProducerId,
     /// Contiguous from 0 for each producer.

@@ -3,9 +3,9 @@
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tailfold_client::Client;
-use tailfold_protocol::{GroupId, NodeId, Role, replication::ReplicaStatus};
+use tailfold_protocol::{GroupId, NodeId, Role, replication::ReplicaStatus, shard::ShardRequest};
 
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, print_note};
 
 #[derive(clap::Args)]
 pub struct OverrideArguments {
@@ -53,9 +53,19 @@ pub async fn force_confirm(
 ) -> anyhow::Result<()> {
     let is_unconfirmed = |replica: &ReplicaStatus| replica.unconfirmed_reason.is_some();
     let groups = arguments.select_groups(client, "unconfirmed", is_unconfirmed).await?;
-    for group in &groups {
-        let result = client.force_confirm(arguments.node, *group).await;
+    let mut epoch_requests = Vec::new();
+    for &group in &groups {
+        let result = client.force_confirm(arguments.node, group).await;
         result.with_context(|| format!("cannot confirm group {group}"))?;
+        // The group's next leader can be another replica, which knows nothing of the override.
+        if group != GroupId::METADATA {
+            epoch_requests.push((group, client.request_shard(group, ShardRequest::BeginEpoch)));
+        }
+    }
+    for (shard, request) in epoch_requests {
+        if let Err(error) = request.await {
+            print_note(&format!("the recovery of shard {shard} is not recorded: {error}"));
+        }
     }
     output.print_result(&json!({ "confirmed_groups": groups }), |_| {
         format!("Confirmed {} replicas on {}.", groups.len(), arguments.node)

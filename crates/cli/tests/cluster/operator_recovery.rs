@@ -46,6 +46,11 @@ async fn rebooted_node_waits_for_its_dead_peer_until_force_confirm() -> anyhow::
         };
         scenario.run_outage(reboot_and_confirm).await?;
         scenario.wait_for_progress().await?;
+        let is_recorded = async || {
+            let records = scenario.recorder.client.read_admin_log(0, u32::MAX).await;
+            records.iter().flatten().any(|record| record.description.contains("recovered shard"))
+        };
+        wait_until("the recovery is in the administration log", is_recorded).await?;
         scenario.cluster.start_nodes(&[dead])?;
         scenario.wait_for_replicas().await
     })

@@ -162,6 +162,7 @@ impl ShardProducer {
         let mut backoff = compute_backoff(self.failure_count);
         match error {
             Error::ProducerExpired if !is_unknown => self.close_session(),
+            Error::ProducerRewound => self.close_session(),
             Error::Overloaded(_) => {
                 let size_bytes = self.batches.front().map_or(0, |batch| batch.size_bytes);
                 backoff *= (size_bytes / BYTES_PER_BACKOFF_FACTOR).max(1) as u32;

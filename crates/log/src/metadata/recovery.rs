@@ -79,5 +79,5 @@ pub(super) fn record_shard_recovery(
 ) -> String {
     let latest = map.recoveries.entry(shard).or_default();
     *latest = time.max(*latest);
-    format!("recovered shard {shard} at {time} after an override; what its survivor lacked is lost")
+    format!("recovered shard {shard} at {time} by an override, which can have lost records")
 }

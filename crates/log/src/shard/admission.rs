@@ -82,6 +82,10 @@ pub fn check_request(
             Role::Gateway => Ok(()),
             _ => Err(Error::PermissionDenied("only gateways report throttles".into())),
         },
+        ShardRequest::BeginEpoch => {
+            session.authorize_action(map, Action::Administer, Scope::Cluster)?;
+            state.active_version.require(FormatVersion::V2, "recording a recovery")
+        }
         ShardRequest::GetStatus => session.authorize_action(map, Action::Describe, Scope::Cluster),
         ShardRequest::AddCredit { .. } | ShardRequest::Unsubscribe { .. } => Ok(()),
     }

@@ -58,7 +58,9 @@ pub fn select_answer(
             return Ok(Answer::ListWorkloads(WorkloadSelection { app, key_prefix, start, limit }));
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
-        ShardRequest::GetStatus => ShardResponse::Status(Box::new(describer.describe_shard())),
+        ShardRequest::GetStatus | ShardRequest::BeginEpoch => {
+            ShardResponse::Status(Box::new(describer.describe_shard()))
+        }
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
             let from = state.history.resolve_start(describer.context.group, *start, outputs)?;
@@ -157,6 +159,7 @@ fn select_workload_answer(
             Ok(ShardResponse::Outputs(OutputBatch::default())),
         ),
         WorkloadQuery::OutputsOfInput { offset, timestamp, .. } => {
+            state.history.check_receipt(offset, timestamp)?;
             // Trimmed outputs would look like an input that has none.
             check_time(state, timestamp.min(state.time))?;
             let is_processed = (index.and_then(|index| state.get_workload(index)))

@@ -93,6 +93,7 @@ impl ShardState {
             self.unbounded_key_time = Some(self.time);
         }
         self.active_version = self.active_version.max(version);
+        let previous_time = self.time;
         self.advance_time(decode_prefix(&mut entry).map_err(StorageError::Malformed)?, store);
         for command in decode_sequence_in(version, entry) {
             match command.map_err(StorageError::Malformed)? {
@@ -139,6 +140,7 @@ impl ShardState {
                     let first = self.output_times.find_first_unexpired(self.horizon_start);
                     let outputs = OutputRange { first, tail: self.next_output_sequence };
                     self.history.begin_branch(self.time, nonce, outputs);
+                    self.history.record_time_gap(previous_time, self.time);
                     self.producers.skip_ids(self.time);
                 }
                 Command::BeginEpoch { override_count } => {

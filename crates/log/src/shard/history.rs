@@ -12,13 +12,18 @@
 //! - Branch ids and epoch start times increase strictly, and first sequences never decrease.
 //! - Only the last branch can have no outputs.
 
+use std::{collections::VecDeque, ops::Range};
+
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Error, GroupId, OutputSequence, Timestamp,
+    Error, GroupId, InputOffset, OutputSequence, Timestamp,
     history::{HistoryId, OutputPosition},
     records::{KeyedOutput, KeyedOutputBatch},
     shard::{ShardResponse, SubscriptionStart},
 };
+
+/// A receipt is awaited for seconds, so older gaps have no use.
+const MAX_TIME_GAP_COUNT: usize = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -27,6 +32,9 @@ pub struct History {
     epochs: Vec<Epoch>,
     /// The group's count of overrides when the last epoch started.
     override_count: u32,
+    /// The times between the last entry of each recent leader and the first of its successor. The
+    /// inputs that a rewind lost were stamped in such a gap.
+    time_gaps: VecDeque<Range<Timestamp>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -70,6 +78,22 @@ impl History {
         if Some(time) > self.get_epoch_start() {
             self.epochs.push(Epoch { started_at: time, first_sequence: tail });
         }
+    }
+
+    /// Records that this history has no entry between `previous_time` and `time`.
+    pub(super) fn record_time_gap(&mut self, previous_time: Timestamp, time: Timestamp) {
+        if self.time_gaps.len() == MAX_TIME_GAP_COUNT {
+            self.time_gaps.pop_front();
+        }
+        self.time_gaps.push_back(Timestamp(previous_time.0 + 1)..time);
+    }
+
+    /// Refuses the receipt of an input that a rewind has lost, because its offset can be reused.
+    pub fn check_receipt(&self, offset: InputOffset, timestamp: Timestamp) -> Result<(), Error> {
+        if self.time_gaps.iter().any(|gap| gap.contains(&timestamp)) {
+            return Err(Error::InputLost { offset, timestamp });
+        }
+        Ok(())
     }
 
     pub(super) fn get_current_branch(&self) -> Option<HistoryId> {

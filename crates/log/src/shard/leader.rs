@@ -168,6 +168,12 @@ impl Leader {
                 self.reads.cancel_reads(|other| other == Requester { id, ..requester });
                 self.subscriptions.remove_subscriptions(&[Requester { id, ..requester }]);
             }
+            ShardRequest::BeginEpoch => {
+                let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+                let override_count = context.consensus.get_override_count();
+                self.proposals.push_command(Command::BeginEpoch { override_count });
+                self.proposals.push_time_barrier(read);
+            }
             // The commit is the read's barrier, and it also moves the shard time and the horizon.
             ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { .. }, .. } => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;

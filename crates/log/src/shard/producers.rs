@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -21,12 +22,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// At this count, the least recently active half of the sessions expires.
 const MAX_SESSION_COUNT: usize = 32_768;
+const MAX_SKIPPED_RANGE_COUNT: usize = 64;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Producers {
     pub(super) sessions: BTreeMap<ProducerId, ProducerSession>,
     pub(super) next_id: ProducerId,
     pub(super) next_expiry_at: Timestamp,
+    /// The latest ranges of ids that this history never assigned, and a lost one may have.
+    pub(super) skipped_ids: VecDeque<Range<ProducerId>>,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,7 +74,12 @@ impl Producers {
 
     /// Continues the ids from the clock, above any that a history which was rewound has assigned.
     pub fn skip_ids(&mut self, time: Timestamp) {
-        self.next_id = self.next_id.max(ProducerId(time.get_unsigned_micros()));
+        let skipped = self.next_id..ProducerId(time.get_unsigned_micros());
+        if !skipped.is_empty() {
+            self.next_id = skipped.end;
+            self.skipped_ids.push_front(skipped);
+            self.skipped_ids.truncate(MAX_SKIPPED_RANGE_COUNT);
+        }
     }
 
     pub fn is_stopped(&self, producer: ProducerId) -> bool {
@@ -90,12 +99,15 @@ impl Producers {
 
     /// Returns the original result if `append` is a retry, or `None` if it is the next batch.
     pub fn check_sequence(&self, append: &Append) -> Result<Option<&AppendResult>, Error> {
-        let session = self.sessions.get(&append.producer).ok_or(Error::ProducerExpired)?;
+        let session = self.sessions.get(&append.producer).ok_or_else(|| {
+            let is_lost = self.skipped_ids.iter().any(|ids| ids.contains(&append.producer));
+            if is_lost { Error::ProducerRewound } else { Error::ProducerExpired }
+        })?;
         let sequence = append.sequence;
         let expected = session.get_next_sequence();
         // A rewind has lost acknowledged batches, which the producer cannot send again.
         if append.first_unacknowledged_sequence.min(sequence) > expected {
-            return Err(Error::ProducerExpired);
+            return Err(Error::ProducerRewound);
         }
         if sequence > expected {
             return Err(Error::SequenceGap { expected, actual: sequence });
@@ -143,5 +155,32 @@ impl Producers {
         session.last_active_at = result.timestamp;
         session.results.push_back((xxh3_64(&append.records.0), result));
         &session.results[session.results.len() - 1].1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tells_a_rewound_session_from_an_expired_one_and_from_a_gap() {
+        let (mut survivor, mut lost) = (Producers::default(), Producers::default());
+        let [shared, _] = [&mut survivor, &mut lost].map(|state| state.open_session(Timestamp(0)));
+        let lost_id = lost.open_session(Timestamp(1));
+        survivor.skip_ids(Timestamp(1000));
+        assert!(survivor.open_session(Timestamp(1000)) > lost_id);
+        let check = |state: &Producers, producer, sequence, first_unacknowledged_sequence| {
+            let append =
+                Append { producer, sequence, first_unacknowledged_sequence, ..Default::default() };
+            state.check_sequence(&append).err()
+        };
+        assert_eq!(check(&survivor, lost_id, 0, 0), Some(Error::ProducerRewound));
+        assert_eq!(check(&survivor, shared, 1, 1), Some(Error::ProducerRewound));
+        assert_eq!(
+            check(&survivor, shared, 1, 0),
+            Some(Error::SequenceGap { expected: 0, actual: 1 })
+        );
+        survivor.expire_sessions(Timestamp(0).saturating_add(2 * IDLE_TIMEOUT));
+        assert_eq!(check(&survivor, shared, 0, 0), Some(Error::ProducerExpired));
     }
 }

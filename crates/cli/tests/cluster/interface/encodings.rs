@@ -4,9 +4,13 @@ use std::io::Read;
 
 use flate2::{Compression, read::GzEncoder};
 use tailfold_client::Client;
-use tailfold_protocol::records::{AppendBatch, AppendRecord};
+use tailfold_protocol::{
+    records::{AppendBatch, AppendRecord},
+    version::FormatVersion,
+};
 
 use super::fixture::{ECHO_MODULE, Fixture, Reply, WORKLOAD};
+use crate::support::wait_until;
 
 fn compress_body(body: &[u8]) -> Vec<u8> {
     let mut compressed = Vec::new();
@@ -84,4 +88,31 @@ async fn quoted_and_unquoted_idempotency_keys_are_equal() {
         true
     );
     append_with_key(&fixture, "\"\"", "a").await.assert_error(400, "invalid_request", "empty");
+}
+
+#[tokio::test]
+async fn both_spellings_match_a_key_that_version_0_1_0_stored() {
+    let fixture =
+        Fixture::start_with(|options| options.settings.format_version = FormatVersion::V1).await;
+    // A line's key is stored as it is, as 0.1.0 stored a header's.
+    for (key, text) in [("\"p0\"", "a"), ("p1", "a"), ("p2", "a"), ("\"p2\"", "b")] {
+        let line = serde_json::json!({"key": "m1", "text": text, "idempotency_key": key});
+        fixture.send("POST /v1/apps/echo/inputs", line.to_string()).await.parse_json();
+    }
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let is_upgraded = async || client.get_cluster_map().active_version == FormatVersion::V2;
+    wait_until("version 2 is active", is_upgraded).await.unwrap();
+    for (key, data, expected_offset) in [
+        ("p0", "a", 0),
+        ("\"p0\"", "a", 0),
+        ("p1", "a", 1),
+        ("\"p1\"", "a", 1),
+        ("p2", "a", 2),
+        ("\"p2\"", "b", 3),
+        ("\"new\"", "a", 4),
+        ("new", "a", 4),
+    ] {
+        let receipt = append_with_key(&fixture, key, data).await.parse_json();
+        assert_eq!(receipt["offset"], expected_offset, "{key}");
+    }
 }

@@ -33,10 +33,15 @@ pub struct Reply {
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_with(|_| ()).await
+    }
+
+    pub async fn start_with(configure: impl FnOnce(&mut LocalOptions)) -> Self {
         let permit = acquire_cluster_permit().await;
         let directory = tempfile::tempdir().unwrap();
         let mut options = LocalOptions { agent_count: 2, ..LocalOptions::new(BINARY) };
         (options.settings.shard_count, options.settings.lane_count) = (4, 1);
+        configure(&mut options);
         let cluster =
             LocalCluster::start(&directory.path().join("tailfold-data"), options).unwrap();
         let http = reqwest::Client::builder().no_proxy().timeout(RESPONSE_TIMEOUT).build().unwrap();

@@ -3,8 +3,10 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use serde_json::{Value, json};
-use tailfold_client::{Client, SubscribeOptions};
-use tailfold_protocol::{Error, NodeId, OutputOffset, Role};
+use tailfold_client::{Client, Receipt, SubscribeOptions};
+use tailfold_protocol::{
+    Error, GroupId, InputOffset, NodeId, OutputOffset, Role, records::InputRecord,
+};
 use tokio::process::Command;
 
 use super::fixture::{ECHO_MODULE, Fixture};
@@ -116,12 +118,13 @@ async fn lossy_override_refuses_every_way_to_resume_and_reuses_no_sequence() {
     let (_, intact_cursor) = read_outputs(&fixture, "").await;
     let nodes = list_log_nodes(&fixture);
     kill_caught_up_nodes(&mut fixture, &nodes[2..]).await;
-    append_payloads(&fixture, "b").await;
-    let (_, lost_cursor) = read_outputs(&fixture, "").await;
-
-    let mut stream = fixture.open_stream(&format!("{OUTPUTS}&follow=true&start=latest")).await;
     let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
     let app = client.find_application("echo").await.unwrap();
+    append_payloads(&fixture, "b").await;
+    let (_, lost_cursor) = read_outputs(&fixture, "").await;
+    let inputs = client.read_inputs(app, "m1", InputOffset(0), 2).await.unwrap();
+
+    let mut stream = fixture.open_stream(&format!("{OUTPUTS}&follow=true&start=latest")).await;
     let mut follower = client.follow_outputs(app, "m1", OutputOffset(0));
     assert_eq!(follower.next_batch().await.unwrap().iter().count(), 2);
 
@@ -132,6 +135,12 @@ async fn lossy_override_refuses_every_way_to_resume_and_reuses_no_sequence() {
     let last_line = stream.read_record().await.unwrap();
     assert_eq!(resume_after_error(&fixture, &last_line["error"]).await, "cd");
     assert_eq!(follower.next_batch().await, Err(Error::OutputLost { offset: OutputOffset(1) }));
+    for (input, is_lost) in inputs.iter().zip([false, true]) {
+        let InputRecord { offset, timestamp, .. } = input.unwrap();
+        let receipt = Receipt { offset, timestamp, is_duplicate: false };
+        let result = client.wait_for_outputs(app, "m1", receipt, Duration::from_secs(1)).await;
+        assert_eq!(result.err(), is_lost.then_some(Error::InputLost { offset, timestamp }));
+    }
 
     let mut subscription = client.subscribe(app, SubscribeOptions::default()).await.unwrap();
     let mut sequences = Vec::new();
@@ -204,4 +213,41 @@ async fn lagging_metadata_survivor_keeps_missed_changes_and_applies_later_ones()
     );
     fixture.send("POST /v1/apps/missed/workloads/m1/inputs", "a").await.parse_json();
     fixture.wait_until_processed().await;
+}
+
+#[tokio::test]
+async fn shards_return_the_deployments_that_the_metadata_group_lost() {
+    let mut fixture = Fixture::start().await;
+    let nodes = list_log_nodes(&fixture);
+    kill_caught_up_nodes(&mut fixture, &nodes[2..]).await;
+    let deploy = async |fixture: &Fixture, app: &str, field: &str| {
+        let module = ECHO_MODULE.replace(r#"\"count"#, &format!(r#"\"{field}"#));
+        let target = format!("PUT /v1/apps/{app}");
+        fixture.send(&target, module).await.parse_json()["deployment"].take()
+    };
+    assert_eq!(deploy(&fixture, "echo", "other").await, 2);
+    assert_eq!(deploy(&fixture, "missed", "count").await, 1);
+    fixture.send("POST /v1/apps/missed/workloads/m1/inputs", "a").await.parse_json();
+
+    // Only the metadata group continues from the lagging node. The shards regain a majority.
+    let [lost, current, lagging] = nodes.map(|(node, _)| node);
+    [lost, current].into_iter().for_each(|node| fixture.cluster.kill_node(node).unwrap());
+    fixture.cluster.start_node(lagging, &[]).unwrap();
+    let client = Client::start(fixture.cluster.get_client_config()).unwrap();
+    let is_overridden = async || client.force_sole_voter(lagging, GroupId::METADATA).await.is_ok();
+    wait_until("the override is accepted", is_overridden).await.unwrap();
+    wait_for_admin_record(&fixture, "a node's newer copy of the map").await;
+    fixture.cluster.start_node(current, &[]).unwrap();
+    wait_for_admin_record(&fixture, "restored deployment 1 of missed").await;
+
+    assert_eq!(deploy(&fixture, "echo", "third").await, 3);
+    assert_eq!(deploy(&fixture, "later", "count").await, 1);
+    for (app, expected) in [
+        ("echo", json!({"third": 0})),
+        ("missed", json!({"count": 1})),
+        ("later", json!({"count": 0})),
+    ] {
+        let reply = fixture.get(&format!("/v1/apps/{app}/workloads/m1/state")).await;
+        assert_eq!(reply.parse_json()["state"], expected);
+    }
 }
