@@ -14,11 +14,12 @@ use tailfold_protocol::{
     deployment::GuestLimits,
     records::{AppendRecord, InputRecord},
     shard::WorkloadInfo,
-    shard::WorkloadQuery,
 };
 use tailfold_runtime::{Program, Runtime, RuntimeConfig, Workload};
 
-use crate::support::{acquire_cluster_permit, run_json_command, start_cluster, wait_until};
+use crate::support::{
+    acquire_cluster_permit, is_trimmed, run_json_command, start_cluster, wait_until,
+};
 
 const APP: &str = "ledger";
 const KEY: &str = "4711";
@@ -245,15 +246,7 @@ async fn states_inside_the_horizon_match_while_history_is_trimmed() -> Result<()
             Ok(_) | Err(AuditError::OffsetBeforeHorizon { .. }) => {}
             Err(error) => panic!("{error}"),
         }
-        let result = merchant
-            .client
-            .read_workload(
-                merchant.app,
-                KEY,
-                WorkloadQuery::Inputs { from: InputOffset(60), limit: 1 },
-            )
-            .await;
-        matches!(result, Err(Error::Trimmed { .. }))
+        is_trimmed(&merchant.client, merchant.app, KEY, InputOffset(60)).await
     })
     .await?;
     merchant.wait_for_processing().await?;

@@ -15,7 +15,7 @@ use tailfold_cluster::{LocalCluster, LocalOptions};
 use tailfold_guest::{Input, Outputs, Workload};
 use tailfold_ledger::{Ledger, generate_record};
 use tailfold_protocol::{
-    AppId, Digest, Error, InputOffset, OutputOffset, Role, Timestamp,
+    AppId, Digest, InputOffset, OutputOffset, Role, Timestamp,
     archive::ArchiveConfig,
     records::{AppendRecord, OutputBody},
     shard::WorkloadQuery,
@@ -24,7 +24,7 @@ use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::support::{BINARY, acquire_cluster_permit, run_json_command, wait_until};
+use crate::support::{BINARY, acquire_cluster_permit, is_trimmed, run_json_command, wait_until};
 
 const GUEST: Guest = Guest::Ledger;
 
@@ -123,15 +123,7 @@ impl Fixture {
 
     async fn wait_until_trimmed(&self, key: &str) -> Result<()> {
         wait_until("the first input is trimmed", async || {
-            let result = self
-                .client
-                .read_workload(
-                    self.app,
-                    key,
-                    WorkloadQuery::Inputs { from: InputOffset(0), limit: 1 },
-                )
-                .await;
-            matches!(result, Err(Error::Trimmed { .. }))
+            is_trimmed(&self.client, self.app, key, InputOffset(0)).await
         })
         .await
     }

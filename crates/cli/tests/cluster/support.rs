@@ -7,6 +7,8 @@ use tailfold_bench::{
     cluster::{FaultRequirements, ManagedCluster},
     load::options::BenchOptions,
 };
+use tailfold_client::Client;
+use tailfold_protocol::{AppId, Error, InputOffset, shard::WorkloadQuery};
 use tokio::{
     process::Command,
     sync::{Semaphore, SemaphorePermit},
@@ -71,4 +73,10 @@ pub fn delete_marks(config: &tailfold_transport::NodeConfig) -> anyhow::Result<(
     let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let name = format!("{}-{}-{}", config.cluster_id, config.id, boot_id.trim());
     Ok(std::fs::remove_dir_all(format!("/dev/shm/tailfold-{user_id}/{name}"))?)
+}
+
+/// Returns whether the input at `from` is deleted, and not only before the horizon.
+pub async fn is_trimmed(client: &Client, app: AppId, key: &str, from: InputOffset) -> bool {
+    let result = client.read_workload(app, key, WorkloadQuery::Inputs { from, limit: 1 }).await;
+    matches!(result, Err(Error::Trimmed { .. }))
 }
