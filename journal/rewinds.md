@@ -39,7 +39,8 @@ also been sent to the dead leader, and ended as an unknown outcome. `ProducerRew
 
 A higher version alone would make every node adopt the survivor's old map, and a revoked token would work again at a
 gateway that had been refusing it. The leader therefore adopts the newest map of a log node or gateway first. Shards
-return the deployments that it lacks; otherwise the next deployment would reuse an id that they ignore.
+return the deployments that it lacks; otherwise the next deployment would reuse an id that they ignore. Once an override took effect
+without an election, it beat the gateway's reconnection in a test, so the leader now waits 3 s for such maps.
 
 ## The horizon
 

@@ -92,9 +92,10 @@ def _parse_fraction(text: str) -> float | Decimal:
     return rounded if Decimal(repr(rounded)) == exact else exact
 
 
-def parse_exact_json(body: bytes) -> Any:
-    """Parses JSON that contains a guest's numbers, and keeps every digit."""
-    return json.loads(body, parse_float=_parse_fraction)
+def parse_exact_json(body: bytes) -> dict[str, Any]:
+    """Parses a JSON object that contains a guest's numbers, and keeps every digit."""
+    fields: dict[str, Any] = json.loads(body, parse_float=_parse_fraction)
+    return fields
 
 
 def parse_input(line: dict[str, Any]) -> Input:

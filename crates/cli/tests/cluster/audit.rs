@@ -10,7 +10,7 @@ use tailfold_cluster::Signal;
 use tailfold_example_modules::{COUNTER, LEDGER};
 use tailfold_ledger::Payment;
 use tailfold_protocol::{
-    AppId, Digest, Error, InputOffset, Timestamp,
+    AppId, Digest, InputOffset, Timestamp,
     deployment::GuestLimits,
     records::{AppendRecord, InputRecord},
     shard::WorkloadInfo,

@@ -20,7 +20,6 @@ use tailfold_protocol::{
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     records::InputRecord,
-    version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
 
@@ -73,6 +72,7 @@ pub struct Metadata {
     /// No expiry is proposed earlier, so that one proposal has time to commit.
     next_expiry_proposal_at: MonotonicTime,
     has_unapplied_recovery: bool,
+    leading_since: MonotonicTime,
     proposed: VecDeque<(LogIndex, Session, Requester)>,
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
     last_barrier_id: u64,
@@ -95,6 +95,7 @@ impl Metadata {
             has_proposed_initialization: false,
             next_expiry_proposal_at: MonotonicTime(0),
             has_unapplied_recovery: false,
+            leading_since: MonotonicTime(0),
             proposed: VecDeque::new(),
             reads: VecDeque::new(),
             last_barrier_id: 0,
@@ -136,7 +137,9 @@ impl Metadata {
             tailfold_module::verify_deployment(module, limits)
                 .map_err(|error| Error::InvalidRequest(error.to_string()))?;
         }
-        self.propose_recovery(context);
+        if self.propose_recovery(context) {
+            return Err(Error::Unavailable("the metadata group is recovering".into()));
+        }
         let time = get_proposal_time(context)
             .ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
         let command = Command::Change { change_id, actor, time, change };
@@ -163,23 +166,6 @@ impl Metadata {
             self.next_expiry_proposal_at = now + EXPIRY_CHECK_INTERVAL;
         }
         Some(now + EXPIRY_CHECK_INTERVAL)
-    }
-
-    /// Proposes a recovery if the group was rewound. Returns whether it must be tried again.
-    fn propose_recovery(&mut self, context: &mut Context<'_>) -> bool {
-        let Some(metadata) = &self.state.metadata else { return false };
-        let (override_count, map) = (context.consensus.get_override_count(), context.cluster_map);
-        let is_rewound =
-            override_count != metadata.override_count || map.version > metadata.map.version;
-        if !is_rewound || self.has_unapplied_recovery || map.active_version < FormatVersion::V2 {
-            return false;
-        }
-        let Some(time) = get_proposal_time(context) else { return true };
-        let recovery = Recovery { override_count, map: map.clone() };
-        let command = Command::Recover { actor: context.node.to_string(), time, recovery };
-        context.consensus.propose_entry(encode_stored(&command).into());
-        self.has_unapplied_recovery = true;
-        false
     }
 
     fn advance_time(&mut self, context: &mut Context<'_>, time: Timestamp) {
@@ -377,6 +363,7 @@ impl Service for Metadata {
     fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
         context.consensus.record_committed_time(context.now.monotonic, self.state.time);
         (self.has_proposed_initialization, self.has_unapplied_recovery) = (false, false);
+        self.leading_since = context.now.monotonic;
         for (.., requester) in self.proposed.drain(..) {
             let error = context.build_lost_leadership_error();
             requester.send_error(context, error);

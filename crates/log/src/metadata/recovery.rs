@@ -6,16 +6,23 @@
 //!
 //! [`Change::RestoreDeployment`]: tailfold_protocol::metadata::Change::RestoreDeployment
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, DeploymentId, GroupId, Timestamp,
     cluster::{Application, ClusterMap},
+    codec::encode_stored,
     deployment::Deployment,
+    version::FormatVersion,
 };
 
-use super::state::MetadataState;
+use super::{Command, Metadata, get_proposal_time, state::MetadataState};
+use crate::service::Context;
+
+/// A recovery supersedes every cached map. An override can follow the node's start at once, so the
+/// leader first gives the other nodes this long to connect and to offer theirs.
+const MAP_COLLECTION_DELAY: Duration = Duration::from_secs(3);
 
 /// What a leader knows beyond the group's state.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +30,31 @@ pub struct Recovery {
     pub override_count: u32,
     /// The newest map of the leader's node.
     pub map: Arc<ClusterMap>,
+}
+
+impl Metadata {
+    /// Proposes a recovery if the group was rewound. Returns whether it must be tried again,
+    /// before any change is proposed.
+    pub(super) fn propose_recovery(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(metadata) = &self.state.metadata else { return false };
+        let (override_count, map) = (context.consensus.get_override_count(), context.cluster_map);
+        let is_rewound =
+            override_count != metadata.override_count || map.version > metadata.map.version;
+        if !is_rewound || self.has_unapplied_recovery || map.active_version < FormatVersion::V2 {
+            return false;
+        }
+        if override_count != metadata.override_count
+            && context.now.monotonic < self.leading_since + MAP_COLLECTION_DELAY
+        {
+            return true;
+        }
+        let Some(time) = get_proposal_time(context) else { return true };
+        let recovery = Recovery { override_count, map: map.clone() };
+        let command = Command::Recover { actor: context.node.to_string(), time, recovery };
+        context.consensus.propose_entry(encode_stored(&command).into());
+        self.has_unapplied_recovery = true;
+        false
+    }
 }
 
 impl MetadataState {
