@@ -74,7 +74,11 @@ impl GuestPool {
     }
 
     fn has_capacity(&self, tier: Tier, flow: &Flow) -> bool {
-        let limit = if tier == Tier::Restore { MAX_RESTORE_JOBS } else { self.thread_count };
+        let limit = match tier {
+            Tier::Restore => MAX_RESTORE_JOBS,
+            Tier::Short => self.thread_count,
+            Tier::Long => self.thread_count / 2,
+        };
         flow.running_count == 0 || self.running_counts[tier as usize] < limit
     }
 
@@ -155,7 +159,7 @@ mod tests {
 
     #[test]
     fn a_second_application_starts_at_once_and_reaches_an_equal_share() {
-        let mut pool = GuestPool::new(8);
+        let mut pool = GuestPool::new(16);
         assert_eq!(request_jobs(&mut pool, 0, 1000), 8);
         assert_eq!(request_jobs(&mut pool, 1, 1000), 1);
         for _ in 0..20 {

@@ -3,8 +3,8 @@
 //! An application may hold a multiple of the memory that is still free. One application can
 //! therefore use most of the budget, and it alone loses instances when another one grows.
 //!
-//! An instance is accounted with the size of its linear memory, of which often only a quarter is
-//! resident. The limit on the accounted bytes is therefore scaled by the process's resident size.
+//! The accounted sizes are estimates, because a guest touches only a part of its memory. Their limit
+//! is therefore scaled by the process's resident size.
 
 use std::time::Duration;
 
@@ -65,6 +65,8 @@ pub struct MemoryAccounts {
     /// The limit on `total_bytes`.
     limit_bytes: usize,
     max_limit_bytes: usize,
+    /// The size of the largest application at the last [`Self::select_victim`] that found one.
+    victim_bytes: usize,
     process: Option<ProcessMemory>,
 }
 
@@ -75,6 +77,7 @@ impl MemoryAccounts {
             footprints,
             total_bytes,
             instance_count: 0,
+            victim_bytes: 0,
             limit_bytes: max_limit_bytes,
             max_limit_bytes,
             process,
@@ -132,15 +135,23 @@ impl MemoryAccounts {
         size_bytes / factor > self.limit_bytes.saturating_sub(self.total_bytes)
     }
 
+    /// A small application does not yield while a much larger one is still being evicted.
+    fn is_protected(&self, size_bytes: usize) -> bool {
+        size_bytes < self.limit_bytes / MIN_SHARE_DIVISOR
+            || (size_bytes < self.victim_bytes / 2
+                && self.total_bytes < self.limit_bytes + self.limit_bytes / 8)
+    }
+
     pub fn can_create_instance(&self, app: AppId) -> bool {
         let footprint = self.footprints.get(app);
         footprint.instance_bytes < MIN_SHARE_BYTES.max(self.limit_bytes / MIN_SHARE_DIVISOR)
+            || self.is_protected(footprint.get_total_bytes())
             || !self.exceeds_share(footprint.get_total_bytes(), ADMISSION_FACTOR)
     }
 
     pub fn get_pressure(&self, app: AppId) -> Pressure {
         match self.footprints.get(app).get_total_bytes() {
-            size_bytes if size_bytes < self.limit_bytes / MIN_SHARE_DIVISOR => Pressure::None,
+            size_bytes if self.is_protected(size_bytes) => Pressure::None,
             size_bytes if self.exceeds_share(size_bytes, EXHAUSTION_FACTOR) => Pressure::EvictsBusy,
             size_bytes if self.exceeds_share(size_bytes, EVICTION_FACTOR) => Pressure::EvictsIdle,
             _ => Pressure::None,
@@ -148,13 +159,15 @@ impl MemoryAccounts {
     }
 
     /// Returns the largest application that exceeds its share.
-    pub fn find_victim(&self) -> Option<AppId> {
+    pub fn select_victim(&mut self) -> Option<AppId> {
+        self.victim_bytes = 0;
         if !self.exceeds_share(self.total_bytes, EVICTION_FACTOR) {
             return None;
         }
         let apps = self.footprints.list_applications();
-        let largest = apps.max_by_key(|app| self.footprints.get(*app).get_total_bytes());
-        largest.filter(|app| self.get_pressure(*app) > Pressure::None)
+        let largest = apps.max_by_key(|app| self.footprints.get(*app).get_total_bytes())?;
+        self.victim_bytes = self.footprints.get(largest).get_total_bytes();
+        (self.get_pressure(largest) > Pressure::None).then_some(largest)
     }
 }
 
@@ -171,7 +184,7 @@ mod tests {
     fn only_the_larger_application_yields_memory() {
         let mut memory = MemoryAccounts::new(1000 << 20);
         add_instances(&mut memory, 0, 800);
-        assert_eq!(memory.find_victim(), None);
+        assert_eq!(memory.select_victim(), None);
         add_instances(&mut memory, 1, 150);
         let describe =
             |app| (memory.get_pressure(AppId(app)), memory.can_create_instance(AppId(app)));
@@ -186,7 +199,7 @@ mod tests {
             memory.set_budget(MemoryBudget::new(1000 << 20), read_resident_bytes);
             add_instances(&mut memory, 0, 3000);
             memory.update_limit(MonotonicTime(0));
-            assert_eq!(memory.find_victim().is_some(), expects_victim);
+            assert_eq!(memory.select_victim().is_some(), expects_victim);
         }
     }
 }

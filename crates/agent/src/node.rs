@@ -23,7 +23,8 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let mut agent_config: AgentConfig = config.get_tuning("agent")?;
     if agent_config.guest_thread_count == 0 {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        agent_config.guest_thread_count = (core_count / 4).clamp(2, 8);
+        let divisor = tailfold_transport::read_resource_divisor().max(4) as usize;
+        agent_config.guest_thread_count = (core_count / divisor).clamp(2, 8);
     }
     let memory_budget = config.create_memory_budget()?;
     let runtime = Runtime::new(RuntimeConfig::default())?;

@@ -28,7 +28,7 @@ impl Sweeper {
         shards: &mut BTreeMap<GroupId, Shard>,
         is_tick: bool,
     ) -> Option<MonotonicTime> {
-        let (now, victim) = (environment.now, environment.host.memory.find_victim());
+        let (now, victim) = (environment.now, environment.host.memory.select_victim());
         if is_tick || (self.next_step_at <= now && victim.is_some()) {
             let mut remaining_count =
                 if victim.is_some() { SLOTS_PER_PRESSURE_STEP } else { SLOTS_PER_TICK };

@@ -219,13 +219,13 @@ impl LocalCluster {
     ) -> Result<(), ClusterError> {
         let saves_memory =
             node.role == Role::Agent && self.options.agent_count > MAX_AGENTS_WITH_HUGE_PAGES;
-        // The agents share half of the machine's budget, and each other role a quarter.
+        // The agents share half of the machine, and each other role a quarter.
         let role_divisor = if node.role == Role::Agent { 2 } else { 4 };
-        let memory_divisor = (role_divisor * self.list_nodes(node.role).len()).to_string();
-        let memory_divisor = (tailfold_transport::MEMORY_DIVISOR_VARIABLE, memory_divisor.as_str());
+        let divisor = (role_divisor * self.list_nodes(node.role).len()).to_string();
+        let divisor = (tailfold_transport::RESOURCE_DIVISOR_VARIABLE, divisor.as_str());
         let added = environment
             .iter()
-            .chain([&memory_divisor])
+            .chain([&divisor])
             .chain(saves_memory.then_some(&("MIMALLOC_ALLOW_THP", "0")))
             .map(|(name, value)| (OsString::from(name), value.into()));
         let environment = self.options.environment.iter().cloned().chain(added);

@@ -26,5 +26,5 @@ pub use error::TransportError;
 pub use event_loop::EventLoop;
 pub use jobs::JobPools;
 pub use mailbox::LoopHandle;
-pub use memory::{MEMORY_DIVISOR_VARIABLE, read_private_memory_bytes};
+pub use memory::{RESOURCE_DIVISOR_VARIABLE, read_private_memory_bytes, read_resource_divisor};
 pub use process::{raise_file_limit, stop_on_signal};

@@ -6,9 +6,10 @@ use tailfold_protocol::memory::MemoryBudget;
 
 use crate::{NodeConfig, TransportError};
 
-/// Divides the default budget. A local cluster sets it, because its nodes share one machine.
-pub const MEMORY_DIVISOR_VARIABLE: &str = "TAILFOLD_MEMORY_DIVISOR";
-/// [`MEMORY_DIVISOR_VARIABLE`] does not lower the default budget below this size.
+/// Divides the memory and the cores that a node assumes it has. A local cluster sets it, because its
+/// nodes share one machine.
+pub const RESOURCE_DIVISOR_VARIABLE: &str = "TAILFOLD_RESOURCE_DIVISOR";
+/// [`RESOURCE_DIVISOR_VARIABLE`] does not lower the default budget below this size.
 const MIN_DIVIDED_BUDGET_BYTES: u64 = 1 << 30;
 const MIN_BUDGET_BYTES: u64 = 64 << 20;
 
@@ -32,16 +33,21 @@ impl NodeConfig {
             }
             Some(budget_bytes) => budget_bytes,
             None => {
-                let divisor = std::env::var(MEMORY_DIVISOR_VARIABLE).ok();
-                let divisor = divisor.and_then(|text| text.parse().ok()).unwrap_or(1u64).max(1);
                 let whole_bytes = read_memory_limit_bytes()? / 2;
-                (whole_bytes / divisor).max(MIN_DIVIDED_BUDGET_BYTES.min(whole_bytes))
+                (whole_bytes / read_resource_divisor())
+                    .max(MIN_DIVIDED_BUDGET_BYTES.min(whole_bytes))
             }
         };
         tracing::info!(budget_bytes, "memory budget");
         metrics::gauge!("tailfold_memory_budget_bytes").set(budget_bytes as f64);
         Ok(MemoryBudget::new(budget_bytes as usize))
     }
+}
+
+/// Returns the value of [`RESOURCE_DIVISOR_VARIABLE`], or 1.
+pub fn read_resource_divisor() -> u64 {
+    let divisor = std::env::var(RESOURCE_DIVISOR_VARIABLE).ok();
+    divisor.and_then(|text| text.parse().ok()).unwrap_or(1).max(1)
 }
 
 /// Returns the memory limit of this process's cgroup, or else the memory of the machine.

@@ -159,7 +159,7 @@ impl Queues {
         earliest
     }
 
-    /// Adds the number of workloads that lag for lack of time on the event loop to `counts`.
+    /// Adds the number of workloads that lag for lack of loop time or memory to `counts`.
     pub fn count_lagging(&self, slots: &mut Slots, counts: &mut BTreeMap<AppId, usize>) {
         for (app, queues) in &self.by_application {
             let runnable = queues.get_queue(WakeCondition::Run);
@@ -168,7 +168,7 @@ impl Queues {
                     .find_slot(**index)
                     .is_some_and(|slot| slot.count_unfolded_inputs() > LAGGING_INPUT_COUNT)
             };
-            let count = match runnable.len() {
+            let count = match runnable.len() + queues.get_queue(WakeCondition::Memory).len() {
                 0 => continue,
                 1..=LAGGING_QUEUE_LENGTH => runnable.iter().filter(is_lagging).count(),
                 length => length,

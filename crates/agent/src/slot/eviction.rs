@@ -16,6 +16,16 @@ const RELEASED_TIMEOUT: Duration = Duration::from_secs(30);
 /// The engine's structures and the journal of one instance.
 const INSTANCE_OVERHEAD_BYTES: usize = 4 << 10;
 
+/// A memory of this size is mostly stack, shared constants and unused heap.
+const SPARSE_MEMORY_BYTES: usize = 256 << 10;
+/// With its queue of inputs, its position and its queue entries.
+const SLOT_BYTES: usize = 2 * size_of::<Slot>();
+
+#[inline]
+fn estimate_resident_bytes(memory_bytes: usize) -> usize {
+    INSTANCE_OVERHEAD_BYTES + memory_bytes - memory_bytes.min(SPARSE_MEMORY_BYTES) / 4 * 3
+}
+
 impl Slot {
     pub(super) fn discard_instance(&mut self, scope: &mut Scope<'_>) {
         match std::mem::replace(&mut self.instance, InstanceState::Absent) {
@@ -47,7 +57,7 @@ impl Slot {
     pub(super) fn account_bytes(&mut self, scope: &mut Scope<'_>) {
         let (instance_bytes, journal_bytes) = match &self.instance {
             InstanceState::Present(instance) => (
-                instance.workload.get_memory_bytes() + INSTANCE_OVERHEAD_BYTES,
+                estimate_resident_bytes(instance.workload.get_memory_bytes()),
                 instance.journal.get_size_bytes() * usize::from(self.is_owner()),
             ),
             // A job cannot trim the journal, whose committed part must not hold back other slots.
@@ -58,7 +68,7 @@ impl Slot {
         let (usage, input_bytes) = (scope.usage.get_mut(self.app), self.inputs.get_size_bytes());
         usage.journal_bytes = usage.journal_bytes + journal_bytes - self.accounted_journal_bytes;
         self.accounted_journal_bytes = journal_bytes;
-        let footprint = Footprint { slot_bytes: size_of::<Self>(), instance_bytes, input_bytes };
+        let footprint = Footprint { slot_bytes: SLOT_BYTES, instance_bytes, input_bytes };
         if footprint != self.footprint {
             usage.input_bytes = usage.input_bytes + input_bytes - self.footprint.input_bytes;
             scope.host.memory.replace_footprint(self.app, self.footprint, footprint);

@@ -16,7 +16,7 @@ const NORMAL_LATENCY: Duration = Duration::from_millis(10);
 
 fn start_with_neighbor(agent_count: u32, max_instance_bytes: u64) -> Cluster {
     let config =
-        AgentConfig { guest_thread_count: 2, max_instance_bytes, ..AgentConfig::default() };
+        AgentConfig { guest_thread_count: 4, max_instance_bytes, ..AgentConfig::default() };
     let mut cluster = Cluster::start(agent_count, DispatchConfig::default(), config);
     cluster.deploy_neighbor();
     cluster.run_load(50);
