@@ -77,18 +77,16 @@ impl Backlogs {
         let max_count = self.0.iter().map(Backlog::count_inputs).max().unwrap_or(0);
         let max_cost = self.0.iter().map(|backlog| backlog.input_cost).max().unwrap_or(0);
         for backlog in &mut self.0 {
-            let is_saturating = pressure.is_saturated && backlog.count_inputs() >= max_count / 2;
-            let is_named = std::mem::take(&mut backlog.is_saturated);
+            let is_saturating = std::mem::take(&mut backlog.is_saturated)
+                || (pressure.is_saturated && backlog.count_inputs() >= max_count / 2);
             let is_backlogged = backlog.counts[0] > MAX_BACKLOG_COUNT
-                || (is_named && backlog.count_inputs() > MAX_SATURATED_BACKLOG_COUNT)
                 || (pressure.has_full_window && backlog.input_cost >= max_cost / 2)
                 || (is_saturating && pressure.exceeds_saturated_backlog);
-            backlog.admission =
-                match (pressure.has_agent && is_backlogged, is_saturating || is_named) {
-                    (true, _) => Admission::Closed,
-                    (false, true) => Admission::Serial,
-                    (false, false) => Admission::Open,
-                };
+            backlog.admission = match (pressure.has_agent && is_backlogged, is_saturating) {
+                (true, _) => Admission::Closed,
+                (false, true) => Admission::Serial,
+                (false, false) => Admission::Open,
+            };
         }
     }
 
