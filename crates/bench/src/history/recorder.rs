@@ -275,7 +275,7 @@ impl Recorder {
         let client = self.client.with_timeout(DRAIN_TIMEOUT);
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         // An append with an unknown outcome can still be saved, so the logs must stop changing.
-        let mut previous_logs = Vec::new();
+        let mut previous_contents = Vec::new();
         let logs = loop {
             let reads = self.shared.keys.iter().map(|key| {
                 WorkloadReader { client: &client, app: self.shared.app, key }
@@ -291,10 +291,15 @@ impl Recorder {
                     };
                     *is_processed && self.subscribers.iter().all(has_all_outputs)
                 });
-            if (is_drained && logs == previous_logs) || Instant::now() >= deadline {
+            // The horizon moves continuously, so the counts of expired records never settle.
+            let mut contents = logs.clone();
+            for (content, _) in &mut contents {
+                (content.trimmed_input_count, content.trimmed_output_count) = (0, 0);
+            }
+            if (is_drained && contents == previous_contents) || Instant::now() >= deadline {
                 break logs;
             }
-            previous_logs = logs;
+            previous_contents = contents;
             sleep(Duration::from_millis(300)).await;
         };
         self.subscriptions.shutdown().await;
