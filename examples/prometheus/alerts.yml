@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer. See 'Dead node'."
 
+      - alert: TailfoldMemoryAboveBudget
+        expr: tailfold_memory_used_bytes > tailfold_memory_budget_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} exceeds its memory budget. `tailfold status` names throttled applications."
+
       - alert: TailfoldReplicasUnconfirmed
         expr: sum by (instance) (tailfold_unconfirmed_replicas) > 0
         for: 10m

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct AgentConfig {
     /// An instance without inputs for this long is evicted, and restored on its next input.
     pub idle_timeout_ms: u64,
-    /// Limits the total size of linear memories and buffered inputs, besides the memory budget.
+    /// Limits the estimated size of instances and buffered inputs, besides the memory budget.
     pub max_instance_bytes: u64,
     /// The inputs that the agent buffers per shard and application. It reads further ones later.
     pub max_buffered_input_bytes: usize,

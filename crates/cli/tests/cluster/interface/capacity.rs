@@ -1,4 +1,4 @@
-//! Appends while disks are full or other uploads are stalled.
+//! Requests while disks are full, or while other requests hold the gateway's resources.
 
 use serde_json::json;
 use tailfold_protocol::Role;
@@ -61,4 +61,27 @@ async fn uploads_that_send_nothing_delay_no_append() {
         uploads.push(socket);
     }
     assert_eq!(fixture.append(vec![0; 1 << 20]).await["offset"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_the_token_of_looping_queries_and_disconnecting_cancels_them() {
+    // The memory raises the query's gas limit so far that the loop takes minutes.
+    let module = r#"(module (memory (export "memory") 4000) (func (export "apply") (param i32 i64 i64))
+        (func (export "query") (param i32) (loop $forever (br_if $forever (local.get 0))) unreachable))"#;
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/looping", module).await.parse_json();
+    let path = "/v1/apps/looping/workloads/m1/state";
+    let mut queries = tokio::task::JoinSet::new();
+    loop {
+        queries.spawn(fixture.build_request(&format!("GET {path}?argument=loop")).send());
+        let status = fixture.run_command("status", "").await;
+        if status.text.contains("Token admin of application looping is throttled on gateway-0") {
+            break;
+        }
+        assert!(queries.len() < 100, "{}", status.text);
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    assert_eq!(fixture.get(&format!("{WORKLOAD}/state")).await.parse_json()["offset"], 0);
+    queries.shutdown().await;
+    fixture.get(path).await.assert_error(422, "query_failed", "unreachable");
 }
