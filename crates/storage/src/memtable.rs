@@ -1,7 +1,7 @@
 //! The records, keys and blobs that were appended since a seal.
 //!
 //! Each stream is stored in arrival order, so an append writes sequential memory and one slot of
-//! its workload. The records of a workload form a backward linked list. The flush job sorts.
+//! its workload. The records of a workload form a backward skip list. The flush job sorts.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -20,6 +20,9 @@ use crate::{
 const PAGE_SIZE_BYTES: usize = 252 << 10;
 const PRELOAD_COUNT: usize = 64;
 const PRELOAD_BYTES: usize = 128;
+/// An entry skips to the last one whose key is a multiple of the first interval, and such an entry
+/// to the last one whose key is a multiple of the second.
+const SKIP_INTERVALS: [u64; 2] = [32, 2048];
 const NO_ENTRY: u32 = u32::MAX;
 /// What an entry or a key counts toward the seal threshold, in addition to its payload.
 const ENTRY_SIZE_BYTES: usize = 40;
@@ -34,8 +37,8 @@ struct Entry {
     page_index: u32,
     payload_start: u32,
     payload_end: u32,
-    /// The entry's own index, which survives sorting.
-    index: u32,
+    /// An earlier entry of the workload, by which a search skips those in between.
+    skip_target: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -43,13 +46,20 @@ struct Slot {
     tails: Tails,
     /// By stream.
     last_entries: [u32; 4],
+    /// By stream and skip interval.
+    skip_targets: [[u32; 2]; 4],
     /// The start and the end of the workload's state in `Memtable::workload_states`.
     state_bounds: (usize, usize),
 }
 
 impl Slot {
     fn new(tails: Tails) -> Self {
-        Self { tails, last_entries: [NO_ENTRY; 4], state_bounds: (0, 0) }
+        Self {
+            tails,
+            last_entries: [NO_ENTRY; 4],
+            skip_targets: [[NO_ENTRY; 2]; 4],
+            state_bounds: (0, 0),
+        }
     }
 }
 
@@ -82,7 +92,10 @@ impl StreamBuffer {
     /// Returns the record at `index` in arrival order.
     #[inline]
     pub fn get_record(&self, index: usize) -> Record<'_> {
-        self.resolve_entry(self.entries.get(index).expect("index is below the record count"))
+        self.resolve_entry(&(
+            index as u32,
+            *self.entries.get(index).expect("index is below the record count"),
+        ))
     }
 
     /// Divides the records, in arrival order, into ranges with `size_bytes` of payloads.
@@ -106,30 +119,39 @@ impl StreamBuffer {
     }
 
     /// `index` is that of the workload's last entry.
-    fn scan_workload(&self, mut index: u32, bound: Bound, visit: &mut Visitor<'_>) -> bool {
-        let mut indexes = Vec::new();
-        while let Some(entry) = self.entries.get(index as usize)
-            && bound.includes(&RecordId {
-                workload: entry.workload,
-                key: entry.key,
-                order: entry.order,
-            })
-        {
-            indexes.push(index);
-            index = entry.previous;
+    fn scan_workload(&self, index: u32, bound: Bound, visit: &mut Visitor<'_>) -> bool {
+        let is_unvisited = |index: &u32, last_visited: Option<u32>| {
+            Some(*index) > last_visited
+                && self.entries.get(*index as usize).is_some_and(
+                    |&Entry { workload, key, order, .. }| {
+                        bound.includes(&RecordId { workload, key, order })
+                    },
+                )
+        };
+        let mut last_visited = None;
+        // Unvisited entries, the earliest last. Those between them are found when they are reached.
+        let mut stack = Vec::from_iter(Some(index).filter(|index| is_unvisited(index, None)));
+        while let Some(&index) = stack.last() {
+            let entry = self.entries.get(index as usize).expect("an unvisited entry exists");
+            let earlier = [entry.skip_target, entry.previous];
+            match earlier.into_iter().find(|index| is_unvisited(index, last_visited)) {
+                Some(earlier_index) => stack.push(earlier_index),
+                None if visit(&self.get_record(index as usize)) => last_visited = stack.pop(),
+                None => return false,
+            }
         }
-        indexes.iter().rev().all(|&index| visit(&self.get_record(index as usize)))
+        true
     }
 
     /// Returns the records at `range` in arrival order, sorted by workload and key.
     pub fn sort_records(&self, range: Range<usize>) -> impl Iterator<Item = Record<'_>> {
-        let compute_sort_key =
-            |entry: &Entry| u64::from(entry.workload) << 32 | u64::from(entry.index);
-        let mut sort_keys: Vec<_> = self.entries.iter_range(range).map(compute_sort_key).collect();
+        let entries = self.entries.iter_range(range.clone()).zip(range);
+        let mut sort_keys: Vec<_> =
+            entries.map(|(entry, index)| u64::from(entry.workload) << 32 | index as u64).collect();
         sort_keys.sort_unstable();
         let get_entry =
-            |key| *self.entries.get(key as u32 as usize).expect("a key ends in its index");
-        let sorted: Vec<_> = sort_keys.into_iter().map(get_entry).collect();
+            |index: u32| (index, *self.entries.get(index as usize).expect("it is in `range`"));
+        let sorted: Vec<_> = sort_keys.into_iter().map(|key| get_entry(key as u32)).collect();
         (0..sorted.len()).map(move |index| {
             if index.is_multiple_of(PRELOAD_COUNT) {
                 self.preload_payloads(&sorted[index..sorted.len().min(index + PRELOAD_COUNT)]);
@@ -139,7 +161,7 @@ impl StreamBuffer {
     }
 
     /// Loads the first cache lines of each payload in one short loop, so that the misses overlap.
-    fn preload_payloads(&self, entries: &[Entry]) {
+    fn preload_payloads(&self, entries: &[(u32, Entry)]) {
         let mut combined = 0;
         for entry in entries {
             let payload = self.resolve_entry(entry).payload;
@@ -151,11 +173,11 @@ impl StreamBuffer {
     }
 
     #[inline]
-    fn resolve_entry(&self, entry: &Entry) -> Record<'_> {
+    fn resolve_entry(&self, (index, entry): &(u32, Entry)) -> Record<'_> {
         let page = &self.pages[entry.page_index as usize];
         Record {
             id: RecordId { workload: entry.workload, key: entry.key, order: entry.order },
-            sequence: self.first_sequence.map_or(0, |first| first + u64::from(entry.index)),
+            sequence: self.first_sequence.map_or(0, |first| first + u64::from(*index)),
             payload: &page[entry.payload_start as usize..entry.payload_end as usize],
         }
     }
@@ -288,6 +310,7 @@ impl Memtable {
         let payload_start = page.len();
         write_payload(page);
         let index = entries.len() as u32;
+        let skip_targets = &mut slot.skip_targets[stream as usize];
         let entry = Entry {
             key: id.key,
             order: id.order,
@@ -296,8 +319,13 @@ impl Memtable {
             page_index: page_index as u32,
             payload_start: payload_start as u32,
             payload_end: page.len() as u32,
-            index,
+            skip_target: skip_targets[usize::from(id.key.is_multiple_of(SKIP_INTERVALS[0]))],
         };
+        for (target, interval) in skip_targets.iter_mut().zip(SKIP_INTERVALS) {
+            if id.key.is_multiple_of(interval) {
+                *target = index;
+            }
+        }
         entries.push(entry, &self.pools.entry_pages);
         (slot.tails[stream as usize], slot.last_entries[stream as usize]) = (tail, index);
         self.size_bytes += page.len() - payload_start + ENTRY_SIZE_BYTES;
@@ -309,6 +337,35 @@ impl Drop for Memtable {
         for StreamBuffer { entries, pages, .. } in std::mem::take(&mut self.streams) {
             entries.return_pages(&self.pools.entry_pages);
             pages.into_iter().for_each(|page| self.pools.pages.return_buffer(page));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scans_a_workload_from_any_key() {
+        const KEYS: Range<u64> = 2000..7000;
+        let mut memtable = Memtable::new(&Arc::new(MemtablePools::new(1 << 20)), 0);
+        for (key, workload) in KEYS.flat_map(|key| [(key, 0), (key, 1)]) {
+            let id = RecordId { workload, key, order: key / 3 };
+            memtable.append_record(Stream::Inputs, id, 0, Tails::default, |_| ());
+        }
+        for start in [0, 2000, 2047, 2048, 2049, 4128, 6999, 7000] {
+            for (bound, first_key) in
+                [(Bound::Key(start), start), (Bound::Order(start / 3), start / 3 * 3)]
+            {
+                let mut ids = Vec::new();
+                memtable.scan_workload(1, Stream::Inputs, bound, &mut |record| {
+                    ids.push((record.id.workload, record.id.key));
+                    true
+                });
+                assert!(
+                    ids.into_iter().eq((first_key.max(KEYS.start)..KEYS.end).map(|key| (1, key)))
+                );
+            }
         }
     }
 }

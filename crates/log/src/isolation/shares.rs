@@ -27,8 +27,10 @@ const BASELINE_DURATION: Duration = Duration::from_secs(10);
 const ACTIVITY_DURATION: Duration = Duration::from_secs(10);
 /// A tenant can be ahead of its rate by this much.
 const BURST_DURATION: Duration = Duration::from_millis(10);
-/// The same for queries, so that a single replay does not wait.
-const QUERY_BURST_DURATION: Duration = Duration::from_secs(1);
+/// The same for a replay, and for live traffic of small records, which catches up after a pause.
+const LONG_BURST_DURATION: Duration = Duration::from_secs(1);
+/// A turn with a higher cost has large records.
+const MAX_SMALL_TURN_COST: u64 = 64 << 10;
 /// Shorter delays are not reported.
 const MIN_REPORTED_DELAY: Duration = Duration::from_millis(5);
 const MAX_REPORTED_THROTTLES: usize = 32;
@@ -151,8 +153,15 @@ impl Shares {
         }
         // A new tenant has a limit until the next interval shows whether it competes.
         let part_count = u64::from(!state.tenants.is_empty());
-        let burst =
-            if tenant.class == WorkClass::Queries { QUERY_BURST_DURATION } else { BURST_DURATION };
+        let burst = match tenant.class {
+            WorkClass::Queries => LONG_BURST_DURATION,
+            WorkClass::Appends | WorkClass::Steps | WorkClass::LiveOutputs
+                if cost <= MAX_SMALL_TURN_COST =>
+            {
+                LONG_BURST_DURATION
+            }
+            _ => BURST_DURATION,
+        };
         let entry = state.tenants.entry(tenant);
         let tenant = entry.or_insert(TenantState { part_count, ..TenantState::default() });
         let delay = tenant.busy_until.duration_since(now).saturating_sub(burst);
