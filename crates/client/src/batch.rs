@@ -8,7 +8,7 @@ use tailfold_protocol::{
     records::{AppendBatch, AppendOutcome, AppendRecord},
 };
 
-use crate::{AppendError, PendingAppend};
+use crate::{AppendError, PendingAppend, core::TARGET_BATCH_RECORDS};
 
 /// A part takes no more records from this size, so with the largest record it is a valid batch.
 const FULL_PART_BYTES: usize = 256 << 10;
@@ -81,7 +81,9 @@ impl RecordBatch {
         self.size_bytes += part.records.get_size_bytes();
         part.indexes.push(self.record_count);
         self.record_count += 1;
-        if part.records.get_size_bytes() >= FULL_PART_BYTES {
+        if part.records.get_size_bytes() >= FULL_PART_BYTES
+            || part.indexes.len() >= TARGET_BATCH_RECORDS
+        {
             *open_part = None;
         }
         Ok(())

@@ -40,6 +40,10 @@ impl Cache {
         Self(quick_cache::sync::Cache::with_options(options, SizeWeighter, hasher, lifecycle))
     }
 
+    pub fn get_size_bytes(&self) -> u64 {
+        self.0.weight()
+    }
+
     /// `load` returns the value and its size in bytes.
     pub fn get_or_load<T: Any + Send + Sync>(
         &self,

@@ -45,6 +45,12 @@ impl Storage {
         }
     }
 
+    /// Returns the size of the cached blocks and of the key filters in memory.
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.cache.get_size_bytes() + self.config.key_filter_size_bytes
+            - self.key_filter_quota.get_available()
+    }
+
     pub fn with_archive(self, archive: Arc<dyn Archive>) -> Self {
         Self { archive: Some(archive), ..self }
     }

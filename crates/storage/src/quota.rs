@@ -15,6 +15,10 @@ impl Quota {
         Arc::new(Self { available: AtomicU64::new(capacity) })
     }
 
+    pub fn get_available(&self) -> u64 {
+        self.available.load(Ordering::Relaxed)
+    }
+
     /// Fails unless `reserved_amount` remains available afterward.
     pub fn try_acquire(self: &Arc<Self>, amount: u64, reserved_amount: u64) -> Option<Permit> {
         let subtract = |available: u64| {

@@ -20,6 +20,8 @@ use crate::AppendError;
 
 /// Appends are merged into one batch up to this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
+/// A shard applies a batch without interruption, so small records need a limit too.
+pub const TARGET_BATCH_RECORDS: usize = 512;
 
 /// Receives the result of one [`ShardAppend`].
 pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Send>;
@@ -91,10 +93,12 @@ impl Batch {
     pub(super) fn from_queue(shard: GroupId, queue: &mut AppendQueue) -> Option<Self> {
         let mut records = AppendBatch::default();
         let mut appends = Vec::new();
-        let mut batch_deadline = None;
+        let (mut batch_deadline, mut record_count) = (None, 0);
         while let Some((mut append, deadline)) = queue.pop_front_if(|(append, _)| {
             appends.is_empty()
-                || records.get_size_bytes() + append.records.get_size_bytes() <= TARGET_BATCH_BYTES
+                || (records.get_size_bytes() + append.records.get_size_bytes()
+                    <= TARGET_BATCH_BYTES
+                    && record_count + append.record_count <= TARGET_BATCH_RECORDS)
         }) {
             if append.failure_flag.as_ref().is_some_and(FailureFlag::is_set) {
                 let cause = "an earlier append of the same producer failed".into();
@@ -107,6 +111,7 @@ impl Batch {
             } else {
                 records.0.extend_from_slice(&bytes);
             }
+            record_count += append.record_count;
             appends.push(append);
             batch_deadline.get_or_insert(deadline);
         }

@@ -24,7 +24,7 @@ use tailfold_protocol::{
 };
 
 pub use self::{
-    batch::{AppendCallback, FailureFlag, ShardAppend},
+    batch::{AppendCallback, FailureFlag, ShardAppend, TARGET_BATCH_RECORDS},
     requests::{Recipient, ResponseCallback, RetryPolicy},
     subscriptions::{OutputChunk, OutputSink, ShardSubscription, SubscriptionId},
 };

@@ -73,8 +73,17 @@ impl<T> FairQueue<T> {
         self.flows.get(&tenant).map(|flow| &flow.items[0].0)
     }
 
-    pub fn list_first_items(&self) -> impl Iterator<Item = &T> {
-        self.flows.values().map(|flow| &flow.items[0].0)
+    /// Returns each tenant's first item, and the start of the tenant's current or last turn.
+    pub fn list_first_items(&self) -> impl Iterator<Item = (&T, MonotonicTime)> {
+        self.flows.values().map(|flow| (&flow.items[0].0, flow.ready_at))
+    }
+
+    pub fn list_items_mut(&mut self, tenant: Tenant) -> impl Iterator<Item = &mut T> {
+        self.flows
+            .get_mut(&tenant)
+            .into_iter()
+            .flat_map(|flow| &mut flow.items)
+            .map(|(item, _)| item)
     }
 
     /// Returns whether the tenant's items wait for its rate limit.
@@ -178,7 +187,7 @@ mod tests {
         assert!(queue.is_delayed(NOW, heavy));
         assert_eq!(queue.find_ready_time(NOW, &shares, |_, _| false), None);
         let ready_at = queue.find_ready_time(NOW, &shares, |_, _| true).unwrap();
-        assert_eq!(ready_at.duration_since(NOW).as_millis(), 52);
+        assert_eq!(ready_at.duration_since(NOW).as_millis(), 239);
         assert_eq!(drain_items(&mut queue, ready_at), [1]);
         queue.retain(|item| *item != 2);
         assert_eq!(queue.get_size_bytes(), 1 << 20);

@@ -5,13 +5,15 @@
 
 mod fair_queue;
 mod shares;
+mod work;
 
 use std::{num::NonZeroU64, time::Duration};
 
 pub use fair_queue::FairQueue;
 use serde::Deserialize;
-pub use shares::{Shares, Tenant, WorkClass, WorkSize};
+pub use shares::Shares;
 use tailfold_protocol::{memory::MemoryBudget, text::deserialize_duration};
+pub use work::{Tenant, WorkClass, WorkSize};
 
 /// New workloads are refused once the workload tables take this part of the memory budget.
 pub const WORKLOAD_MEMORY_PERCENT: usize = 50;
@@ -21,7 +23,7 @@ pub const WORKLOAD_MEMORY_PERCENT: usize = 50;
 #[serde(default, deny_unknown_fields)]
 pub struct IsolationConfig {
     /// The rate below which the node never throttles a tenant, in the units of [`WorkSize`].
-    pub min_share_bytes_per_second: NonZeroU64,
+    pub min_share_cost_per_second: NonZeroU64,
     /// The shares grow while commits take at most this much longer than the fastest recent one.
     #[serde(deserialize_with = "deserialize_duration")]
     pub target_commit_delay: Duration,
@@ -34,7 +36,7 @@ pub struct IsolationConfig {
 impl Default for IsolationConfig {
     fn default() -> Self {
         Self {
-            min_share_bytes_per_second: const { NonZeroU64::new(16 << 20).unwrap() },
+            min_share_cost_per_second: const { NonZeroU64::new(8 << 20).unwrap() },
             target_commit_delay: Duration::from_millis(4),
             max_workloads_per_application: 100_000_000,
             max_subscriptions_per_application: 4096,

@@ -8,19 +8,17 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use tailfold_protocol::{
-    AppId, Digest, MonotonicTime, NodeId,
-    cluster::ClusterMap,
-    throttle::{THROTTLE_REPORT_DURATION, Throttle, ThrottledResource},
-};
+use tailfold_protocol::{MonotonicTime, throttle::THROTTLE_REPORT_DURATION};
 
-use super::IsolationConfig;
+use super::{IsolationConfig, Tenant, WorkClass, WorkSize};
 
 /// The interval at which the rate limit changes.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 /// The rate limit halves if more than one of this many commits is slow.
 const COMMITS_PER_SLOW_COMMIT: u32 = 50;
-const RATE_GROWTH_DIVISOR: u64 = 32;
+/// Otherwise it grows by its value divided by a quarter of the commits, within this range, so
+/// that it probes carefully while many commits are at risk.
+const RATE_GROWTH_DIVISORS: (u32, u32) = (4, 32);
 /// The fastest commit is remembered for one to two times this duration.
 const BASELINE_DURATION: Duration = Duration::from_secs(10);
 /// A tenant competes for this long after its last work.
@@ -34,70 +32,6 @@ const MAX_SMALL_TURN_COST: u64 = 64 << 10;
 /// Shorter delays are not reported.
 const MIN_REPORTED_DELAY: Duration = Duration::from_millis(5);
 const MAX_REPORTED_THROTTLES: usize = 32;
-const SMALL_RECORD_BYTES: usize = 1024;
-const SMALL_RECORD_DIVISOR: usize = 8;
-
-/// Each class has a rate limit of its own, so that no class waits for another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum WorkClass {
-    Appends,
-    Steps,
-    Snapshots,
-    /// Deliveries to subscribers at the tail.
-    LiveOutputs,
-    /// Reads for subscribers that are slightly behind.
-    RecentOutputs,
-    OldOutputs,
-    Queries,
-}
-
-/// The owner of some work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Tenant {
-    pub class: WorkClass,
-    /// `None` for work of no application, which has no limit.
-    pub app: Option<AppId>,
-    /// `None` for agents and gateways.
-    pub token_hash: Option<Digest>,
-}
-
-impl Tenant {
-    pub fn describe_throttle(self, node: NodeId, map: &ClusterMap) -> Throttle {
-        let resource = match self.class {
-            WorkClass::Appends => ThrottledResource::Appends,
-            WorkClass::Steps => ThrottledResource::Steps,
-            WorkClass::Snapshots => ThrottledResource::Snapshots,
-            WorkClass::LiveOutputs => ThrottledResource::Subscriptions,
-            WorkClass::RecentOutputs | WorkClass::OldOutputs | WorkClass::Queries => {
-                ThrottledResource::History
-            }
-        };
-        let grant = self.token_hash.and_then(|hash| map.tokens.get(&hash));
-        Throttle { resource, app: self.app, token: grant.map(|grant| grant.name.clone()), node }
-    }
-}
-
-/// The memory that some work holds, and what it counts toward a rate limit.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct WorkSize {
-    pub size_bytes: usize,
-    pub cost: u64,
-}
-
-impl WorkSize {
-    /// The first KiB of each record counts for an eighth. The agents' CPU time limits small records
-    /// before the disk does, and the dispatcher divides that.
-    pub fn new(size_bytes: usize, record_count: usize) -> Self {
-        let small_bytes = size_bytes.min(record_count.saturating_mul(SMALL_RECORD_BYTES));
-        let cost = size_bytes - small_bytes + small_bytes.div_ceil(SMALL_RECORD_DIVISOR);
-        Self { size_bytes, cost: cost as u64 }
-    }
-
-    /// A read writes nothing to a disk or a peer, so it counts like small records.
-    pub fn from_read(size_bytes: usize) -> Self {
-        Self::new(size_bytes, usize::MAX)
-    }
-}
 
 #[derive(Default)]
 struct TenantState {
@@ -118,7 +52,7 @@ struct Interval {
 #[derive(Default)]
 struct State {
     tenants: BTreeMap<Tenant, TenantState>,
-    bytes_per_second: u64,
+    cost_per_second: u64,
     interval: Interval,
     interval_end: MonotonicTime,
     /// In the current and in the previous `BASELINE_DURATION`.
@@ -127,18 +61,18 @@ struct State {
 }
 
 pub struct Shares {
-    min_bytes_per_second: u64,
+    min_cost_per_second: u64,
     target_commit_delay: Duration,
     state: Mutex<State>,
 }
 
 impl Shares {
     pub fn new(config: &IsolationConfig) -> Self {
-        let bytes_per_second = config.min_share_bytes_per_second.get();
+        let cost_per_second = config.min_share_cost_per_second.get();
         Self {
-            min_bytes_per_second: bytes_per_second,
+            min_cost_per_second: cost_per_second,
             target_commit_delay: config.target_commit_delay,
-            state: Mutex::new(State { bytes_per_second, ..State::default() }),
+            state: Mutex::new(State { cost_per_second, ..State::default() }),
         }
     }
 
@@ -149,7 +83,7 @@ impl Shares {
         }
         let state = &mut *self.state.lock();
         if now >= state.interval_end {
-            state.begin_interval(now, self.min_bytes_per_second);
+            state.begin_interval(now, self.min_cost_per_second);
         }
         // A new tenant has a limit until the next interval shows whether it competes.
         let part_count = u64::from(!state.tenants.is_empty());
@@ -165,7 +99,7 @@ impl Shares {
         let entry = state.tenants.entry(tenant);
         let tenant = entry.or_insert(TenantState { part_count, ..TenantState::default() });
         let delay = tenant.busy_until.duration_since(now).saturating_sub(burst);
-        let duration_us = (cost * tenant.part_count * 1_000_000).div_ceil(state.bytes_per_second);
+        let duration_us = (cost * tenant.part_count * 1_000_000).div_ceil(state.cost_per_second);
         tenant.busy_until = tenant.busy_until.max(now) + Duration::from_micros(duration_us);
         state.interval.has_delayed_work |= !delay.is_zero();
         if delay >= MIN_REPORTED_DELAY {
@@ -218,15 +152,17 @@ impl Shares {
 }
 
 impl State {
-    fn begin_interval(&mut self, now: MonotonicTime, min_bytes_per_second: u64) {
+    fn begin_interval(&mut self, now: MonotonicTime, min_cost_per_second: u64) {
         self.interval_end = now + CONTROL_INTERVAL;
         let interval = std::mem::take(&mut self.interval);
         if interval.slow_commit_count * COMMITS_PER_SLOW_COMMIT > interval.commit_count {
-            self.bytes_per_second = min_bytes_per_second.max(self.bytes_per_second / 2);
+            self.cost_per_second = min_cost_per_second.max(self.cost_per_second / 2);
         } else if interval.has_delayed_work {
-            self.bytes_per_second += self.bytes_per_second.div_ceil(RATE_GROWTH_DIVISOR);
+            let divisor =
+                (interval.commit_count / 4).clamp(RATE_GROWTH_DIVISORS.0, RATE_GROWTH_DIVISORS.1);
+            self.cost_per_second += self.cost_per_second.div_ceil(divisor.into());
         }
-        metrics::gauge!("tailfold_share_bytes_per_second").set(self.bytes_per_second as f64);
+        metrics::gauge!("tailfold_share_cost_per_second").set(self.cost_per_second as f64);
         if now >= self.baseline_end {
             self.baseline_end = now + BASELINE_DURATION;
             self.min_latencies = [None, self.min_latencies[0]];
@@ -258,9 +194,11 @@ impl State {
 
 #[cfg(test)]
 pub(super) mod tests {
+    use tailfold_protocol::{AppId, Digest};
+
     use super::*;
 
-    const MIB: u64 = 1 << 20;
+    const TURN_COST: u64 = 512 << 10;
 
     pub fn create_tenant(app: u32, token: u8) -> Tenant {
         Tenant {
@@ -270,7 +208,7 @@ pub(super) mod tests {
         }
     }
 
-    /// Returns the MiB that each of `heavy` starts in the last of `second_count` seconds.
+    /// Returns the turns that each of `heavy` starts in the last of `second_count` seconds.
     fn measure_rates(
         shares: &Shares,
         (heavy, light): (&[Tenant], Option<Tenant>),
@@ -284,7 +222,7 @@ pub(super) mod tests {
             assert!(light.is_none_or(|light| shares.reserve_work(now, light, 100) == now));
             for (tenant, (ready_at, count)) in heavy.iter().zip(&mut flows) {
                 if *ready_at <= now {
-                    *ready_at = shares.reserve_work(now, *tenant, MIB);
+                    *ready_at = shares.reserve_work(now, *tenant, TURN_COST);
                     *count += u64::from(time_ms / 1000 + 1 == second_count);
                 }
             }

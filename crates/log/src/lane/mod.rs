@@ -29,6 +29,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tailfold_protocol::{
     GroupId, MonotonicTime, Now,
     machine::{Event, Network, StateMachine},
+    memory::MemoryCharge,
     replication::NodeHealth,
     time::select_earliest,
 };
@@ -58,6 +59,8 @@ pub struct Lane {
     versions: NodeVersions,
     next_tick_at: MonotonicTime,
     tick_count: u64,
+    /// For the replicas' log entries, and on the metadata lane for the node's caches.
+    memory_charge: MemoryCharge,
     shutdown: Option<shutdown::Shutdown>,
     is_stopped: bool,
     failure: Option<NodeError>,
@@ -177,6 +180,7 @@ impl Lane {
                 replica.unpin_wal(&mut self.state, index);
             }
         }
+        self.charge_memory();
         let set_gauge = |name: &'static str, is_counted: fn(&&Replica) -> bool| {
             let count = self.replicas.values().filter(is_counted).count();
             metrics::gauge!(name, "lane" => self.state.id.to_string()).set(count as f64);
@@ -185,6 +189,19 @@ impl Lane {
         set_gauge("tailfold_unconfirmed_replicas", |replica| {
             replica.get_raft().find_unconfirmed_reason().is_some()
         });
+    }
+
+    fn charge_memory(&mut self) {
+        let logs = self.replicas.values().map(|replica| replica.get_raft().get_log());
+        let mut size_bytes =
+            logs.map(|log| log.count_bytes_after(log.get_base().index)).sum::<u64>();
+        let node = &self.state.node;
+        if self.state.is_assigned(GroupId::METADATA) {
+            size_bytes += node.storage.get_cached_bytes();
+            metrics::gauge!("tailfold_memory_used_bytes")
+                .set(node.isolation.memory.get_used_bytes() as f64);
+        }
+        self.memory_charge.resize(size_bytes as usize);
     }
 
     fn poll_services(

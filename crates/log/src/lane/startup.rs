@@ -48,6 +48,7 @@ impl Lane {
             node,
         };
         let mut lane = Self {
+            memory_charge: state.node.isolation.memory.charge(0),
             state,
             replicas: BTreeMap::new(),
             marks,

@@ -134,7 +134,7 @@ impl Leader {
 
     fn accept_request(
         &mut self,
-        context: &Context<'_>,
+        context: &mut Context<'_>,
         state: &ShardState,
         session: Session,
         requester: Requester,
@@ -145,9 +145,14 @@ impl Leader {
         };
         check_request(context, state, &session, &request)?;
         let mut push_append = |command| {
-            let append =
-                QueuedAppend::new(context.now.monotonic, command, requester, session.token_hash);
-            self.proposals.push_append(context.now.monotonic, append)
+            let append = QueuedAppend::new(
+                context.now.monotonic,
+                state,
+                command,
+                requester,
+                session.token_hash,
+            );
+            self.proposals.push_append(context, append)
         };
         match request {
             ShardRequest::OpenProducer => push_append(Command::OpenProducer)?,

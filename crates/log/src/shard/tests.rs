@@ -82,7 +82,8 @@ impl ApplyObserver for Effects {
 }
 
 fn push_append(queue: &mut AppendQueue, command: Command) {
-    let append = QueuedAppend::new(MonotonicTime(0), command, Requester::MIN, None);
+    let append =
+        QueuedAppend::new(MonotonicTime(0), &ShardState::default(), command, Requester::MIN, None);
     queue.push(MonotonicTime(0), &Isolation::default(), append).unwrap();
 }
 
@@ -162,7 +163,7 @@ impl TestShard {
 
     fn take_appends(&self, queue: &mut AppendQueue) -> Vec<Command> {
         let (shares, mut commands) = (Isolation::default().shares, Vec::new());
-        queue.collect_searches(|_, error| panic!("{error}"));
+        queue.collect_searches(MonotonicTime(0), &shares, |_, error| panic!("{error}"));
         while let Some(append) = queue.pop(MonotonicTime(0), &shares, |_| true) {
             let checked = queue.check_keys(&self.state, &self.store, &*self.executor, append);
             commands.extend(checked.map(QueuedAppend::into_command));

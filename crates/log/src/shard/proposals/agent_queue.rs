@@ -90,8 +90,9 @@ impl AgentQueue {
             commands.push(command);
         }
         let follows_steps = |tenant: Tenant, (_, number): &NumberedCommand| {
-            let first_step = self.steps.get_first_item(get_step_tenant(tenant.app));
-            first_step.is_none_or(|(_, step_number)| step_number > number)
+            let first_steps =
+                [tenant.app, None].map(|app| self.steps.get_first_item(get_step_tenant(app)));
+            first_steps.into_iter().flatten().all(|(_, step_number)| step_number > number)
         };
         while snapshot_bytes < SNAPSHOT_BUDGET_BYTES
             && let Some((_, (command, _), size)) = self.snapshots.pop(now, shares, follows_steps)
@@ -104,6 +105,10 @@ impl AgentQueue {
 
     fn divide_arrivals(&mut self, state: &ShardState) {
         self.arrived_bytes = 0;
+        // A sole application needs no share, which saves decoding its steps. They keep their order
+        // when a second one is deployed.
+        let is_undivided = state.deployments.len() == 1
+            || self.steps.get_first_item(get_step_tenant(None)).is_some();
         for command in self.arrived.drain(..) {
             self.command_count += 1;
             let mut push_command = |class, app, command: Command, record_count| {
@@ -117,11 +122,8 @@ impl AgentQueue {
                 );
             };
             match &command {
-                // A sole application needs no share, which saves decoding its steps.
-                Command::Steps { .. } | Command::BacklogStep { .. }
-                    if state.deployments.len() == 1 =>
-                {
-                    push_command(WorkClass::Steps, Some(AppId(0)), command, usize::MAX);
+                Command::Steps { .. } | Command::BacklogStep { .. } if is_undivided => {
+                    push_command(WorkClass::Steps, None, command, 0);
                 }
                 &Command::Steps { agent, ref steps } => {
                     for (app, (steps, input_count)) in split_steps(state, steps) {

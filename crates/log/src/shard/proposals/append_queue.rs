@@ -19,7 +19,7 @@ use crate::{
     request::Requester,
     shard::{
         command::Command,
-        keys::{KeyLookup, KeyReader, fingerprint_key},
+        keys::{KeyLookup, KeyReader, fingerprint_key, fingerprint_workload},
         state::ShardState,
     },
 };
@@ -27,8 +27,10 @@ use crate::{
 /// A tenant's request is refused while its queue is this large.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The same while it waits for its rate limit, so that a queued request does not time out.
-const MAX_DELAYED_COST: u64 = 5 << 19;
-/// The same while the node's memory budget is used up.
+const MAX_DELAYED_COST: u64 = 5 << 20;
+/// A retry is compared with this many of its tenant's queued appends.
+const MAX_COMPARED_COUNT: usize = 64;
+/// The same as `MAX_QUEUED_BYTES`, while the node's memory budget is used up.
 const MIN_QUEUED_BYTES: usize = 256 << 10;
 /// A tenant's queue stops while this much has left it and waits for lookups.
 const MAX_HELD_BYTES: usize = 16 << 20;
@@ -57,17 +59,23 @@ impl QueuedAppend {
     /// A batch counts for the application of its first record.
     pub fn new(
         queued_at: MonotonicTime,
+        state: &ShardState,
         command: Command,
         requester: Requester,
         token_hash: Option<Digest>,
     ) -> Self {
         let (mut app, mut record_count, mut key_fingerprints) = (None, 0, Vec::new());
+        let mut new_workloads = HashSet::new();
         for record in list_records(&command) {
+            if state.find_workload(record.app, record.key).is_none() {
+                new_workloads.insert(fingerprint_workload(record.app, record.key));
+            }
             app.get_or_insert(record.app);
             record_count += 1;
             key_fingerprints.extend(fingerprint_key(&record));
         }
-        let size = WorkSize::new(command.estimate_size_bytes(), record_count);
+        let mut size = WorkSize::new(command.estimate_size_bytes(), record_count);
+        size.cost += new_workloads.len() as u64 * WorkSize::NEW_WORKLOAD_COST;
         let tenant = Tenant { class: WorkClass::Appends, app, token_hash };
         Self {
             command,
@@ -78,6 +86,11 @@ impl QueuedAppend {
             key_fingerprints,
             lookup: KeyLookup::default(),
         }
+    }
+
+    fn is_same_batch(&self, other: &Self) -> bool {
+        matches!((&self.command, &other.command), (Command::Append(left), Command::Append(right))
+            if (left.producer, left.sequence, &left.records) == (right.producer, right.sequence, &right.records))
     }
 
     /// Returns the command with the records that the lookup found.
@@ -118,23 +131,34 @@ impl AppendQueue {
         self.queue.is_empty() && self.released.is_empty()
     }
 
+    /// Returns the earlier transmission that `append` replaces, if that is still queued.
     pub fn push(
         &mut self,
         now: MonotonicTime,
         isolation: &Isolation,
         append: QueuedAppend,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Requester>, Error> {
         let (tenant, size) = (append.tenant, append.size);
+        let is_delayed = self.queue.is_delayed(now, tenant);
+        if is_delayed
+            && let Some(queued) = self
+                .queue
+                .list_items_mut(tenant)
+                .take(MAX_COMPARED_COUNT)
+                .find(|queued| queued.is_same_batch(&append))
+        {
+            return Ok(Some(std::mem::replace(&mut queued.requester, append.requester)));
+        }
         let WorkSize { size_bytes, cost } = self.queue.get_tenant_size(tenant);
         let cause = if size_bytes >= MAX_QUEUED_BYTES {
             "the agents or the disks are behind"
-        } else if cost >= MAX_DELAYED_COST && self.queue.is_delayed(now, tenant) {
+        } else if cost >= MAX_DELAYED_COST && is_delayed {
             "they exceed its share of the log node"
         } else if size_bytes >= MIN_QUEUED_BYTES && isolation.is_memory_exhausted() {
             "the log node's memory budget is used up"
         } else {
             self.queue.push(tenant, append, size);
-            return Ok(());
+            return Ok(None);
         };
         isolation.shares.record_throttle(now, tenant);
         Err(Error::Overloaded(format!(
@@ -204,12 +228,25 @@ impl AppendQueue {
     }
 
     /// Releases the appends whose file search has finished. Returns whether there were any.
-    pub fn collect_searches(&mut self, mut refuse_append: impl FnMut(Requester, Error)) -> bool {
+    pub fn collect_searches(
+        &mut self,
+        now: MonotonicTime,
+        shares: &Shares,
+        mut refuse_append: impl FnMut(Requester, Error),
+    ) -> bool {
         let released_count = self.released.len();
         while let Some((producer, result)) = self.key_reader.take_result() {
             self.release_appends(producer);
             match result {
-                Ok(found) => self.released[0].lookup.found.extend(found),
+                Ok(found) => {
+                    let append = &mut self.released[0];
+                    shares.reserve_work(
+                        now,
+                        append.tenant,
+                        found.len() as u64 * WorkSize::STORED_KEY_COST,
+                    );
+                    append.lookup.found.extend(found);
+                }
                 Err(error) => {
                     let append = self.released.pop_front().expect("a search has its append");
                     self.subtract_held_bytes(&append);
@@ -230,8 +267,11 @@ impl AppendQueue {
             return;
         }
         self.next_check_at = now + QUEUE_CHECK_INTERVAL;
-        let list_waiting =
-            |wait| self.queue.list_first_items().filter(move |first| first.queued_at + wait <= now);
+        let list_waiting = |wait| {
+            self.queue.list_first_items().filter_map(move |(first, ready_at)| {
+                (first.queued_at.max(ready_at) + wait <= now).then_some(first)
+            })
+        };
         list_waiting(QUEUE_CHECK_INTERVAL)
             .for_each(|first| shares.record_throttle(now, first.tenant));
         let tenants: BTreeSet<_> = list_waiting(QUEUE_TIMEOUT).map(|first| first.tenant).collect();

@@ -34,6 +34,8 @@ const APPEND_BUDGET_BYTES: usize = 1 << 20;
 const SERIAL_APPEND_BUDGET_BYTES: usize = 256 << 10;
 const MAX_UNAPPLIED_BYTES: usize = 8 << 20;
 const MAX_UNAPPLIED_ENTRIES: usize = 16;
+/// A larger entry is slow because of its own size, which is no sign of congestion.
+const MAX_SAMPLED_ENTRY_BYTES: usize = 512 << 10;
 /// The retry interval while commands wait for consensus, for the agents or for their share.
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -147,10 +149,14 @@ impl Proposals {
 
     pub(super) fn push_append(
         &mut self,
-        now: MonotonicTime,
+        context: &mut Context<'_>,
         append: QueuedAppend,
     ) -> Result<(), Error> {
-        self.appends.push(now, &self.isolation, append)
+        if let Some(replaced) = self.appends.push(context.now.monotonic, &self.isolation, append)? {
+            replaced
+                .send_error(context, Error::OutcomeUnknown("a retry replaced the request".into()));
+        }
+        Ok(())
     }
 
     pub(super) fn handle_disconnection(&mut self, connection: ConnectionId) {
@@ -178,7 +184,9 @@ impl Proposals {
     pub(super) fn record_applied_entry(&mut self, now: MonotonicTime) {
         if let Some(entry) = self.unapplied_entries.pop_front() {
             self.commit_latency = now.duration_since(entry.proposed_at);
-            self.isolation.shares.record_commit(self.commit_latency);
+            if entry.size_bytes <= MAX_SAMPLED_ENTRY_BYTES {
+                self.isolation.shares.record_commit(self.commit_latency);
+            }
             self.appends.record_applied_entry();
         }
     }
@@ -207,7 +215,9 @@ impl Proposals {
         let interval = context.consensus.get_proposal_interval();
         // An append that waited for a file search was due when the search started.
         let has_overdue_append =
-            self.appends.collect_searches(|requester, error| requester.send_error(context, error));
+            self.appends.collect_searches(now, &self.isolation.shares, |requester, error| {
+                requester.send_error(context, error)
+            });
         let shares = &self.isolation.shares;
         self.appends.refuse_overdue_appends(now, shares, |requester, error| {
             requester.send_error(context, error)

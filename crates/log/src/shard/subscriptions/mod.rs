@@ -11,28 +11,31 @@
 //!   its feed's `waiting`.
 
 mod feeds;
+mod subscription;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
     AppId, ConnectionId, Error, MonotonicTime, OutputSequence, RequestId,
-    access::{Action, has_prefix},
-    records::{KeyedOutput, KeyedOutputBatch, OutputRecord},
+    access::Action,
+    records::{KeyedOutputBatch, OutputRecord},
     time::select_earliest,
 };
 use tailfold_storage::{GroupStore, MAX_SEQUENCE_READ_BYTES, Query, ReadResult};
 
-use self::feeds::{FeedId, Feeds};
+use self::{
+    feeds::Feeds,
+    subscription::{Subscription, build_output},
+};
 use super::{
     reads::PendingRead, state::ShardState, store_reader::TenantReader, workload::Workload,
 };
 use crate::{
     isolation::{FairQueue, Isolation, Tenant, WorkClass, WorkSize},
     request::Requester,
-    service::{Context, Session},
+    service::Context,
 };
 
-const MAX_BATCH_BYTES: usize = 256 << 10;
 const MAX_DELIVERED_BYTES_PER_POLL: usize = 2 << 20;
 /// What one response counts for in addition to its outputs.
 const RESPONSE_OVERHEAD_BYTES: usize = 256;
@@ -40,6 +43,8 @@ const RESPONSE_OVERHEAD_BYTES: usize = 256;
 /// so that history never queues ahead of the responses that share its connection.
 const MAX_QUEUED_DELIVERY_BYTES: usize = 4 << 20;
 const MAX_QUEUED_READ_BYTES: usize = 256 << 10;
+/// What a read counts for before the size of its result is known.
+const NOMINAL_READ_BYTES: usize = 32 << 10;
 const MAX_RUNNING_READS_PER_TENANT: usize = 2;
 /// A subscription that is at most this many outputs behind does not wait for older ones.
 const MAX_RECENT_LAG: u64 = 1 << 16;
@@ -48,51 +53,6 @@ const CURSOR_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// A subscription that has been paused for this long is reported.
 const STALL_DURATION: Duration = Duration::from_secs(2);
-
-struct Subscription {
-    session: Session,
-    app: AppId,
-    feed: FeedId,
-    next_sequence: OutputSequence,
-    /// Negative after a batch that exceeded the remaining credit.
-    credit_bytes: i64,
-    /// The `next_sequence` and the time of the last response.
-    last_sent: (OutputSequence, MonotonicTime),
-    /// Dropping it cancels the running read.
-    read_guard: Arc<()>,
-}
-
-impl Subscription {
-    fn get_tenant(&self, class: WorkClass) -> Tenant {
-        Tenant { class, app: Some(self.app), token_hash: self.session.token_hash }
-    }
-
-    fn get_batch_limit(&self) -> usize {
-        self.credit_bytes.clamp(0, MAX_BATCH_BYTES as i64) as usize
-    }
-
-    fn send_outputs(
-        &mut self,
-        context: &mut Context<'_>,
-        state: &ShardState,
-        requester: Requester,
-        outputs: KeyedOutputBatch,
-    ) {
-        self.credit_bytes -= outputs.get_size_bytes() as i64;
-        self.last_sent = (self.next_sequence, context.now.monotonic);
-        let response = state.history.build_response(outputs, self.next_sequence);
-        requester.send_shard_result(context, Ok(response));
-    }
-}
-
-fn build_output<'a>(
-    workload: &'a Workload,
-    sequence: OutputSequence,
-    output: &OutputRecord<'a>,
-) -> KeyedOutput<'a> {
-    let OutputRecord { offset, input_offset, body, .. } = *output;
-    KeyedOutput { sequence, key: &workload.key, offset, input_offset, body }
-}
 
 pub struct Subscriptions {
     isolation: Arc<Isolation>,
@@ -149,6 +109,7 @@ impl Subscriptions {
             next_sequence: from,
             credit_bytes: credit_bytes.into(),
             last_sent: Default::default(),
+            read_limit: (credit_bytes / 64).max(1),
             read_guard: Arc::default(),
         };
         subscription.send_outputs(context, state, requester, KeyedOutputBatch::default());
@@ -244,7 +205,7 @@ impl Subscriptions {
         } else {
             let is_recent = state.next_output_sequence.0 - from.0 <= MAX_RECENT_LAG;
             let class = if is_recent { WorkClass::RecentOutputs } else { WorkClass::OldOutputs };
-            let size = WorkSize::from_read(MAX_SEQUENCE_READ_BYTES);
+            let size = WorkSize::from_read(NOMINAL_READ_BYTES);
             self.reads.push(subscription.get_tenant(class), requester, size);
         }
     }
@@ -329,15 +290,16 @@ impl Subscriptions {
             if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_READ_BYTES {
                 self.blocked.push(requester);
             } else {
-                let Subscription { next_sequence, read_guard, .. } = &self.by_requester[&requester];
-                let query = Query::OutputsBySequence { from: *next_sequence, limit: u32::MAX };
+                let Subscription { next_sequence, read_limit, read_guard, .. } =
+                    &self.by_requester[&requester];
+                let query = Query::OutputsBySequence { from: *next_sequence, limit: *read_limit };
                 self.reader.start_query(context, store, query, (tenant, read_guard), requester);
             }
         }
         let Some((tenant, requester, result)) = self.reader.take_result() else { return deadline };
         match result.and_then(|result| self.send_history(context, state, requester, result)) {
             Ok(size_bytes) => {
-                let reserved = WorkSize::from_read(MAX_SEQUENCE_READ_BYTES);
+                let reserved = WorkSize::from_read(NOMINAL_READ_BYTES);
                 self.isolation.shares.reserve_excess(now, tenant, reserved, size_bytes);
                 self.schedule_subscription(context, state, requester);
             }
@@ -362,24 +324,8 @@ impl Subscriptions {
         };
         let subscription =
             self.by_requester.get_mut(&requester).expect("a removal cancels the read");
-        let (feed, mut outputs) =
-            (self.feeds.get_feed(subscription.feed), KeyedOutputBatch::default());
-        for output in stored.iter() {
-            let output = output?;
-            let workload = &state.workloads[output.workload];
-            subscription.next_sequence = output.sequence + 1;
-            if workload.app == feed.app && has_prefix(&workload.key, &feed.key_prefix) {
-                outputs.push(&build_output(workload, output.sequence, &output.record));
-                if outputs.get_size_bytes() >= subscription.get_batch_limit() {
-                    break;
-                }
-            }
-        }
-        if !outputs.is_empty()
-            || context.now.monotonic >= subscription.last_sent.1 + CURSOR_INTERVAL
-        {
-            subscription.send_outputs(context, state, requester, outputs);
-        }
+        let key_prefix = &self.feeds.get_feed(subscription.feed).key_prefix;
+        subscription.send_history(context, state, requester, key_prefix, &stored)?;
         Ok(stored.get_size_bytes())
     }
 
