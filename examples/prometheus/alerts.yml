@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "Leaders keep changing. Check the log nodes' disks and the network between them."
 
+      - alert: TailfoldThrottled
+        expr: max by (resource, app, token) (tailfold_throttled_nodes) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.resource }} of {{ $labels.app }} stays throttled. Run `tailfold status`."
+
       - alert: TailfoldCorruption
         expr: increase(tailfold_corrupt_files_total[1h]) + increase(tailfold_wal_damaged_files_total[1h]) > 0
         labels: { severity: ticket }

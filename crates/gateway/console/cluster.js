@@ -69,6 +69,7 @@ function showReport(report) {
     ? createElement("p.notice.healthy", {}, createElement("strong", {}, "Healthy. "), "Every shard has a leader and every node answers.")
     : report.problems.map(({ cause, action }) =>
       createElement("p.notice.failure", {}, createElement("strong", {}, cause), createElement("br"), action)));
+  replaceContent("throttles", report.throttles.map(({ description }) => createElement("p.notice", {}, description)));
 
   const tiles = {
     Workloads: "workload_count", Inputs: "input_count", "Waiting inputs": "waiting_input_count",

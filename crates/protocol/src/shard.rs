@@ -233,8 +233,7 @@ pub struct ShardStatus {
     pub move_count: u64,
     /// Up to ten workloads with waiting inputs, longest without progress first.
     pub lagging_workloads: Vec<WorkloadInfo>,
-    /// What the leader's node and the shard's agents delay or refuse. A scoped token sees only the
-    /// throttles that apply to it.
+    /// What the leader's node and the shard's agents delay or refuse.
     #[serde(default, with = "crate::version::since_v2")]
     pub throttles: Vec<crate::throttle::Throttle>,
 }

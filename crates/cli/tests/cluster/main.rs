@@ -9,6 +9,7 @@ mod gateway_faults;
 mod guests;
 mod interface;
 mod log_faults;
+mod log_isolation;
 mod membership;
 mod native_access;
 mod operator_recovery;

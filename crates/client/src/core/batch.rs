@@ -11,7 +11,7 @@ use std::{
 use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, ProducerId, RequestId,
     message::{Message, Request, Response},
-    records::AppendBatch,
+    records::{AppendBatch, AppendOutcome},
     shard::{Append, AppendResult, ShardRequest, ShardResponse},
 };
 
@@ -162,7 +162,10 @@ impl Batch {
     pub(super) fn complete_appends(self, result: AppendResult) {
         let mut outcomes = result.outcomes.into_iter();
         for append in self.appends {
-            let outcomes = outcomes.by_ref().take(append.record_count).collect();
+            let outcomes: Vec<_> = outcomes.by_ref().take(append.record_count).collect();
+            if outcomes.iter().any(|outcome| matches!(outcome, AppendOutcome::Refused(_))) {
+                append.failure_flag.iter().for_each(FailureFlag::set_flag);
+            }
             (append.callback)(Ok(AppendResult { timestamp: result.timestamp, outcomes }));
         }
     }

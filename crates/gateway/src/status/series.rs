@@ -1,13 +1,13 @@
 //! The cluster report as Prometheus series.
 //!
 //! The counters come from replicated state, so they survive restarts and leader changes. A shard
-//! that does not answer has only `tailfold_shard_up`. Labels are shard ids and node ids.
+//! that does not answer has only `tailfold_shard_up`. No label is a workload key.
 
 use std::fmt::{Display, Write};
 
 use tailfold_protocol::NodeId;
 
-use super::{ClusterReport, Counts, NodeState, ShardReport};
+use super::{ClusterReport, Counts, NodeState, ShardReport, ThrottleReport};
 
 type GetValue = fn(&ShardReport, &Counts) -> f64;
 
@@ -98,6 +98,13 @@ pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
         if let Some(bytes) = node.available_disk_bytes {
             exposition.write_sample("", format_args!("node=\"{}\"", node.id), bytes);
         }
+    }
+    exposition.start_family("throttled_nodes", "gauge", "Nodes that delay or refuse the work.");
+    for ThrottleReport { resource, app, token, nodes, .. } in &report.throttles {
+        let [app, token] = [app, token].map(|name| name.as_deref().unwrap_or_default());
+        let resource = serde_json::json!(resource);
+        let labels = format!("resource={resource},app={app:?},token={token:?}");
+        exposition.write_sample("", labels, nodes.len());
     }
     exposition.text
 }
