@@ -78,10 +78,12 @@ fn start_agent(runtime: &Runtime, outbox: &mut Outbox, workload_count: u32) -> A
         .prepare_module(tailfold_example_modules::LEDGER, &limits)
         .expect("the ledger is valid");
     let (id, module_hash, source_hash) = (DeploymentId(1), module.module_hash, module.source_hash);
-    let deployment = Deployment { id, module_hash, source_hash, limits, created_at: Timestamp(0) };
+    let deployment = Deployment { id, module_hash, source_hash, limits, ..Deployment::default() };
     let mut assignments = FeedBatch::default();
     for workload in (0..workload_count).map(WorkloadIndex) {
         assignments.push(&FeedItem::Assign(Box::new(Assignment {
+            revision: Default::default(),
+            skips: Vec::new(),
             workload,
             role: AssignmentRole { is_owner: true, takes_snapshots: true },
             app: AppId(0),

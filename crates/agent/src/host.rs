@@ -63,6 +63,8 @@ pub struct Host {
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
     programs: BTreeMap<Digest, Option<Program>>,
+    /// By deployment digest: why no node can load the module.
+    invalid_modules: BTreeMap<Digest, String>,
     /// The digests passed to [`Self::request_program`] since the last [`Self::evict_programs`].
     requested_keys: BTreeSet<Digest>,
     sender: mpsc::Sender<Completion>,
@@ -99,6 +101,7 @@ impl Host {
             runtime,
             executor,
             programs: BTreeMap::new(),
+            invalid_modules: BTreeMap::new(),
             requested_keys: BTreeSet::new(),
             sender,
             receiver,
@@ -152,9 +155,13 @@ impl Host {
         self.programs.get(key)?.as_ref()
     }
 
-    /// Returns whether the program is compiled or being compiled.
+    /// Returns whether the program is compiled, being compiled or invalid.
     pub fn has_module(&self, key: &Digest) -> bool {
-        self.programs.contains_key(key)
+        self.programs.contains_key(key) || self.invalid_modules.contains_key(key)
+    }
+
+    pub fn find_invalid_module(&self, key: &Digest) -> Option<&str> {
+        self.invalid_modules.get(key).map(String::as_str)
     }
 
     pub fn compile_module(&mut self, deployment: Deployment, module: Bytes) {
@@ -179,6 +186,11 @@ impl Host {
             Err(error) => {
                 tracing::error!(%error, deployment_digest = %key, "cannot load a module");
                 self.programs.remove(&key);
+                if let RuntimeError::InvalidModule(reason) | RuntimeError::StartFailed(reason) =
+                    error
+                {
+                    self.invalid_modules.insert(key, reason);
+                }
                 false
             }
         }

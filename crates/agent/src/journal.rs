@@ -13,6 +13,7 @@ use tailfold_protocol::{
     codec::{decode_sequence, encode_into},
     deployment::MigrationVerdict,
     input_digest::InputDigest,
+    pause::Revision,
     step::{Position, Step, StepBatch, StepOutput},
 };
 use tailfold_runtime::prefetch_range;
@@ -138,7 +139,7 @@ impl Journal {
     #[inline]
     pub fn encode_step(
         &self,
-        workload: WorkloadIndex,
+        (workload, revision): (WorkloadIndex, Revision),
         from: InputOffset,
         scratch: &mut Vec<u8>,
         steps: &mut StepBatch,
@@ -147,7 +148,8 @@ impl Journal {
         let entries = &self.entries[(from.0 - self.get_start().0) as usize..];
         let (mut last, mut input_count, mut cursor) = (&entries[0], 0, step_start);
         scratch.clear();
-        for entry in entries {
+        let mut first_fault = None;
+        'entries: for entry in entries {
             if entry.position.deployment != last.position.deployment {
                 break;
             }
@@ -155,6 +157,14 @@ impl Journal {
             let outputs = &self.outputs[range.start as usize..range.end as usize];
             for output in decode_sequence::<StepOutput<'_>>(outputs) {
                 let body = output.expect("the runtime encoded the output").body;
+                // The shard can pause a workload only at the start of a step. If it commits the fault
+                // that starts one, it also commits later faults of that kind.
+                if let Some((kind, _)) = body.find_fault() {
+                    first_fault = first_fault.or((input_count == 0).then_some(kind));
+                    if first_fault != Some(kind) {
+                        break 'entries;
+                    }
+                }
                 encode_into(&StepOutput { input_index: input_count, body }, scratch);
             }
             (last, input_count, cursor) = (entry, input_count + 1, entry.outputs_end);
@@ -166,6 +176,7 @@ impl Journal {
         steps.push(&Step {
             workload,
             expected,
+            revision,
             migrations: migrations.map(|(_, verdict)| verdict.clone()).collect(),
             input_count,
             chain_hash: last.position.chain_hash,
@@ -215,7 +226,7 @@ mod tests {
     fn encode_steps(journal: &Journal, mut from: InputOffset) -> StepBatch {
         let mut steps = StepBatch::default();
         while from < journal.get_end() {
-            from = journal.encode_step(WorkloadIndex(0), from, &mut Vec::new(), &mut steps);
+            from = journal.encode_step(Default::default(), from, &mut Vec::new(), &mut steps);
         }
         steps
     }

@@ -66,6 +66,7 @@ impl Explainer {
             offset: input.offset,
             timestamp: input.timestamp,
             data: Payload(input.data.to_vec()),
+            origin: None,
             migrations,
             deployment: deployment.id,
             module_hash: deployment.module_hash,
@@ -128,6 +129,11 @@ impl Auditor {
         }
         history.check_committed_position(&explainer.replay)?;
         let next_offset = explainer.replay.get_offset();
+        let origins =
+            source.client.read_origins(source.app, &source.key, from_offset..next_offset).await?;
+        for input in &mut explainer.inputs {
+            input.origin = origins.get(&input.offset).copied();
+        }
         Ok(Explanation { from_offset, to_offset, next_offset, inputs: explainer.inputs })
     }
 }

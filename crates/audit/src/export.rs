@@ -83,6 +83,12 @@ impl Auditor {
             key: key.clone(),
             snapshot: snapshot.manifest,
             boundaries,
+            skips: history
+                .skips
+                .iter()
+                .filter(|skip| history.range.contains(&skip.offset))
+                .cloned()
+                .collect(),
         }];
         for id in deployment_ids {
             let loaded = history.load_program(id).await?;
@@ -121,7 +127,7 @@ pub fn verify_export(
 ) -> Result<WorkloadVerification, AuditError> {
     let create_error = |expected: &str| AuditError::InvalidExport(format!("{expected} is missing"));
     let mut reader = FrameReader::new(reader)?;
-    let Frame::Header { app, key, snapshot, boundaries } = reader.read_frame()? else {
+    let Frame::Header { app, key, snapshot, boundaries, skips } = reader.read_frame()? else {
         return Err(create_error("the header"));
     };
     let mut read_program = || match reader.read_frame()? {
@@ -141,6 +147,7 @@ pub fn verify_export(
     let workload = Workload::restore(&program, &snapshot, &chunks.collect::<Result<Vec<_>, _>>()?)?;
 
     let mut replay = Replay::new(workload, migrations);
+    replay.workload.set_skips(&skips);
     loop {
         match reader.read_frame()? {
             Frame::Span(span) if span.outputs.is_some() => replay.replay_span(&span)?,

@@ -12,6 +12,7 @@ use tailfold_protocol::{
     Digest,
     codec::{decode_stored, encode_stored},
     deployment::{Boundary, Deployment},
+    pause::Skip,
     step::{Position, SnapshotManifest},
 };
 
@@ -32,6 +33,9 @@ pub enum Frame {
         snapshot: SnapshotManifest,
         /// The deployment boundaries within the period.
         boundaries: Vec<Boundary>,
+        /// The inputs of the period that an operator skipped.
+        #[serde(default, with = "tailfold_protocol::version::since_v2")]
+        skips: Vec<Skip>,
     },
     /// One for the snapshot's running deployment, then one for each boundary.
     Module {

@@ -9,6 +9,7 @@ use tailfold_protocol::{
     AppId, DeploymentId, Error, InputOffset, Timestamp,
     deployment::{Boundary, Deployment},
     limits::MAX_CHUNK_BYTES,
+    pause::Skip,
     shard::{WorkloadInfo, WorkloadQuery},
     step::{Position, SnapshotRecord},
 };
@@ -41,6 +42,7 @@ pub struct History {
     pub first_offset: InputOffset,
     pub committed: Position,
     pub boundaries: Vec<Boundary>,
+    pub skips: Vec<Skip>,
     initial_deployment: DeploymentId,
     deployments: Vec<Deployment>,
 }
@@ -86,9 +88,16 @@ impl History {
         .await?;
         // Read after `info`, so that it has every deployment that `info` names.
         let deployments = source.list_deployments().await?;
-        let (committed, initial_deployment, boundaries) = match (info, deployments.last()) {
-            (Some(info), _) => (info.position, info.initial_deployment, info.boundaries),
-            (None, Some(latest)) => (Position::new_initial(latest), latest.id, Vec::new()),
+        let (committed, initial_deployment, boundaries, skips) = match (
+            info,
+            deployments.iter().rfind(|deployment| deployment.includes_key(&source.key)),
+        ) {
+            (Some(info), _) => {
+                (info.position, info.initial_deployment, info.boundaries, info.skips)
+            }
+            (None, Some(latest)) => {
+                (Position::new_initial(latest), latest.id, Vec::new(), Vec::new())
+            }
             (None, None) => {
                 return Err(
                     Error::Unavailable("the application is still being deployed".into()).into()
@@ -142,6 +151,7 @@ impl History {
             first_offset,
             committed,
             boundaries,
+            skips,
             initial_deployment,
             deployments,
         })
@@ -163,6 +173,7 @@ impl History {
             first_offset: end,
             committed: info.position,
             boundaries: info.boundaries.clone(),
+            skips: info.skips.clone(),
             initial_deployment: info.initial_deployment,
             deployments,
         }
@@ -170,7 +181,9 @@ impl History {
 
     /// Resets the history to what it was at `time`, which precedes the first input.
     pub fn rewind_before_first_input(&mut self, time: Timestamp) {
-        let installed = self.deployments.iter().rfind(|deployment| deployment.created_at <= time);
+        let installed = self.deployments.iter().rfind(|deployment| {
+            deployment.created_at <= time && deployment.includes_key(&self.source.key)
+        });
         let deployment = installed.unwrap_or(&self.deployments[0]);
         (self.initial_deployment, self.committed) =
             (deployment.id, Position::new_initial(deployment));
@@ -271,7 +284,8 @@ impl History {
                 migrations.push_back(PendingMigration { input_offset, target, verdict });
             }
         }
-        let replay = Replay::new(self.restore_workload(snapshot).await?, migrations);
+        let mut replay = Replay::new(self.restore_workload(snapshot).await?, migrations);
+        replay.workload.set_skips(&self.skips);
         self.continue_replay(replay, reader, &|_| {}).await
     }
 
@@ -342,6 +356,8 @@ pub async fn wait_until_processed(
         let required = *required.get_or_insert(input_tail);
         if processed >= required {
             return Ok(info);
+        } else if let Some(pause) = info.and_then(|info| info.pause) {
+            return Err(pause.build_error().into());
         }
         if Instant::now() >= deadline {
             return Err(AuditError::ProcessingTimeout { required, processed });

@@ -5,7 +5,7 @@ use serde::{Serialize, Serializer, ser::SerializeMap};
 use serde_json::value::RawValue;
 use tailfold_protocol::{
     DeploymentId, Digest, InputOffset, OutputOffset, Timestamp, deployment::GuestLimits,
-    records::OutputBody,
+    fault::FaultAction, origin::InputOrigin, records::OutputBody, release::Canary,
 };
 
 /// Selects one state of a workload.
@@ -124,6 +124,9 @@ pub struct ExplainedInput {
     pub timestamp: Timestamp,
     #[serde(flatten)]
     pub data: Payload,
+    /// Present if no producer appended the input.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origin: Option<InputOrigin>,
     /// The migrations that ran immediately before the input.
     pub migrations: Vec<MigrationReport>,
     /// The deployment whose module processed the input.
@@ -203,6 +206,13 @@ pub struct DeploymentReport {
     pub module_hash: Digest,
     pub source_hash: Digest,
     pub limits: GuestLimits,
+    pub on_limit: FaultAction,
+    pub on_trap: FaultAction,
+    /// Present if the deployment governs only these workloads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub canary: Option<Canary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub withdrawn_by: Option<DeploymentId>,
     /// Present if a key was given and the deployment governs that workload from this offset.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub input_offset: Option<InputOffset>,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde_json::value::RawValue;
 use tailfold_client::Client;
+use tailfold_protocol::{fault::FaultKind, release::Releases};
 use tailfold_runtime::{QueryError, Workload};
 
 use crate::{
@@ -89,7 +90,8 @@ impl Auditor {
             Some(key) => client.describe_workload(app, key).await?,
             None => None,
         };
-        let reports = client.list_deployments(shard, app).await?.into_iter().map(|deployment| {
+        let deployments = client.list_deployments(shard, app).await?;
+        let reports = deployments.iter().map(|deployment| {
             let mut boundaries = info.iter().flat_map(|info| &info.boundaries);
             let boundary = boundaries.find(|boundary| boundary.deployment == deployment.id);
             let is_initial =
@@ -100,6 +102,10 @@ impl Auditor {
                 module_hash: deployment.module_hash,
                 source_hash: deployment.source_hash,
                 limits: deployment.limits,
+                on_limit: deployment.get_fault_action(FaultKind::Limit),
+                on_trap: deployment.get_fault_action(FaultKind::Trap),
+                canary: deployment.canary.clone(),
+                withdrawn_by: Releases(&deployments).find_withdrawal(deployment.id),
                 input_offset: boundary
                     .map(|found| found.input_offset)
                     .or(is_initial.then(Default::default)),

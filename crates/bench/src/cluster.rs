@@ -16,7 +16,7 @@ use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{LocalCluster, LocalOptions, Signal};
 use tailfold_protocol::{
     AppId, NodeId, Role, archive::ArchiveConfig, cluster::NodeInfo, deployment::GuestLimits,
-    version::FormatVersion,
+    fault::FaultAction, release::ReleaseOptions, version::FormatVersion,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
@@ -65,7 +65,8 @@ pub async fn deploy_guest(client: &Client, guest: Guest) -> anyhow::Result<AppId
     deploy_module(client, guest.get_app_name(), guest.get_module(), GuestLimits::default()).await
 }
 
-/// Has no effect if `source` is the application's latest module.
+/// Has no effect if `source` is the application's latest module. Some loads exceed a limit on
+/// purpose, so such an input is rejected and pauses nothing.
 pub async fn deploy_module(
     client: &Client,
     app_name: &str,
@@ -75,7 +76,12 @@ pub async fn deploy_module(
     let module = block_in_place(|| {
         anyhow::Ok(Runtime::new(RuntimeConfig::default())?.prepare_module(source, &limits)?)
     })?;
-    let deployment = client.deploy_module(app_name, module.bytes, module.source_hash, limits, None);
+    // Version 1 has no option, and always rejects.
+    let has_policy = client.fetch_cluster_map().await?.active_version >= FormatVersion::V2;
+    let mut options = ReleaseOptions::default();
+    options.fault_policy.on_limit = has_policy.then_some(FaultAction::Reject);
+    let deployment =
+        client.release_module(app_name, module.bytes, module.source_hash, limits, options, None);
     Ok(deployment.await.context("cannot deploy the guest")?.0)
 }
 

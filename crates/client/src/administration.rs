@@ -1,18 +1,11 @@
 //! Changes to the cluster, and its status.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use tailfold_protocol::{
-    AppId, DeploymentId, Digest, Error, GroupId, NodeId, Role,
+    Digest, Error, GroupId, NodeId, Role,
     access::{Grant, Token},
     cluster::{ClusterMap, NodeInfo},
-    deployment::{Deployment, GuestLimits},
-    limits::MAX_MODULE_BYTES,
     message::{Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     replication::{LaneStatus, ReplicaStatus},
@@ -23,7 +16,6 @@ use crate::{Client, core::Recipient};
 
 /// A part of the cluster that does not answer within this time is reported as unavailable.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const DEPLOYMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The answer or the error of every shard leader and log node.
 #[derive(Clone, Debug)]
@@ -85,65 +77,6 @@ impl Client {
     ) -> Result<Arc<ClusterMap>, Error> {
         let request = MetadataRequest::Change { change_id: rand::random(), actor, change };
         expect_variant!(self.request_metadata(request).await?, MetadataResponse::Changed)
-    }
-
-    /// Deploys an instrumented module and waits until every shard has installed it, so that it
-    /// governs every input appended afterward. The cluster refuses any other module. This is the
-    /// last step of `tailfold_deploy::deploy_source`, which first runs the dry run.
-    pub async fn deploy_module(
-        &self,
-        app_name: &str,
-        module: Bytes,
-        source_hash: Digest,
-        limits: GuestLimits,
-        actor: Option<String>,
-    ) -> Result<(AppId, Deployment), Error> {
-        Error::check_size("the module", module.len(), MAX_MODULE_BYTES)?;
-        let module_hash = Digest::from_content(&module);
-        let change = Change::Deploy { app: app_name.to_owned(), module, source_hash, limits };
-        let map = self.apply_change(change, actor).await?;
-        let app = map.find_application(app_name)?;
-        let id = map.applications[app.0 as usize].latest_deployment;
-        let deployment = self.wait_for_deployment(app, id).await.map_err(|error| {
-            Error::OutcomeUnknown(format!(
-                "deployment {id} of {app_name:?} is saved, and each shard installs it when it is \
-                 available, but not all have yet: {error}"
-            ))
-        })?;
-        if deployment.module_hash != module_hash {
-            return Err(Error::OutcomeUnknown(format!(
-                "the shards have module {} as deployment {id} of {app_name:?}, from a concurrent \
-                 deployment or one that preceded a recovery of the metadata group",
-                deployment.module_hash
-            )));
-        }
-        Ok((app, deployment))
-    }
-
-    async fn wait_for_deployment(&self, app: AppId, id: DeploymentId) -> Result<Deployment, Error> {
-        let deadline = Instant::now() + self.retry_policy.timeout;
-        let mut pending_shards: Vec<_> = self.shared.layout.list_shards().collect();
-        loop {
-            let request_list =
-                |shard| (shard, self.request_shard(shard, ShardRequest::ListDeployments { app }));
-            let responses: Vec<_> = pending_shards.drain(..).map(request_list).collect();
-            let mut installed = None;
-            for (shard, response) in responses {
-                let deployments = match response.await {
-                    Err(Error::UnknownApplication(_)) => Vec::new(),
-                    response => expect_variant!(response?, ShardResponse::Deployments)?,
-                };
-                installed = deployments.into_iter().find(|deployment| deployment.id == id);
-                pending_shards.extend(installed.is_none().then_some(shard));
-            }
-            if let Some(deployment) = installed.filter(|_| pending_shards.is_empty()) {
-                return Ok(deployment);
-            }
-            if Instant::now() >= deadline {
-                return Err(Error::Unavailable(format!("pending_shards={pending_shards:?}")));
-            }
-            futures_timer::Delay::new(DEPLOYMENT_POLL_INTERVAL).await;
-        }
     }
 
     /// Creates a token with `grant`. The cluster stores only its hash.

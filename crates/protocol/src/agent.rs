@@ -19,6 +19,7 @@ use crate::{
     AppId, DeploymentId, Error, InputOffset, LaneId, NodeId, Term, Timestamp, WorkloadIndex,
     define_batch,
     deployment::{Boundary, Deployment},
+    pause::{Revision, Skip},
     records::{InputBatch, InputRecord},
     step::{Position, SnapshotPart, SnapshotRecord, StepBatch, StepVerdict},
 };
@@ -128,8 +129,14 @@ pub struct Assignment {
     pub boundaries: Vec<Boundary>,
     /// The committed position.
     pub position: Position,
-    /// Includes the inputs that were sent before their commit.
+    /// Includes the inputs that were sent before their commit, and excludes those behind a pause.
     pub input_tail: InputOffset,
+    /// Results that were computed under another revision and are not committed are invalid.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub revision: Revision,
+    /// In ascending order of offset.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub skips: Vec<Skip>,
 }
 
 /// The start of what an agent needs to reach a workload's input tail.
@@ -175,6 +182,13 @@ pub enum Notice {
     },
     /// The agent has evicted the assignment, and has discarded an item of the workload.
     AssignmentNeeded(WorkloadIndex),
+    /// The workload needs the module of `deployment`, which no node can load.
+    InvalidModule {
+        workload: WorkloadIndex,
+        revision: Revision,
+        deployment: DeploymentId,
+        reason: String,
+    },
 }
 
 /// Fold time in microseconds per second.

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AppId, DeploymentId, Digest, Error, GroupId, LaneId, NodeId, Role, Timestamp,
+    AppId, DeploymentId, Digest, DirectiveId, Error, GroupId, LaneId, NodeId, Role, Timestamp,
     access::{Action, Grant, Scope},
     machine::Target,
     version::{FormatVersion, since_v2},
@@ -85,6 +85,9 @@ pub struct Application {
     /// Empty in the map of a client whose token does not cover the application.
     pub name: String,
     pub latest_deployment: DeploymentId,
+    /// The last pause or resumption.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub latest_directive: DirectiveId,
 }
 
 impl ClusterMap {

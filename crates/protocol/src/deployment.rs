@@ -3,10 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeploymentId, Digest, InputOffset, Timestamp, codec::encode_stored, version::FormatVersion,
+    DeploymentId, Digest, InputOffset, Timestamp,
+    codec::encode_stored,
+    fault::{FaultAction, FaultKind, FaultPolicy},
+    release::Canary,
+    version::FormatVersion,
 };
 
-/// Deterministic resource limits. An input that exceeds one is rejected.
+/// Deterministic resource limits. An input that exceeds one is a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GuestLimits {
     pub gas_per_input: u64,
@@ -50,7 +54,7 @@ impl Default for GuestLimits {
 }
 
 /// A module and its limits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deployment {
     pub id: DeploymentId,
     /// The hash of the instrumented module, which is the code that runs.
@@ -61,6 +65,15 @@ pub struct Deployment {
     /// When the group that holds this copy committed it. In a shard, the deployment governs the
     /// inputs stamped from this time on.
     pub created_at: Timestamp,
+    /// `None` for a deployment of format version 1, which rejects every input that faults.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub fault_policy: Option<FaultPolicy>,
+    /// `None` if the deployment governs every workload.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub canary: Option<Canary>,
+    /// The earlier deployments that no workload enters or continues on from now on.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub withdraws: Vec<DeploymentId>,
 }
 
 impl Deployment {
@@ -69,6 +82,15 @@ impl Deployment {
     pub fn compute_digest(&self) -> Digest {
         let Self { id, module_hash, limits, .. } = *self;
         Digest::from_content(&encode_stored(&DigestPreimage { id, module_hash, limits }))
+    }
+
+    #[inline]
+    pub fn includes_key(&self, key: &str) -> bool {
+        self.canary.as_ref().is_none_or(|canary| canary.includes_key(key))
+    }
+
+    pub fn get_fault_action(&self, kind: FaultKind) -> FaultAction {
+        self.fault_policy.map_or(FaultAction::Reject, |policy| policy.get_action(kind))
     }
 }
 

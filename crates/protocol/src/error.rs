@@ -86,6 +86,9 @@ pub enum Error {
     /// Unlike `ProducerExpired`, it proves that no transmission of the batch is or will be saved.
     #[error("a recovery or a restore has removed the producer session or its last batches")]
     ProducerRewound,
+    /// The request needs inputs to be processed that wait in a paused workload.
+    #[error("the workload is paused at input offset {offset}: {reason}")]
+    WorkloadPaused { offset: InputOffset, reason: String },
 }
 
 impl Serialize for Error {
@@ -124,6 +127,7 @@ impl Error {
             | Self::Trimmed { .. }
             | Self::BeforeHorizon { .. }
             | Self::InFuture { .. } => None,
+            Self::WorkloadPaused { .. } => Some(Self::InvalidRequest(self.to_string())),
             Self::QuotaExceeded(_) => Some(Self::InvalidRequest(self.to_string())),
             Self::ProducerRewound => Some(Self::ProducerExpired),
             Self::PositionLost { .. }

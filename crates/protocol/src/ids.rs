@@ -47,6 +47,10 @@ define_integer_id!(
     DeploymentId(u32)
 );
 define_integer_id!(
+    /// A directive of one application. Derived from its time, so that a rewind reuses none.
+    DirectiveId(u64)
+);
+define_integer_id!(
     /// A workload within its shard. Dense from 0 in the order of first inputs; never reused.
     WorkloadIndex(u32)
 );

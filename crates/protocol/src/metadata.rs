@@ -4,10 +4,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AppId, DeploymentId, Digest, GroupId, NodeId, Timestamp,
+    AppId, DeploymentId, Digest, DirectiveId, GroupId, NodeId, Timestamp,
     access::Grant,
     cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::{Deployment, GuestLimits},
+    pause::Directive,
+    release::ReleaseOptions,
     version::FormatVersion,
 };
 
@@ -28,18 +30,23 @@ pub enum MetadataRequest {
     GetDeployment { app: AppId, deployment: DeploymentId },
     /// Returns `AdminLog`.
     ReadAdminLog { from: u64, limit: u32 },
+    /// Returns what a shard applies next after `deployment` and `directive`:
+    /// `Directives` or `Deployment`.
+    GetApplicationUpdate { app: AppId, deployment: DeploymentId, directive: DirectiveId },
 }
 
 /// An administrative action, which changes the cluster map.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// Creates the application if necessary. `module` is already instrumented. Has no effect if
-    /// the module and limits equal those of the latest deployment.
+    /// the module, limits and options equal those of the latest deployment.
     Deploy {
         app: String,
         module: Bytes,
         source_hash: Digest,
         limits: GuestLimits,
+        #[serde(default, with = "crate::version::since_v2")]
+        options: Box<ReleaseOptions>,
     },
     /// Adds a node or updates its address and zone; an existing node keeps its `is_draining`.
     /// A node may register itself.
@@ -89,6 +96,24 @@ pub enum Change {
         deployment: Box<Deployment>,
         module: Bytes,
     },
+    /// Deploys the latest deployment, a canary, to every workload.
+    Promote {
+        app: String,
+    },
+    /// Withdraws the canaries or else the stable deployment, and deploys what preceded them.
+    Rollback {
+        app: String,
+    },
+    IssueDirective {
+        app: String,
+        directive: Directive,
+    },
+    /// Only writes to the administration log, before a client redrives or dismisses faults.
+    RecordRedrive {
+        app: String,
+        key: Option<String>,
+        is_dismissal: bool,
+    },
 }
 
 /// The result of a [`MetadataRequest`].
@@ -100,10 +125,17 @@ pub enum MetadataResponse {
     Deployment {
         app: AppId,
 
-        deployment: Deployment,
+        deployment: Box<Deployment>,
         module: Bytes,
     },
     AdminLog(Vec<AdminLogRecord>),
+    /// The directives after `previous`, up to `last`.
+    Directives {
+        app: AppId,
+        previous: DirectiveId,
+        last: DirectiveId,
+        directives: Vec<Directive>,
+    },
 }
 
 /// The record of a [`Change`] that had an effect.

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, define_batch, limits,
+    AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, define_batch,
+    fault::FaultKind, limits,
 };
 
 /// An input for the workload `(app, key)`, before it has an offset.
@@ -137,6 +138,15 @@ pub enum OutputBody<'a> {
     Rejected {
         reason: &'a str,
     },
+}
+
+impl<'a> OutputBody<'a> {
+    /// Returns the kind and the reason of a rejection that the guest did not ask for.
+    #[inline]
+    pub fn find_fault(&self) -> Option<(FaultKind, &'a str)> {
+        let Self::Rejected { reason } = *self else { return None };
+        Some((FaultKind::from_reason(reason)?, reason))
+    }
 }
 
 /// A committed output of the input at `input_offset`.

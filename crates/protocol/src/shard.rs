@@ -10,8 +10,11 @@ use crate::{
     ProducerId, RequestId, Timestamp, WorkloadIndex,
     cluster::Retention,
     deployment::{Boundary, Deployment},
+    fault::FaultRange,
     history::{HistoryId, OutputPosition},
     kafka::{KafkaCommand, KafkaQuery, KafkaResponse},
+    origin::{InputOrigin, Redrive},
+    pause::{ApplicationStatus, Incident, Pause, Skip},
     records::{
         AppendBatch, AppendOutcome, InputBatch, KeyQueryBatch, KeyStatus, KeyedOutputBatch,
         OutputBatch,
@@ -54,6 +57,12 @@ pub enum ShardRequest {
     /// Returns `Status`, after the shard has started an epoch. It reports a possible rewind that
     /// the shard's log does not show.
     BeginEpoch,
+    /// Returns `Application`.
+    DescribeApplication { app: AppId },
+    /// Returns the `Workloads` that have `incident`, in index order from `start`; none at the end.
+    ListIncidents { app: AppId, incident: Incident, start: WorkloadIndex, limit: u32 },
+    /// Returns `Origins`, with the copies of the request's inputs.
+    Redrive(Redrive),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -119,6 +128,8 @@ pub enum WorkloadQuery {
     /// Returns `UnexpiredOffset`: the first offset of `log`, at or after `from`, that is inside the
     /// audit horizon. An output's age counts from its commit.
     FirstUnexpired { log: LogKind, from: u64 },
+    /// Returns `Origins`, from the first input in `from..end` that has one.
+    Origins { from: InputOffset, end: InputOffset },
 }
 
 /// One of a workload's two logs.
@@ -176,6 +187,9 @@ pub enum ShardResponse {
     },
     UnexpiredOffset(u64),
     Kafka(Box<KafkaResponse>),
+    Application(ApplicationStatus),
+    /// In ascending order of offset.
+    Origins(Vec<(InputOffset, InputOrigin)>),
 }
 
 /// A workload's committed position and the nodes that serve it.
@@ -198,6 +212,17 @@ pub struct WorkloadInfo {
     pub standby: Option<NodeId>,
     pub log_leader: NodeId,
     pub log_replicas: Vec<NodeId>,
+    #[serde(default, with = "crate::version::since_v2")]
+    pub pause: Option<Pause>,
+    /// In ascending order of offset.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub skips: Vec<Skip>,
+    /// In ascending order of offset.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub open_faults: Vec<FaultRange>,
+    /// Every fault below this offset is redriven or dismissed.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub closed_fault_offset: InputOffset,
 }
 
 /// A shard's replicated counters and its leader's measurements.
@@ -236,6 +261,9 @@ pub struct ShardStatus {
     /// What the leader's node and the shard's agents delay or refuse.
     #[serde(default, with = "crate::version::since_v2")]
     pub throttles: Vec<crate::throttle::Throttle>,
+    /// By application id.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub applications: Vec<ApplicationStatus>,
 }
 
 /// The length of [`ShardStatus::latency_counts`].

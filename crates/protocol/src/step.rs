@@ -4,6 +4,8 @@
 //!
 //! - A step commits only if `expected` equals the workload's committed [`Position`], and
 //!   `input_digest` equals the digest of the saved inputs that it consumes.
+//! - A step commits only if `revision` is the workload's, and the workload is not paused.
+//! - A step that has a fault starts with one of the same kind, so that the shard can pause there.
 //! - A step commits whole or not at all, and consumes at least one input.
 //! - No lease, epoch or clock is part of the condition.
 
@@ -15,6 +17,7 @@ use crate::{
     define_batch,
     deployment::{Deployment, MigrationVerdict},
     input_digest::InputDigest,
+    pause::Revision,
     records::OutputBody,
     version::since_v2,
 };
@@ -62,6 +65,9 @@ pub struct Step<'a> {
     /// The digest of the consumed inputs, as the agent folded them.
     #[serde(default, with = "since_v2")]
     pub input_digest: InputDigest,
+    /// The revision of the assignment from which the step was computed.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub revision: Revision,
 }
 
 impl<'a> Step<'a> {
@@ -101,6 +107,9 @@ pub enum StepVerdict {
     InputMismatch,
     /// The shard holds no digest of a consumed input. The leader supplies it if the step is resent.
     DigestUnavailable,
+    /// The workload is paused or has another revision, possibly because of this step. No agent is
+    /// told: it receives a release or a new assignment instead.
+    Superseded,
 }
 
 /// Describes a snapshot. The concatenation of its chunks is the runtime's snapshot encoding.

@@ -10,7 +10,7 @@ use std::{
 
 use tailfold_module::format::{HOST_MODULE, HostFunction};
 use tailfold_module::undo::ARENA_BYTES;
-use tailfold_protocol::version::FormatVersion;
+use tailfold_protocol::{fault::FaultKind, version::FormatVersion};
 use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, Trap};
 
 use crate::{RuntimeError, monitor::check_monitor, undo::UndoLog};
@@ -79,6 +79,21 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Returns the reason of the rejection. From version 2, a guest's own reason, which can repeat
+    /// its input, never has the text by which a shard recognizes a limit, a trap or a skip.
+    pub fn describe_rejection(&self, sandbox_version: FormatVersion) -> String {
+        match self {
+            Self::Abort(reason)
+                if sandbox_version >= FormatVersion::V2
+                    && FaultKind::from_reason(reason)
+                        .is_some_and(|kind| kind != FaultKind::Panic) =>
+            {
+                format!("rejected: {reason}")
+            }
+            fault => fault.to_string(),
+        }
+    }
+
     /// Returns `None` for a trap that depends on the host, such as a native stack overflow.
     pub fn from_trap(trap: Trap) -> Option<Self> {
         Some(Self::Trap(match trap {

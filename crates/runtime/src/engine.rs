@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tailfold_module::{ValidationError, check_limits, instrument_module, verify_deployment};
 use tailfold_protocol::{
-    DeploymentId, Digest, Timestamp,
+    DeploymentId, Digest,
     deployment::{Deployment, GuestLimits},
     limits::MAX_MODULE_BYTES,
     text::strip_byte_order_mark,
@@ -55,7 +55,7 @@ impl PreparedModule {
     /// Describes a deployment of the module that no cluster has, for a local run.
     pub fn create_deployment(&self, id: DeploymentId, limits: GuestLimits) -> Deployment {
         let Self { module_hash, source_hash, .. } = *self;
-        Deployment { id, module_hash, source_hash, limits, created_at: Timestamp::default() }
+        Deployment { id, module_hash, source_hash, limits, ..Deployment::default() }
     }
 }
 

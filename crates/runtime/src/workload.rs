@@ -13,6 +13,7 @@ use tailfold_protocol::{
     Digest,
     codec::encode_into,
     deployment::MigrationVerdict,
+    pause::Skip,
     records::{InputRecord, OutputBody},
     step::{Position, SnapshotManifest, StepOutput},
 };
@@ -63,6 +64,8 @@ pub struct Workload {
     query_gas: u64,
     capture: Option<Box<Capture>>,
     fault_detail: Option<Box<str>>,
+    /// The skips that the position has not passed, the next one last.
+    skips: Vec<Skip>,
 }
 
 impl Workload {
@@ -92,6 +95,7 @@ impl Workload {
             capture: None,
             fault_detail: None,
             query_gas: 0,
+            skips: Vec::new(),
         }
     }
 
@@ -110,6 +114,12 @@ impl Workload {
     /// It can contain input values, so it is never stored.
     pub fn get_fault_detail(&self) -> Option<&str> {
         self.fault_detail.as_deref()
+    }
+
+    /// Makes the fold reject the inputs of `skips`, which ascend, without calling the guest.
+    pub fn set_skips(&mut self, skips: &[Skip]) {
+        let is_ahead = |skip: &&Skip| skip.offset >= self.position.next_input_offset;
+        self.skips = skips.iter().rev().take_while(is_ahead).cloned().collect();
     }
 
     /// Starts loading the memory that the next input probably touches.
@@ -148,6 +158,12 @@ impl Workload {
         let full = compute_input_budget(&self.program.get_deployment().limits);
         let budget = full.apply_allowance(gas_allowance, self.get_memory_bytes());
         let mut call = Call::new(&header, input.data, budget)?;
+        if let Some(skip) = self.skips.pop_if(|skip| skip.offset == actual) {
+            self.fault_detail = None;
+            reject_input(&mut call, &skip.reason, input_index, outputs);
+            let outcome = InputOutcome { output_count: 1, is_rejected: true, gas_used: 0 };
+            return Ok(Some(self.advance_position(&call, outcome)));
+        }
         let result =
             self.instance.run_call(&mut call, Entry::Apply, actual.0, input.timestamp.0)?;
 
@@ -157,10 +173,10 @@ impl Workload {
                 return Ok(None);
             }
             self.fault_detail = call.find_abort_detail().map(Into::into);
-            let (reason, data_end) = (&fault.to_string(), call.argument_range.end);
-            chain::record_rejection(&mut call.transcript, data_end, reason);
-            encode_into(
-                &StepOutput { input_index, body: OutputBody::Rejected { reason } },
+            reject_input(
+                &mut call,
+                &fault.describe_rejection(budget.sandbox_version),
+                input_index,
                 outputs,
             );
             self.replay_cost.gas += ROLLBACK_GAS;
@@ -180,13 +196,19 @@ impl Workload {
                 gas_used: result.gas_used,
             }
         };
+        Ok(Some(self.advance_position(&call, outcome)))
+    }
+
+    /// Passes the input whose link is the transcript of `call`.
+    #[inline]
+    fn advance_position(&mut self, call: &Call, outcome: InputOutcome) -> InputOutcome {
         self.position.chain_hash = chain::hash_link(&call.transcript);
         self.position.next_input_offset.0 += 1;
         self.position.output_tail.0 += u64::from(outcome.output_count);
         self.replay_cost.input_count += 1;
-        self.replay_cost.input_bytes += input.data.len() as u64;
+        self.replay_cost.input_bytes += call.argument_range.len() as u64;
         self.replay_cost.gas += outcome.gas_used;
-        Ok(Some(outcome))
+        outcome
     }
 
     /// Passes the deployment boundary of `target` and advances the chain hash. A capture in
@@ -379,4 +401,11 @@ impl Workload {
         self.replay_cost = ReplayCost::default();
         self.copy_state()
     }
+}
+
+/// Makes a rejection the only output of the input of `call`.
+fn reject_input(call: &mut Call, reason: &str, input_index: u32, outputs: &mut Vec<u8>) {
+    let data_end = call.argument_range.end;
+    chain::record_rejection(&mut call.transcript, data_end, reason);
+    encode_into(&StepOutput { input_index, body: OutputBody::Rejected { reason } }, outputs);
 }

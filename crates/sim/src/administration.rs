@@ -5,14 +5,14 @@ use tailfold_client::core::Recipient;
 use tailfold_protocol::{
     GroupId, NodeId, Role,
     cluster::GroupPlacement,
-    deployment::GuestLimits,
     message::Request,
     metadata::{Change, MetadataRequest},
 };
 
 use crate::{
     check::Violation,
-    guest::{Guests, VERSION_COUNT},
+    guest::VERSION_COUNT,
+    pauses::build_deployment,
     profile::describe_node,
     simulation::{MAX_STALL, Simulation},
     traffic::Traffic,
@@ -29,17 +29,11 @@ impl Simulation {
     /// Returns the request that deploys the next version of the guest.
     pub fn build_deploy_request(&mut self) -> Request {
         self.faults.deployment_count += 1;
-        let module = Guests::get_shared().get_module(self.faults.deployment_count % VERSION_COUNT);
-        let (module, source_hash) = (module.bytes.clone(), module.source_hash);
-        self.build_change_request(Change::Deploy {
-            app: "app".into(),
-            module,
-            source_hash,
-            limits: GuestLimits::default(),
-        })
+        let version = self.faults.deployment_count % VERSION_COUNT;
+        self.build_change_request(build_deployment(version, Default::default()))
     }
 
-    fn submit_change(&mut self, request: Request) {
+    pub fn submit_change(&mut self, request: Request) {
         let client = self.world.scheduler.draw_item(&Traffic::CLIENTS);
         if let Some((core, now)) = self.world.access_client(client) {
             core.submit_request(

@@ -16,6 +16,7 @@ mod administration;
 mod check;
 mod faults;
 mod guest;
+mod pauses;
 mod profile;
 #[cfg(test)]
 mod replication_tests;
@@ -111,6 +112,9 @@ fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunS
     let counts = totals
         .into_iter()
         .map(|(name, count)| (name.to_owned(), count))
+        .chain(
+            history.pause_counts.iter().map(|(cause, count)| (format!("pause by {cause}"), *count)),
+        )
         .chain(fault_counts)
         .chain(trigger_counts);
     RunSummary { trace_hash: world.network.trace_hash, counts: counts.collect() }

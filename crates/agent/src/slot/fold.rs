@@ -139,7 +139,8 @@ impl Slot {
             due.iter().filter_map(|next| scope.load_program(self.app, next.deployment)).collect();
         if migrations.len() < due.len() {
             self.inputs.insert_run(run);
-            return WakeCondition::Retry;
+            let deployments: Vec<_> = due.iter().map(|next| next.deployment).collect();
+            return self.wait_for_modules(scope, &deployments);
         }
         if self.is_owner() && !scope.usage.get(self.app).has_journal_space(self.has_cheap_inputs) {
             self.inputs.insert_run(run);

@@ -17,6 +17,7 @@ mod fold;
 mod job;
 mod query;
 mod restore;
+mod revision;
 mod snapshot;
 
 use std::{fmt::Display, time::Duration};
@@ -25,6 +26,7 @@ use tailfold_protocol::{
     AppId, DeploymentId, Digest, InputOffset, MonotonicTime, Timestamp, WorkloadIndex,
     agent::{Assignment, AssignmentRole, Notice},
     deployment::Boundary,
+    pause::{Revision, Skip},
     snapshot_points,
     step::{Position, StepVerdict},
 };
@@ -137,6 +139,8 @@ pub struct Slot {
     retry_at: MonotonicTime,
     initial_deployment: DeploymentId,
     boundaries: Vec<Boundary>,
+    revision: Revision,
+    skips: Box<[Skip]>,
 }
 
 impl Slot {
@@ -173,6 +177,8 @@ impl Slot {
             app: assignment.app,
             initial_deployment: assignment.initial_deployment,
             boundaries: Vec::new(),
+            revision: assignment.revision,
+            skips: assignment.skips.as_slice().into(),
         }
     }
 
@@ -191,6 +197,7 @@ impl Slot {
         {
             self.close_account(scope);
         }
+        self.adopt_revision(scope, &assignment);
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
         (self.role, self.used_at) = (Some(assignment.role), scope.now);
         (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
@@ -326,8 +333,12 @@ impl Slot {
             }
             while is_owner && !self.is_awaiting_verdicts && self.sent_offset < journal.get_end() {
                 let steps = &mut port.report.steps;
-                self.sent_offset =
-                    journal.encode_step(self.index, self.sent_offset, &mut port.scratch, steps);
+                self.sent_offset = journal.encode_step(
+                    (self.index, self.revision),
+                    self.sent_offset,
+                    &mut port.scratch,
+                    steps,
+                );
                 if steps.get_size_bytes() >= MAX_REPORT_BYTES {
                     port.send_report(scope.network);
                 }

@@ -69,7 +69,7 @@ impl Slot {
         let deployment = snapshot
             .map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
         let Some(program) = scope.load_program(self.app, deployment) else {
-            return WakeCondition::Retry;
+            return self.wait_for_modules(scope, &[deployment]);
         };
         if restore.chunks.iter().any(Option::is_none) {
             return WakeCondition::Event;
@@ -93,11 +93,13 @@ impl Slot {
         }
         let (offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
         let chunks: Vec<_> = restore.chunks.drain(..).flatten().collect();
+        let skips = self.skips.clone();
         let create_instance = move || {
-            let workload = match snapshot {
+            let mut workload = match snapshot {
                 Some(snapshot) => Workload::restore(&program, &snapshot.manifest, &chunks)?,
                 None => Workload::new(&program)?,
             };
+            workload.set_skips(&skips);
             Ok::<_, tailfold_runtime::RuntimeError>(Box::new(WorkloadInstance::new(workload)))
         };
         // A takeover uses all cores, and leaves the event loop to the workloads that are running.

@@ -125,7 +125,11 @@ impl Cluster {
             shards: vec![placement.clone(); 2],
             metadata_group: placement,
             applications: ["test", "neighbor"]
-                .map(|name| Application { name: name.into(), latest_deployment: DeploymentId(0) })
+                .map(|name| Application {
+                    name: name.into(),
+                    latest_deployment: DeploymentId(0),
+                    ..Application::default()
+                })
                 .into(),
             ..ClusterMap::new(1, 1, Retention::default())
         };
@@ -224,8 +228,14 @@ impl Cluster {
         let limits = GuestLimits { gas_per_input, ..GuestLimits::default() };
         let module = RUNTIME.prepare_module(source.as_bytes(), &limits).unwrap();
         let (module_hash, source_hash) = (module.module_hash, module.source_hash);
-        let deployment =
-            Deployment { id, module_hash, source_hash, limits, created_at: self.now.wall };
+        let deployment = Deployment {
+            id,
+            module_hash,
+            source_hash,
+            limits,
+            created_at: self.now.wall,
+            ..Deployment::default()
+        };
         self.log
             .propose_command(self.now, &Command::Deploy { app, deployment, module: module.bytes });
         self.model.multiplier = multiplier;

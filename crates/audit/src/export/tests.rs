@@ -48,6 +48,7 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
     let mut writer = FrameWriter::new(&mut file);
     for frame in [
         Frame::Header {
+            skips: Vec::new(),
             app: "a".into(),
             key: "k".into(),
             snapshot: snapshot.manifest,

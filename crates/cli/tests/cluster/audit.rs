@@ -75,7 +75,10 @@ impl Merchant {
     }
 
     async fn upgrade(&mut self, source: &[u8]) -> Result<()> {
-        self.pending_programs.push(deploy_source(&self.client, source).await?.1);
+        let program = deploy_source(&self.client, source).await?.1;
+        let withdrawn = &program.get_deployment().withdraws;
+        self.pending_programs.retain(|pending| !withdrawn.contains(&pending.get_deployment().id));
+        self.pending_programs.push(program);
         Ok(())
     }
 

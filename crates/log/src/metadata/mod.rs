@@ -3,6 +3,7 @@
 //! It is on neither the data path nor the takeover path. It has a lane of its own, so it reads
 //! modules and the administration log from its store synchronously.
 
+pub(crate) mod applications;
 mod recovery;
 mod state;
 mod tokens;
@@ -11,8 +12,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    ConnectionId, Digest, Error, InputOffset, LogIndex, MonotonicTime, Role, Timestamp,
-    WorkloadIndex,
+    ConnectionId, DeploymentId, Digest, Error, InputOffset, LogIndex, MonotonicTime, Role,
+    Timestamp, WorkloadIndex,
     access::{Action, Scope},
     cluster::ClusterMap,
     codec::{decode_stored, decode_value, encode_stored, encode_stored_in, encode_value},
@@ -217,17 +218,30 @@ impl Metadata {
             MetadataRequest::GetDeployment { app, deployment: id } => {
                 let not_found =
                     || Error::NotFound(format!("deployment {id} of application id {app}"));
-                let deployment = metadata.get_deployment(app, id).ok_or_else(not_found)?.clone();
+                let deployment =
+                    metadata.applications.get_deployment(app, id).ok_or_else(not_found)?.clone();
                 match self
                     .store
                     .plan_read(Query::Blob { digest: deployment.module_hash })
                     .execute()?
                 {
-                    ReadResult::Bytes(Some(module)) => {
-                        Ok(MetadataResponse::Deployment { app, deployment, module })
-                    }
+                    ReadResult::Bytes(Some(module)) => Ok(MetadataResponse::Deployment {
+                        app,
+                        deployment: deployment.into(),
+                        module,
+                    }),
                     _ => Err(not_found()),
                 }
+            }
+            MetadataRequest::GetApplicationUpdate { app, deployment, directive: previous } => {
+                let due = metadata.applications.list_directives(app, deployment, previous);
+                let Some(last) = due.last() else {
+                    let deployment = DeploymentId(deployment.0.saturating_add(1));
+                    return self
+                        .answer_read(session, MetadataRequest::GetDeployment { app, deployment });
+                };
+                let directives = due.iter().map(|issued| issued.directive.clone()).collect();
+                Ok(MetadataResponse::Directives { app, previous, last: last.id, directives })
             }
             MetadataRequest::ReadAdminLog { from, limit } => {
                 let query = Query::Inputs { workload: ADMIN_LOG, from: InputOffset(from), limit };
@@ -262,7 +276,9 @@ fn authorize_request(
         session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
     match request {
         MetadataRequest::GetClusterMap => {}
-        MetadataRequest::GetDeployment { .. } | MetadataRequest::ReadAdminLog { .. } => {
+        MetadataRequest::GetDeployment { .. }
+        | MetadataRequest::GetApplicationUpdate { .. }
+        | MetadataRequest::ReadAdminLog { .. } => {
             session.authorize_action(map, Action::Audit, Scope::Cluster)?;
         }
         MetadataRequest::Change { actor, change, .. } => {
@@ -286,7 +302,11 @@ fn authorize_request(
                         ));
                     }
                 }
-                Change::Deploy { app, .. } => {
+                Change::Deploy { app, .. }
+                | Change::Promote { app }
+                | Change::Rollback { app }
+                | Change::IssueDirective { app, .. }
+                | Change::RecordRedrive { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;
                 }
                 _ => session.authorize_action(map, Action::Administer, Scope::Cluster)?,

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, DeploymentId, GroupId, Timestamp,
+    AppId, GroupId, Timestamp,
     cluster::{Application, ClusterMap},
     codec::encode_stored,
     deployment::Deployment,
@@ -68,10 +68,7 @@ impl MetadataState {
             return None;
         }
         let mut map = ClusterMap::clone(if has_lost_changes { &cached } else { &self.map });
-        self.deployments.resize_with(map.applications.len(), Vec::new);
-        for (application, deployments) in map.applications.iter_mut().zip(&self.deployments) {
-            application.latest_deployment = DeploymentId(deployments.len() as u32);
-        }
+        self.applications.reconcile_map(&mut map);
         map.recoveries.insert(GroupId::METADATA, time);
         let source = if has_lost_changes { "a node's newer copy of the" } else { "its own" };
         let description =
@@ -91,16 +88,16 @@ impl MetadataState {
             // No surviving map has the name, and no other application may take the id.
             map.applications
                 .push(Application { name: format!("recovered-{app}"), ..Default::default() });
-            self.deployments.push(Vec::new());
+            self.applications.reconcile_map(map);
         }
         let is_next =
             |application: &&mut Application| application.latest_deployment + 1 == deployment.id;
         let Some(application) = map.applications.get_mut(index).filter(is_next) else {
             return String::new();
         };
-        application.latest_deployment = deployment.id;
-        self.deployments[index].push(deployment.clone());
-        format!("restored deployment {} of {} from a shard", deployment.id, application.name)
+        let name = application.name.clone();
+        self.applications.add_deployment(map, app, deployment.clone());
+        format!("restored deployment {} of {name} from a shard", deployment.id)
     }
 }
 

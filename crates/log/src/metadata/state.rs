@@ -4,18 +4,18 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, DeploymentId, Digest, Error, GroupId, NodeId, Role, Timestamp,
-    cluster::{Application, ClusterMap, GroupPlacement, NodeInfo, Retention},
-    deployment::{Deployment, GuestLimits},
+    Digest, Error, GroupId, NodeId, Role, Timestamp,
+    cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
+    deployment::Deployment,
     limits::MAX_NAME_BYTES,
     metadata::Change,
     text::format_duration,
     version::FormatVersion,
 };
 
-use super::tokens::{create_token, expire_tokens, revoke_token};
-
+use super::applications::{Applications, describe_redrive};
 use super::recovery::record_shard_recovery;
+use super::tokens::{create_token, expire_tokens, revoke_token};
 
 const MIN_RETENTION: Duration = Duration::from_secs(1);
 const MAX_ADDRESS_BYTES: usize = 300;
@@ -23,8 +23,7 @@ const MAX_ADDRESS_BYTES: usize = 300;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MetadataState {
     pub map: Arc<ClusterMap>,
-    /// By application id, then by deployment id minus 1.
-    pub(super) deployments: Vec<Vec<Deployment>>,
+    pub applications: Applications,
     /// The group's count of overrides at the last recovery.
     #[serde(default, with = "tailfold_protocol::version::since_v2")]
     pub(super) override_count: u32,
@@ -32,11 +31,7 @@ pub struct MetadataState {
 
 impl MetadataState {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        Self { map, deployments: Vec::new(), override_count: 0 }
-    }
-
-    pub fn get_deployment(&self, app: AppId, id: DeploymentId) -> Option<&Deployment> {
-        self.deployments.get(app.0 as usize)?.get((id.0 as usize).checked_sub(1)?)
+        Self { map, applications: Applications::default(), override_count: 0 }
     }
 
     /// Applies `change` whole or not at all. Returns its description, or `None` if it has no effect.
@@ -47,8 +42,24 @@ impl MetadataState {
     ) -> Result<Option<String>, Error> {
         let mut map = ClusterMap::clone(&self.map);
         let description = match change {
-            Change::Deploy { app, module, source_hash, limits } => {
-                self.add_deployment(&mut map, app, module, *source_hash, *limits, time)?
+            Change::Deploy { app, module, source_hash, limits, options } => {
+                check_name("application", app)?;
+                let deployment = Deployment {
+                    module_hash: Digest::from_content(module),
+                    source_hash: *source_hash,
+                    limits: *limits,
+                    created_at: time,
+                    ..Deployment::default()
+                };
+                self.applications.deploy_module(&mut map, app, deployment, options)?
+            }
+            Change::Promote { app } => self.applications.promote_canary(&mut map, app, time)?,
+            Change::Rollback { app } => self.applications.roll_back(&mut map, app, time)?,
+            Change::IssueDirective { app, directive } => {
+                self.applications.add_directive(&mut map, app, directive, time)?
+            }
+            Change::RecordRedrive { app, key, is_dismissal } => {
+                return describe_redrive(&map, app, key.as_deref(), *is_dismissal).map(Some);
             }
             Change::RegisterNode { node, info } => register_node(&mut map, *node, info)?,
             Change::SetDraining { node, is_draining } => {
@@ -94,35 +105,6 @@ impl MetadataState {
             }
         }
         self.map = Arc::new(map);
-    }
-
-    fn add_deployment(
-        &mut self,
-        map: &mut ClusterMap,
-        name: &str,
-        module: &[u8],
-        source_hash: Digest,
-        limits: GuestLimits,
-        created_at: Timestamp,
-    ) -> Result<String, Error> {
-        check_name("application", name)?;
-        let app = map.find_application(name).unwrap_or_else(|_| {
-            let application = Application { name: name.into(), latest_deployment: DeploymentId(0) };
-            map.applications.push(application);
-            self.deployments.push(Vec::new());
-            AppId(self.deployments.len() as u32 - 1)
-        });
-        let history = &mut self.deployments[app.0 as usize];
-        let latest = &mut map.applications[app.0 as usize].latest_deployment;
-        let module_hash = Digest::from_content(module);
-        if history
-            .last()
-            .is_none_or(|last| (last.module_hash, last.limits) != (module_hash, limits))
-        {
-            *latest = *latest + 1;
-            history.push(Deployment { id: *latest, module_hash, source_hash, limits, created_at });
-        }
-        Ok(format!("deployed module {module_hash} to {name} as deployment {latest}"))
     }
 }
 

@@ -5,7 +5,8 @@ use tailfold_protocol::{
     access::{Action, Scope},
     cluster::ClusterMap,
     kafka::KafkaCommand,
-    limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES},
+    limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES, MAX_RECORD_BYTES},
+    origin::Redrive,
     records::AppendBatch,
     shard::{LogKind, ShardRequest, WorkloadQuery, WorkloadRef},
     version::FormatVersion,
@@ -69,6 +70,10 @@ pub fn check_request(
         ShardRequest::ListDeployments { app } => {
             authorize_application(map, session, Action::Describe, *app)
         }
+        ShardRequest::DescribeApplication { app } | ShardRequest::ListIncidents { app, .. } => {
+            session.authorize_workloads(map, Action::Describe, *app, "")
+        }
+        ShardRequest::Redrive(redrive) => check_redrive(context, state, session, redrive),
         ShardRequest::GetModule { app, .. } => {
             authorize_application(map, session, Action::Audit, *app)
         }
@@ -120,6 +125,7 @@ fn select_action(query: &WorkloadQuery) -> Action {
         | WorkloadQuery::OutputsOfInputs { .. }
         | WorkloadQuery::OutputsOfInput { .. } => Action::ReadOutputs,
         WorkloadQuery::Inputs { .. }
+        | WorkloadQuery::Origins { .. }
         | WorkloadQuery::FirstUnexpired { log: LogKind::Inputs, .. }
         | WorkloadQuery::OffsetAtTime { .. }
         | WorkloadQuery::SnapshotAtOrBefore { .. }
@@ -161,6 +167,23 @@ fn check_records(
             checked_app = Some(record.app);
         }
     }
+    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+}
+
+fn check_redrive(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    redrive: &Redrive,
+) -> Result<(), Error> {
+    let Redrive { app, key, inputs, .. } = redrive;
+    authorize_application(context.cluster_map, session, Action::Administer, *app)?;
+    state.active_version.require(FormatVersion::V2, "a redrive")?;
+    check_shard(context, *app, key)?;
+    Error::check_size("the batch", inputs.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
+    inputs.iter().try_for_each(|input| {
+        Error::check_size("the record", input?.data.len(), MAX_RECORD_BYTES)
+    })?;
     context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
 }
 

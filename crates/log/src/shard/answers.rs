@@ -6,6 +6,7 @@ use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     kafka::{KafkaQuery, KafkaResponse},
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
+    origin::MAX_ORIGINS_PER_READ,
     records::{InputBatch, KeyQueryBatch, OutputBatch},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
@@ -18,6 +19,8 @@ use super::{
     state::ShardState,
     status::Describer,
 };
+
+const MAX_INCIDENT_COUNT: usize = 256;
 
 pub enum Answer {
     Response(ShardResponse),
@@ -58,6 +61,23 @@ pub fn select_answer(
             return Ok(Answer::ListWorkloads(WorkloadSelection { app, key_prefix, start, limit }));
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
+        ShardRequest::DescribeApplication { app } => {
+            ShardResponse::Application(state.describe_application(*app))
+        }
+        ShardRequest::ListIncidents { app, incident, start, limit } => {
+            let indexes = state.list_incidents(
+                *app,
+                *incident,
+                *start,
+                MAX_INCIDENT_COUNT.min(*limit as usize),
+            );
+            ShardResponse::Workloads(
+                indexes
+                    .into_iter()
+                    .filter_map(|index| describer.describe_workload(index))
+                    .collect(),
+            )
+        }
         ShardRequest::GetStatus | ShardRequest::BeginEpoch => {
             ShardResponse::Status(Box::new(describer.describe_shard()))
         }
@@ -73,6 +93,7 @@ pub fn select_answer(
         ShardRequest::OpenProducer
         | ShardRequest::KafkaCommand(_)
         | ShardRequest::Append(_)
+        | ShardRequest::Redrive(_)
         | ShardRequest::AddCredit { .. }
         | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
     };
@@ -141,6 +162,14 @@ fn select_workload_answer(
                     outcome: QueryOutcome::Absent,
                 }),
             )
+        }
+        WorkloadQuery::Origins { from, end } => {
+            let origins = index
+                .into_iter()
+                .flat_map(|index| state.workloads[index].get_faults().list_origins(from));
+            let origins =
+                origins.take_while(|(offset, _)| *offset < end).take(MAX_ORIGINS_PER_READ);
+            (None, Ok(ShardResponse::Origins(origins.collect())))
         }
         WorkloadQuery::Inputs { from, limit } => (
             index.map(|workload| Query::Inputs { workload, from, limit }),

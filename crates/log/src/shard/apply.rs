@@ -5,15 +5,17 @@
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
-    Error, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
+    Error, InputOffset, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
     input_digest::InputDigest,
     kafka::{KafkaCommand, KafkaResponse},
+    origin::InputOrigin,
     records::{
         AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
         hash_payload,
     },
+    release::Releases,
     shard::{Append, AppendResult},
     step::{SnapshotPart, Step, StepBatch, StepVerdict},
     version::FormatVersion,
@@ -25,7 +27,7 @@ use super::{
     history::OutputRange,
     keys::{FoundKeys, hash_idempotency_key},
     state::ShardState,
-    workload::{SnapshotRefusal, Workload},
+    workload::{SnapshotRefusal, StepSummary, Workload},
 };
 
 /// The result of a command that a client waits for.
@@ -34,6 +36,7 @@ pub enum CommandResult<'a> {
     ProducerOpened(ProducerId),
     Appended(Result<&'a AppendResult, Error>),
     Kafka(Result<KafkaResponse, Error>),
+    Redriven(Result<Vec<(InputOffset, InputOrigin)>, Error>),
 }
 
 /// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
@@ -59,6 +62,9 @@ pub trait ApplyObserver {
     ) {
     }
 
+    /// Reports that a workload paused, resumed, or has other boundaries at its waiting inputs.
+    fn handle_revision(&mut self, index: WorkloadIndex, workload: &Workload) {}
+
     /// Reports the verdict on a manifest.
     fn handle_snapshot(
         &mut self,
@@ -71,7 +77,7 @@ pub trait ApplyObserver {
 
     fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {}
 
-    /// Called once for each `AdvanceTime`, `OpenProducer`, `Append` and `Kafka` command.
+    /// Called once for each `AdvanceTime`, `OpenProducer`, `Append`, `Kafka` and `Redrive` command.
     fn handle_result(&mut self, result: CommandResult<'_>) {}
 }
 
@@ -127,7 +133,19 @@ impl ShardState {
                         self.deployments.resize_with(app_count, Vec::new);
                         store.put_blob(deployment.module_hash, module);
                         self.deployments[app.0 as usize].push(deployment);
+                        self.start_review(app, observer);
                     }
+                }
+                Command::Directives { app, previous, last, directives } => {
+                    self.apply_directives(app, (previous, last), &directives, observer);
+                }
+                Command::ReviewPauses { app } => self.review_pauses(app, observer),
+                Command::InvalidModule { workload, revision, deployment, reason } => {
+                    self.apply_invalid_module((workload, revision), deployment, reason, observer);
+                }
+                Command::Redrive(redrive) => {
+                    let result = self.apply_redrive(&redrive, store, observer);
+                    observer.handle_result(CommandResult::Redriven(result));
                 }
                 Command::SetRetention { map_version, retention } => {
                     if map_version > self.retention_map_version {
@@ -276,7 +294,6 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<AppendOutcome, StorageError> {
-        let deployment = self.get_latest_deployment(record.app);
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");
         if !record.idempotency_key.is_empty() {
             let key_hash = hash_idempotency_key(index, record.idempotency_key);
@@ -302,8 +319,24 @@ impl ShardState {
                     .record_key(record.idempotency_key, self.time);
             }
         }
-        let offset = workload.add_input(deployment, self.time);
-        let input = InputRecord { offset, timestamp: self.time, data: record.data };
+        Ok(AppendOutcome::Saved { offset: self.save_input(index, record.data, store, observer) })
+    }
+
+    /// Appends `data` to a workload's input log.
+    #[inline]
+    pub(super) fn save_input(
+        &mut self,
+        index: WorkloadIndex,
+        data: &[u8],
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> InputOffset {
+        self.admit_input(index, observer);
+        let workload = self.workloads.get_mut(index).expect("the caller found or created it");
+        let releases = Releases(&self.deployments[workload.app.0 as usize]);
+        workload.add_boundaries(releases, self.active_version);
+        let offset = workload.add_input(self.time);
+        let input = InputRecord { offset, timestamp: self.time, data };
         store.append_input(index, &input);
         if self.active_version >= FormatVersion::V2 {
             let stall = self.time.duration_since(workload.last_progress_at);
@@ -311,7 +344,7 @@ impl ShardState {
         }
         self.counters.input_count += 1;
         observer.handle_input(index, workload, &input);
-        Ok(AppendOutcome::Saved { offset })
+        offset
     }
 
     /// Ignores the remainder of a malformed batch.
@@ -342,23 +375,28 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
-        let Some(workload) = self.workloads.get_mut(step.workload) else {
+        if self.workloads.get(step.workload).is_none() {
             self.counters.refused_step_count += 1;
             return;
-        };
-        let condition = workload.check_step(step).and_then(|output_count| {
+        }
+        self.update_revision(step.workload, observer);
+        let condition = self.workloads[step.workload].check_step(step).and_then(|summary| {
             if self.active_version >= FormatVersion::V2 {
-                workload.check_input_digest(step, stored_digest)?;
+                self.workloads[step.workload].check_input_digest(step, stored_digest)?;
             }
-            Ok(output_count)
+            if summary.has_rejection_or_migration {
+                self.check_step_result(step, observer)?;
+            }
+            Ok(summary)
         });
-        let output_count = match condition {
-            Ok(output_count) => output_count,
+        let workload = self.workloads.get_mut(step.workload).expect("it was found above");
+        let StepSummary { output_count, has_rejection_or_migration } = match condition {
+            Ok(summary) => summary,
             Err(verdict) => {
                 let is_divergent =
                     matches!(verdict, StepVerdict::PositionMismatch | StepVerdict::InputMismatch)
                         && step.expected.next_input_offset == workload.position.next_input_offset;
-                self.counters.refused_step_count += 1;
+                self.counters.refused_step_count += u64::from(verdict != StepVerdict::Superseded);
                 if is_divergent {
                     self.counters.divergence_count += 1;
                     self.counters.last_divergence_at = Some(self.time);
@@ -390,6 +428,9 @@ impl ShardState {
         self.counters.failed_migration_count += failures.count() as u64;
         self.counters.processed_input_count += u64::from(step.input_count);
         observer.handle_step(agent, step, StepVerdict::Committed, workload);
+        if has_rejection_or_migration {
+            self.record_step_result(step);
+        }
     }
 
     fn apply_snapshot_part(

@@ -191,6 +191,8 @@ impl From<WorkloadV1> for Workload {
             boundaries: stored.boundaries,
             key_bounds: None,
             input_digests: Default::default(),
+            revision: Default::default(),
+            control: None,
             snapshots: Box::new(SnapshotState {
                 latest_offset: stored.snapshot_offset,
                 latest_size_bytes: stored.snapshot_size_bytes,

@@ -6,12 +6,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, NodeId, WorkloadIndex,
+    AppId, DeploymentId, DirectiveId, NodeId, WorkloadIndex,
     agent::Placement,
     cluster::Retention,
     deployment::Deployment,
     input_digest::InputDigest,
     kafka::KafkaCommand,
+    origin::Redrive,
+    pause::{Directive, Revision},
     records::AppendBatch,
     shard::Append,
     step::{SnapshotPart, StepBatch},
@@ -73,6 +75,26 @@ pub enum Command {
     SetWorkloadLimit(WorkloadLimit),
     /// The leader has checked the records of a part like those of an `Append`.
     Kafka(KafkaCommand),
+    /// The directives after `previous`, up to `last`, without those for other shards' keys. Ignored
+    /// unless `previous` is the latest directive of `app`.
+    Directives {
+        app: AppId,
+        previous: DirectiveId,
+        last: DirectiveId,
+        directives: Vec<Directive>,
+    },
+    /// Continues to apply a deployment or a resumption to the paused workloads of `app`.
+    ReviewPauses {
+        app: AppId,
+    },
+    /// An agent cannot load a module. Ignored unless the workload has `revision`.
+    InvalidModule {
+        workload: WorkloadIndex,
+        revision: Revision,
+        deployment: DeploymentId,
+        reason: String,
+    },
+    Redrive(Redrive),
 }
 
 impl Command {
@@ -94,6 +116,7 @@ impl Command {
                 }
                 Self::Snapshot { part: SnapshotPart::Chunk(bytes), .. }
                 | Self::Deploy { module: bytes, .. } => bytes.len(),
+                Self::Redrive(redrive) => redrive.inputs.get_size_bytes(),
                 _ => self.get_records().map_or(0, AppendBatch::get_size_bytes),
             }
     }

@@ -1,12 +1,14 @@
-//! Copies deployments, the retention and the active version from the metadata group into a shard's
-//! own log, and sends the shard's recovery reports the other way.
+//! Copies deployments, directives, the retention and the active version from the metadata group into
+//! a shard's own log, and sends the shard's recovery reports the other way.
 
 use std::time::Duration;
 
 use tailfold_protocol::{
-    AppId, ConnectionId, DeploymentId, Error, GroupId, MonotonicTime, NodeId, RequestId, Timestamp,
+    AppId, ConnectionId, DeploymentId, DirectiveId, Error, GroupId, MonotonicTime, NodeId,
+    RequestId, Timestamp,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
+    version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -27,7 +29,11 @@ pub struct ConfigurationSync {
     deadline: MonotonicTime,
     leader_hint: Option<NodeId>,
     attempt_count: usize,
-    proposed_deployment: Option<(AppId, DeploymentId)>,
+    /// The deployment and the directive after which an update was last fetched, and last proposed.
+    fetched_update: Option<(AppId, DeploymentId, DirectiveId)>,
+    proposed_update: Option<(AppId, DeploymentId, DirectiveId)>,
+    /// The shard time at which a review of pauses was last proposed.
+    review_proposed_at: Timestamp,
     proposed_retention_version: u64,
     /// The map version and the epoch at which there was nothing to install or to report.
     synchronized_versions: (u64, Option<Timestamp>),
@@ -52,6 +58,11 @@ impl ConfigurationSync {
             let (map_version, retention) = (map.version, map.retention);
             proposals.push_command(Command::SetRetention { map_version, retention });
         }
+        if let Some(app) = state.find_pending_review()
+            && std::mem::replace(&mut self.review_proposed_at, state.time) != state.time
+        {
+            proposals.push_command(Command::ReviewPauses { app });
+        }
         let versions = (map.version, state.history.get_epoch_start());
         if self.synchronized_versions == versions {
             return None;
@@ -67,21 +78,31 @@ impl ConfigurationSync {
             return Some(self.deadline.max(self.next_report_at));
         }
         let missing = (0..).map(AppId).zip(&map.applications).find_map(|(app, application)| {
-            let installed = state.get_latest_deployment(app);
-            (installed < application.latest_deployment).then_some((app, installed + 1))
+            let (deployment, directive) =
+                (state.get_latest_deployment(app), state.get_latest_directive(app));
+            (deployment < application.latest_deployment || directive < application.latest_directive)
+                .then_some((app, deployment, directive))
         });
-        let Some((app, deployment)) = missing else {
+        let Some((app, deployment, directive)) = missing else {
             self.synchronized_versions = versions;
             return None;
         };
         // Requests need the application's entry in the map, also after a power loss of every node
         // from which the metadata group has not recovered.
-        if self.proposed_deployment == missing || app.0 as usize >= context.stored_application_count
-        {
+        if self.proposed_update == missing || app.0 as usize >= context.stored_application_count {
             return None;
         }
         if context.now.monotonic >= self.deadline {
-            self.start_fetch(context, MetadataRequest::GetDeployment { app, deployment });
+            self.fetched_update = missing;
+            let request = match map.active_version {
+                FormatVersion::V1 => {
+                    MetadataRequest::GetDeployment { app, deployment: deployment + 1 }
+                }
+                FormatVersion::V2 => {
+                    MetadataRequest::GetApplicationUpdate { app, deployment, directive }
+                }
+            };
+            self.start_fetch(context, request);
         }
         Some(self.deadline)
     }
@@ -115,8 +136,20 @@ impl ConfigurationSync {
         self.close_connection(context);
         match result {
             Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module })) => {
-                self.proposed_deployment = Some((app, deployment.id));
-                proposals.push_command(Command::Deploy { app, deployment, module });
+                self.proposed_update = self.fetched_update;
+                proposals.push_command(Command::Deploy { app, deployment: *deployment, module });
+            }
+            Ok(Response::Metadata(MetadataResponse::Directives {
+                app,
+                previous,
+                last,
+                mut directives,
+            })) => {
+                self.proposed_update = self.fetched_update;
+                let is_local =
+                    |key: &str| context.cluster_map.locate_shard(app, key) == context.group;
+                directives.retain(|directive| directive.key.as_deref().is_none_or(is_local));
+                proposals.push_command(Command::Directives { app, previous, last, directives });
             }
             Ok(Response::Metadata(MetadataResponse::Changed(_))) => {}
             Err(Error::NotLeader { leader, .. }) => self.leader_hint = leader,

@@ -45,4 +45,9 @@ impl LatencyRecorder {
             self.bucket_counts[bucket] += std::mem::take(&mut sample.weight);
         }
     }
+
+    /// The duration of a pause is not latency.
+    pub fn discard_sample(&mut self, workload: WorkloadIndex) {
+        self.samples.get_or_default(workload).input = None;
+    }
 }

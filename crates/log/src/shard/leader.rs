@@ -161,6 +161,7 @@ impl Leader {
                 part @ KafkaCommand::AppendPart(_) => push_append(Command::Kafka(part))?,
                 other => self.proposals.push_kafka_command(other, requester),
             },
+            ShardRequest::Redrive(redrive) => push_append(Command::Redrive(redrive))?,
             ShardRequest::AddCredit { subscription: id, credit_bytes } => {
                 self.subscriptions.add_credit(
                     context,
@@ -446,7 +447,9 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
                 WaitCondition::Creation(fingerprint_workload(workload.app, &workload.key));
             self.leader.reads.notify_waiting(self.context.now.monotonic, condition);
         }
-        self.leader.latency.record_input(index, input);
+        if !workload.is_paused() {
+            self.leader.latency.record_input(index, input);
+        }
         self.leader.dispatcher.handle_input(index, workload, input);
     }
 
@@ -484,6 +487,11 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         self.leader.dispatcher.handle_step(agent, step, verdict, workload);
     }
 
+    fn handle_revision(&mut self, index: WorkloadIndex, workload: &Workload) {
+        self.leader.latency.discard_sample(index);
+        self.leader.dispatcher.handle_revision(index, workload);
+    }
+
     fn handle_snapshot(
         &mut self,
         agent: NodeId,
@@ -502,6 +510,7 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         let response = match result {
             CommandResult::TimeAdvanced => None,
             CommandResult::Kafka(result) => Some(result.map(Box::new).map(ShardResponse::Kafka)),
+            CommandResult::Redriven(result) => Some(result.map(ShardResponse::Origins)),
             CommandResult::ProducerOpened(producer) => Some(Ok(ShardResponse::Producer(producer))),
             CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),
         };

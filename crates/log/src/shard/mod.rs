@@ -12,6 +12,7 @@ mod checkpoint;
 mod checkpoint_v1;
 pub mod command;
 mod configuration;
+mod control;
 pub mod dispatch;
 pub mod history;
 pub mod input_digests;

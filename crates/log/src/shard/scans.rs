@@ -37,7 +37,7 @@ impl WorkloadSummary {
         {
             self.oldest_snapshot_at = Some(snapshots.latest_at);
         }
-        if workload.has_waiting_inputs() {
+        if workload.count_runnable_inputs() > 0 {
             let entry = (workload.last_progress_at, index);
             self.lagging.insert(self.lagging.partition_point(|other| *other < entry), entry);
             self.lagging.truncate(MAX_LAGGING_WORKLOADS);

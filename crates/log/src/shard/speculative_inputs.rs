@@ -90,14 +90,18 @@ impl SpeculativeInputs {
             Command::Kafka(KafkaCommand::ResumeStream { epoch: 1.., .. }) => {
                 entry.is_certain = false
             }
-            // A new session can expire others, a deployment creates boundaries, and a shorter
-            // lifetime expires keys.
-            Command::OpenProducer | Command::Deploy { .. } | Command::SetRetention { .. } => {
-                entry.is_certain = false
-            }
+            // A new session can expire others, a deployment creates boundaries, a shorter lifetime
+            // expires keys, and a redrive takes offsets.
+            Command::OpenProducer
+            | Command::Redrive(_)
+            | Command::Deploy { .. }
+            | Command::SetRetention { .. } => entry.is_certain = false,
             Command::Append(_)
             | Command::AdvanceTime
             | Command::Kafka(_)
+            | Command::Directives { .. }
+            | Command::ReviewPauses { .. }
+            | Command::InvalidModule { .. }
             | Command::BeginBranch { .. }
             | Command::BeginEpoch { .. }
             | Command::Steps { .. }
@@ -180,7 +184,8 @@ impl SpeculativeInputs {
             }
             let workload = &state.workloads[index];
             let is_repeated = |key| self.key_fingerprints.insert(key, timestamp).is_some();
-            if workload.input_deployment != state.get_latest_deployment(record.app)
+            if workload.input_deployment
+                != state.get_releases(record.app).select_target(record.key).id
                 || (!self.new_workloads.is_empty()
                     && self.new_workloads.contains_key(&get_fingerprint()))
                 || fingerprint_key(&record).is_some_and(is_repeated)
@@ -191,7 +196,9 @@ impl SpeculativeInputs {
             let offset = *input_tail;
             *input_tail = offset + 1;
             self.inputs.push_back((index, offset, timestamp));
-            visit(index, workload, &InputRecord { offset, timestamp, data: record.data });
+            if !state.is_paused_by_operator(workload) {
+                visit(index, workload, &InputRecord { offset, timestamp, data: record.data });
+            }
         }
         true
     }

@@ -8,6 +8,7 @@ use tailfold_protocol::{
 use tailfold_storage::GroupStore;
 
 use super::{
+    control::ApplicationControl,
     history::{History, OutputRange},
     input_digests::InputDigests,
     kafka::KafkaState,
@@ -46,6 +47,8 @@ pub struct ShardState {
     pub workloads: WorkloadTable,
     /// The highest version of an applied entry. It decides how entries apply.
     pub active_version: FormatVersion,
+    /// By application id. An application without an entry has the default.
+    pub(super) applications: Vec<ApplicationControl>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +60,8 @@ pub struct ShardCounters {
     pub divergence_count: u64,
     pub last_divergence_at: Option<Timestamp>,
     pub failed_migration_count: u64,
+    /// The inputs that wait in paused workloads.
+    pub paused_input_count: u64,
 }
 
 impl ShardState {
@@ -116,6 +121,7 @@ impl ShardState {
                 ^ workload.position.output_tail.0
                 ^ u64::from(matches!(workload.input_digests, InputDigests::Empty))
                 ^ workload.boundaries.len() as u64
+                ^ u64::from(workload.control.is_some())
                 ^ u64::from(workload.position.chain_hash.0[0])
                 ^ u64::from(workload.input_deployment.0)
         };
@@ -134,8 +140,7 @@ impl ShardState {
         let refusal =
             self.workload_limit.and_then(|limit| limit.find_refusal(&self.workloads, app));
         refusal.map_or(Ok(()), Err)?;
-        let deployment = self.list_deployments(app).last();
-        let deployment = deployment.expect("the leader proposes inputs of installed applications");
+        let deployment = self.get_releases(app).select_target(key);
         Ok(self.workloads.push(Workload::new(app, key, deployment, self.time)))
     }
 }

@@ -50,6 +50,10 @@ impl Describer<'_, '_> {
             last_progress_at: workload.last_progress_at,
             // The committed time stands still in a shard whose agents are all down.
             shard_time: majority_time.unwrap_or_default().max(self.state.time),
+            pause: self.state.find_pause(index),
+            skips: workload.list_skips().to_vec(),
+            open_faults: workload.get_faults().list_open().to_vec(),
+            closed_fault_offset: workload.get_faults().get_closed_offset(),
             owner,
             standby,
             log_leader: self.context.node,
@@ -65,6 +69,7 @@ impl Describer<'_, '_> {
             shard_time: state.time,
             horizon_start: state.horizon_start,
             retention: state.retention,
+            applications: apps.clone().map(|app| state.describe_application(app)).collect(),
             deployments: apps.map(|app| state.get_latest_deployment(app)).collect(),
             workload_count: state.workloads.len() as u64,
             input_count: counters.input_count,
@@ -91,8 +96,10 @@ impl Describer<'_, '_> {
     fn list_lagging(&self) -> Vec<WorkloadInfo> {
         let indexes = self.summary.lagging.iter().map(|(_, index)| *index);
         let waiting = indexes.filter(|index| self.state.workloads[*index].has_waiting_inputs());
-        let mut lagging: Vec<_> =
-            waiting.filter_map(|index| self.describe_workload(index)).collect();
+        let mut lagging: Vec<_> = waiting
+            .filter_map(|index| self.describe_workload(index))
+            .filter(|info| info.pause.is_none())
+            .collect();
         lagging.sort_by_key(|info| info.last_progress_at);
         lagging
     }

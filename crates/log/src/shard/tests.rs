@@ -34,6 +34,8 @@ use super::{
 use crate::{isolation::Isolation, request::Requester};
 
 mod keys;
+mod pauses;
+mod releases;
 
 const APP: AppId = AppId(0);
 const AGENT: NodeId = NodeId::new(Role::Agent, 0);
@@ -180,13 +182,14 @@ impl TestShard {
     }
 
     fn deploy_module(&mut self) {
-        let module = Bytes::from_static(b"module");
+        let module = Bytes::from(format!("module {}", self.state.get_latest_deployment(APP)));
         let deployment = Deployment {
             id: self.state.get_latest_deployment(APP) + 1,
             module_hash: Digest::from_content(&module),
             source_hash: Digest::default(),
             limits: GuestLimits::default(),
             created_at: self.clock,
+            ..Deployment::default()
         };
         self.apply_command(Command::Deploy { app: APP, deployment, module });
     }
@@ -203,7 +206,7 @@ impl TestShard {
         let append = Append {
             producer: ProducerId(0),
             sequence,
-            first_unacknowledged_sequence: 0,
+            first_unacknowledged_sequence: sequence.saturating_sub(256),
             records,
             stops_at_conflict: false,
         };
@@ -231,6 +234,7 @@ impl TestShard {
         let migrations = Vec::new();
         let digests = self.input_digests.iter().skip(expected.next_input_offset.0 as usize);
         Step {
+            revision: self.state.workloads[WORKLOAD].revision,
             workload: WORKLOAD,
             expected,
             migrations,

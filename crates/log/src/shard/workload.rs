@@ -3,7 +3,7 @@
 //! # Invariants
 //!
 //! - `snapshots.latest_offset <= position.next_input_offset <= input_tail`.
-//! - `boundaries` holds each deployment in `initial_deployment + 1..=input_deployment`, in order.
+//! - The deployments of `boundaries` ascend from above `initial_deployment` to `input_deployment`.
 //! - A boundary has a verdict if and only if its deployment is at most `position.deployment`.
 
 use std::collections::BTreeMap;
@@ -15,12 +15,13 @@ use tailfold_protocol::{
     deployment::{Boundary, Deployment, MigrationVerdict},
     input_digest::InputDigest,
     limits::MAX_RECORD_BYTES,
+    pause::Revision,
     records::OutputBody,
     snapshot_points,
     step::{Position, SnapshotManifest, SnapshotRecord, Step, StepVerdict},
 };
 
-use super::input_digests::InputDigests;
+use super::{control::WorkloadControl, input_digests::InputDigests};
 
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
 const MAX_PENDING_CHUNKS: usize = 16_384;
@@ -40,6 +41,8 @@ pub struct Workload {
     /// The deployment that governs the last input.
     pub input_deployment: DeploymentId,
     pub boundaries: Vec<Boundary>,
+    pub revision: Revision,
+    pub(super) control: Option<Box<WorkloadControl>>,
     /// Boxed to keep the fields that each record touches in few cache lines.
     pub snapshots: Box<SnapshotState>,
     /// Covers the idempotency keys since format version 2 became active, if there were any.
@@ -64,6 +67,13 @@ pub(super) struct PendingChunk {
     pub(super) offset: ChunkOffset,
     pub(super) size_bytes: u64,
     pub(super) stored_at: Timestamp,
+}
+
+/// What a step that can commit contains.
+#[derive(Clone, Copy)]
+pub(super) struct StepSummary {
+    pub output_count: u64,
+    pub has_rejection_or_migration: bool,
 }
 
 /// Why a shard did not accept a snapshot.
@@ -91,6 +101,8 @@ impl Workload {
             initial_deployment: deployment.id,
             input_deployment: deployment.id,
             boundaries: Vec::new(),
+            revision: Revision::default(),
+            control: None,
             key_bounds: None,
             snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
         }
@@ -100,16 +112,10 @@ impl Workload {
         self.position.next_input_offset < self.input_tail
     }
 
-    /// Assigns the next input offset, and records a boundary for each deployment since the last
-    /// input. A deployment therefore costs nothing for a dormant workload.
+    /// Assigns the next input offset.
     #[inline]
-    pub(super) fn add_input(&mut self, deployment: DeploymentId, time: Timestamp) -> InputOffset {
+    pub(super) fn add_input(&mut self, time: Timestamp) -> InputOffset {
         let input_offset = self.input_tail;
-        while self.input_deployment < deployment {
-            self.input_deployment = self.input_deployment + 1;
-            let deployment = self.input_deployment;
-            self.boundaries.push(Boundary { deployment, input_offset, verdict: None });
-        }
         if !self.has_waiting_inputs() {
             self.last_progress_at = time;
         }
@@ -132,12 +138,18 @@ impl Workload {
 
     #[inline]
     fn count_boundaries_through(&self, deployment: DeploymentId) -> usize {
-        (deployment.0 - self.initial_deployment.0) as usize
+        if deployment == self.input_deployment {
+            return self.boundaries.len();
+        }
+        self.boundaries.partition_point(|boundary| boundary.deployment <= deployment)
     }
 
-    /// Evaluates the step's condition and returns its output count if it can commit.
+    /// Evaluates the step's condition.
     #[inline]
-    pub(super) fn check_step(&self, step: &Step<'_>) -> Result<u64, StepVerdict> {
+    pub(super) fn check_step(&self, step: &Step<'_>) -> Result<StepSummary, StepVerdict> {
+        if step.revision != self.revision || self.is_paused() {
+            return Err(StepVerdict::Superseded);
+        }
         if step.expected != self.position {
             return Err(StepVerdict::PositionMismatch);
         }
@@ -150,7 +162,7 @@ impl Workload {
             return Err(StepVerdict::Invalid);
         }
         let mut previous_index = 0;
-        let mut output_count = 0;
+        let (mut output_count, mut has_rejection_or_migration) = (0, starting_count > 0);
         for output in step.decode_outputs() {
             let output = output.map_err(|_| StepVerdict::Invalid)?;
             let size_bytes = match output.body {
@@ -164,8 +176,9 @@ impl Workload {
             }
             previous_index = output.input_index;
             output_count += 1;
+            has_rejection_or_migration |= matches!(output.body, OutputBody::Rejected { .. });
         }
-        Ok(output_count)
+        Ok(StepSummary { output_count, has_rejection_or_migration })
     }
 
     /// Returns whether `input_digests` covers every input from `offset` on.
@@ -196,12 +209,13 @@ impl Workload {
         for (boundary, verdict) in self.boundaries[passed_count..].iter_mut().zip(&step.migrations)
         {
             boundary.verdict = Some(verdict.clone());
+            self.position.deployment = boundary.deployment;
         }
         self.position = Position {
             next_input_offset: self.position.next_input_offset + u64::from(step.input_count),
             output_tail: self.position.output_tail + output_count,
             chain_hash: step.chain_hash,
-            deployment: self.position.deployment + step.migrations.len() as u32,
+            deployment: self.position.deployment,
         };
         self.last_progress_at = time;
         self.input_digests.retain_last(self.input_tail.0 - self.position.next_input_offset.0);

@@ -8,7 +8,10 @@ use std::{hash::BuildHasher, ops::Index};
 use hashbrown::HashTable;
 use tailfold_protocol::{AppId, WorkloadIndex, codec::DecodeError};
 
-use super::workload::{SnapshotState, Workload};
+use super::{
+    control::IncidentIndex,
+    workload::{SnapshotState, Workload},
+};
 
 const WORKLOADS_PER_PAGE: usize = 512;
 const KEY_INDEX_PART_COUNT: usize = 256;
@@ -36,6 +39,7 @@ pub struct WorkloadTable {
     key_hasher: foldhash::quality::RandomState,
     /// By application id.
     application_counts: Vec<u64>,
+    pub(super) incidents: IncidentIndex,
     changed: Vec<WorkloadIndex>,
     key_bytes: usize,
     /// Why a stored workload did not decode. The table lacks that workload and all later ones.
@@ -47,6 +51,7 @@ impl Default for WorkloadTable {
         let (pages, len, key_hasher, application_counts, changed, key_bytes) = Default::default();
         let key_index = vec![HashTable::new(); KEY_INDEX_PART_COUNT];
         Self {
+            incidents: IncidentIndex::default(),
             pages,
             len,
             key_index,
@@ -140,6 +145,7 @@ impl WorkloadTable {
         let (app, counts) = (workload.app.0 as usize, &mut self.application_counts);
         counts.resize(counts.len().max(app + 1), 0);
         counts[app] += 1;
+        self.incidents.insert_workload(index, &workload);
         self.key_bytes += workload.key.len();
         let (page_index, _) = split_index(index);
         if page_index == self.pages.len() {

@@ -63,6 +63,9 @@ pub struct History {
     pub appends: Vec<Append>,
     pub workloads: Vec<WorkloadHistory>,
     pub restored_snapshot_count: u64,
+    pub has_manual_pauses: bool,
+    /// The pauses that lasted until a verification, by cause.
+    pub pause_counts: BTreeMap<&'static str, u64>,
     /// How far timestamps and the horizon may trail the true time.
     pub max_time_lag: Duration,
     audit_horizon: Duration,
@@ -75,6 +78,8 @@ impl History {
             appends: Vec::new(),
             workloads,
             restored_snapshot_count: 0,
+            has_manual_pauses: false,
+            pause_counts: BTreeMap::new(),
             max_time_lag: MAX_TIME_LAG,
             audit_horizon,
         }

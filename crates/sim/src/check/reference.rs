@@ -1,13 +1,14 @@
 //! Compares a workload's complete history with one uninterrupted native run over its inputs.
 
 use tailfold_protocol::{
-    DeploymentId, InputOffset, OutputOffset,
+    DeploymentId, InputOffset, OutputOffset, Timestamp,
     deployment::{Deployment, MigrationVerdict},
+    fault::{FaultAction, FaultKind},
     shard::WorkloadInfo,
 };
 
 use super::{History, Violation, ensure, fail};
-use crate::guest::{Guests, ReferenceState};
+use crate::guest::{Behavior, Guests, ReferenceState};
 
 pub struct ReferenceRun {
     /// The state after each number of inputs.
@@ -28,6 +29,7 @@ impl ReferenceRun {
         };
         let mut state = ReferenceState::new(get_version(info.initial_deployment));
         let (mut states, mut outputs, mut timestamps) = (vec![state], Vec::new(), Vec::new());
+        let (mut governing, mut running) = (info.initial_deployment, info.initial_deployment);
         for offset in (0..info.input_tail.0).map(InputOffset) {
             let Some(&(id, timestamp)) = observed.inputs.get(&offset) else {
                 fail!(
@@ -46,9 +48,32 @@ impl ReferenceRun {
                     Outputs,
                     "workload {workload} has {boundary:?}, expected success={expected:?}"
                 );
+                governing = boundary.deployment;
+                running = if expected == Some(true) { governing } else { running };
+                ensure!(
+                    is_permitted(deployments, governing, &info.key, timestamp),
+                    Outputs,
+                    "workload {workload} has {boundary:?}, which is withdrawn or another key's canary"
+                );
             }
+            let is_due =
+                |other: &Deployment| other.created_at <= timestamp && other.includes_key(&info.key);
+            ensure!(
+                is_permitted(deployments, running, &info.key, timestamp)
+                    && !deployments[governing.0 as usize..].iter().any(is_due),
+                Outputs,
+                "workload {workload} folded input {offset} on the wrong deployment {running}"
+            );
+            let input = &history.appends[id as usize].input;
+            let is_skipped = info.skips.iter().any(|skip| skip.offset == offset);
+            let on_trap = deployments[running.0 as usize - 1].get_fault_action(FaultKind::Trap);
+            ensure!(
+                is_skipped || input.behavior != Behavior::Trap || on_trap == FaultAction::Reject,
+                Outputs,
+                "workload {workload} rejected input {offset}, at which it had to pause"
+            );
             let emitted =
-                state.apply_input(&history.appends[id as usize].input, offset.0, timestamp);
+                if is_skipped { vec![None] } else { state.apply_input(input, offset.0, timestamp) };
             outputs.extend(emitted.into_iter().map(|output| (offset, output)));
             states.push(state);
             timestamps.push(timestamp);
@@ -93,4 +118,11 @@ impl ReferenceRun {
         }
         Ok(Self { states })
     }
+}
+
+/// Returns whether deployment `id` includes `key` and was not withdrawn at `time`.
+fn is_permitted(deployments: &[Deployment], id: DeploymentId, key: &str, time: Timestamp) -> bool {
+    let is_withdrawal =
+        |later: &Deployment| later.created_at <= time && later.withdraws.contains(&id);
+    deployments[id.0 as usize - 1].includes_key(key) && !deployments.iter().any(is_withdrawal)
 }

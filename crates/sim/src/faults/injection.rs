@@ -269,6 +269,7 @@ impl Simulation {
                 self.set_archive_outage(true);
                 self.schedule_repair(Repair::ReconnectArchive);
             }
+            OperatorActions => self.start_operator_actions(),
             Upgrade => self.start_upgrade(),
             MembershipChange => self.start_membership_change()?,
         }

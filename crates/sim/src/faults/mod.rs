@@ -66,6 +66,7 @@ define_fault_kinds! {
     ClockJump,
     ArchiveOutage,
     Upgrade,
+    OperatorActions,
     MembershipChange,
 }
 

@@ -58,7 +58,7 @@ pub struct Traffic {
     cursors: BTreeMap<(NodeId, GroupId), Cursor>,
     sender: Sender<Completion>,
     completions: Receiver<Completion>,
-    keys: Vec<String>,
+    pub keys: Vec<String>,
 }
 
 impl Traffic {

@@ -59,7 +59,20 @@ impl Simulation {
                 Liveness,
                 "inputs stay unprocessed: {info:?}"
             );
+            if let Some(pause) = &info.pause {
+                self.remedy_pause(workload, &info, pause)?;
+            }
             self.run_for(POLL_INTERVAL)?;
+        }
+    }
+
+    pub fn fetch_deployments(&mut self, workload: usize) -> Result<Vec<Deployment>, Violation> {
+        let shard = self.locate_shard(workload);
+        match self
+            .require_response(shard, Request::Shard(ShardRequest::ListDeployments { app: APP }))?
+        {
+            Response::Shard(ShardResponse::Deployments(deployments)) => Ok(deployments),
+            _ => fail!(Durability, "shard {shard} does not list its deployments"),
         }
     }
 
@@ -93,13 +106,7 @@ impl Simulation {
             {
                 from = from + batch.iter().count() as u64;
             }
-            let shard = self.locate_shard(workload);
-            let request = Request::Shard(ShardRequest::ListDeployments { app: APP });
-            let Response::Shard(ShardResponse::Deployments(deployments)) =
-                self.require_response(shard, request)?
-            else {
-                fail!(Durability, "shard {shard} does not list its deployments");
-            };
+            let deployments = self.fetch_deployments(workload)?;
             let reference =
                 ReferenceRun::check_history(&self.history, workload, &info, &deployments)?;
             let audit = Audit { workload, info, deployments, reference };
@@ -182,6 +189,7 @@ impl Simulation {
         );
         let offset = self.world.scheduler.draw_item(&[first.min(info.input_tail), random_offset]);
         let Some(mut instance) = self.restore_instance(audit, offset)? else { return Ok(false) };
+        instance.set_skips(&info.skips);
         let is_from_snapshot = instance.get_position().next_input_offset > InputOffset(0);
         while let from = instance.get_position().next_input_offset
             && from < offset

@@ -33,10 +33,12 @@ impl Simulation {
         self.world.monitor.observe_checkpoints(&disk, &groups)
     }
 
-    /// Requires a new input of every workload to reach every subscriber within promise 3's limit.
+    /// Requires a new input of every workload to reach every subscriber within promise 3's limit,
+    /// unless the workload is paused. `verify_histories` requires a cause and an end for each pause.
     pub fn require_progress(&mut self) -> Result<(), Violation> {
         let deadline = self.world.scheduler.now + MAX_STALL;
         let mut probe_ids: Vec<Option<u64>> = vec![None; self.profile.workload_count];
+        let mut paused_workloads = Vec::new();
         loop {
             self.retry_appends(Traffic::CLIENTS[0]);
             for (workload, probe_id) in probe_ids.iter_mut().enumerate() {
@@ -49,22 +51,27 @@ impl Simulation {
                 }
             }
             let find_stalled_workload = |simulation: &Self| {
-                (0..probe_ids.len()).find(|workload| {
-                    let offset = probe_ids[*workload]
-                        .and_then(|id| simulation.history.find_output_of_input(id));
-                    offset.is_none_or(|offset| {
-                        !simulation.traffic.has_delivered(*workload, offset + 1)
-                    })
-                })
+                (0..probe_ids.len()).filter(|workload| !paused_workloads.contains(workload)).find(
+                    |workload| {
+                        let offset = probe_ids[*workload]
+                            .and_then(|id| simulation.history.find_output_of_input(id));
+                        offset.is_none_or(|offset| {
+                            !simulation.traffic.has_delivered(*workload, offset + 1)
+                        })
+                    },
+                )
             };
             let skip_count = self.traffic.skip_count;
             self.run_for(POLL_INTERVAL)?;
             let Some(workload) = find_stalled_workload(self) else { return Ok(()) };
+            let is_paused = self.is_reported_paused(workload)?;
             if self.traffic.skip_count > skip_count {
                 // The outputs were trimmed before a subscriber had reconnected.
                 probe_ids.fill(None);
             }
-            if self.world.scheduler.now >= deadline {
+            if is_paused {
+                paused_workloads.push(workload);
+            } else if self.world.scheduler.now >= deadline {
                 let shard = self.locate_shard(workload);
                 let state = probe_ids[workload].map(|id| self.history.appends[id as usize].state);
                 let problems = self.list_replica_problems()?;

@@ -32,6 +32,7 @@ use tailfold_protocol::{
     step::{SnapshotPart, Step, StepVerdict},
     throttle::{Throttle, ThrottleLog},
     time::select_earliest,
+    version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -238,6 +239,16 @@ impl Dispatcher {
                     }
                 }
                 Notice::AssignmentNeeded(workload) => self.router.mark_feed_stale(workload, index),
+                Notice::InvalidModule { workload, revision, deployment, reason } => {
+                    if shard.state.active_version >= FormatVersion::V2 {
+                        shard.proposals.push_command(Command::InvalidModule {
+                            workload,
+                            revision,
+                            deployment,
+                            reason,
+                        });
+                    }
+                }
                 Notice::Load(load) => channel.load = load,
                 Notice::Stopping => {
                     channel.is_stopping = true;
@@ -316,7 +327,7 @@ impl Dispatcher {
             let first_stage = hedge_timeout - get_confirmation_delay(&agent_table.config);
             self.next_check_at = self.next_check_at.min(now + first_stage);
         }
-        let waiting_count = state.counters.input_count - state.counters.processed_input_count;
+        let waiting_count = state.count_runnable_inputs();
         let exceeds_saturated_backlog = waiting_count > MAX_SATURATED_BACKLOG_COUNT;
         let pressure =
             AgentPressure { has_agent, has_full_window, is_saturated, exceeds_saturated_backlog };
@@ -441,6 +452,10 @@ impl ApplyObserver for Dispatcher {
                 urgency,
             );
         }
+    }
+
+    fn handle_revision(&mut self, index: WorkloadIndex, workload: &Workload) {
+        self.router.route_revision(index, workload);
     }
 
     fn handle_snapshot(

@@ -94,7 +94,12 @@ impl Feed {
             initial_deployment: workload.initial_deployment,
             boundaries: workload.boundaries.clone(),
             position: workload.position,
-            input_tail: workload.input_tail.max(routed_tail),
+            // To its agents, a paused workload is idle.
+            input_tail: workload
+                .get_pause()
+                .map_or(workload.input_tail.max(routed_tail), |pause| pause.offset),
+            revision: workload.revision,
+            skips: workload.list_skips().to_vec(),
         };
         self.push_item(
             agent_table,

@@ -77,6 +77,9 @@ impl Router {
     /// Updates the workload's assignments, and sends `input` unless it was sent before its commit.
     #[inline]
     fn push_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+        if workload.is_paused() {
+            return;
+        }
         let route = self.routes.get_route(&self.agent_table, index);
         if route.boundary_count as usize != workload.boundaries.len() {
             route.boundary_count = workload.boundaries.len() as u32;
@@ -97,6 +100,20 @@ impl Router {
         }
     }
 
+    /// Sends the workload's new revision to its agents.
+    pub fn route_revision(&mut self, index: WorkloadIndex, workload: &Workload) {
+        self.record_backlog(index, workload, true);
+        let route = self.routes.get_route(&self.agent_table, index);
+        self.backlogs.update_route(workload.app, route, |route| route.is_stalled = false);
+        route.boundary_count = workload.boundaries.len() as u32;
+        for feed in &mut route.feeds {
+            feed.push_assignment(&mut self.agent_table, index, workload, route.routed_tail);
+        }
+        if route.is_needed() || !route.feeds.is_empty() {
+            route.reconcile(&mut self.agent_table, index, workload);
+        }
+    }
+
     #[inline]
     pub fn route_verdict(
         &mut self,
@@ -105,6 +122,9 @@ impl Router {
         verdict: StepVerdict,
         workload: &Workload,
     ) {
+        if verdict == StepVerdict::Superseded {
+            return;
+        }
         let (index, position) = (step.workload, workload.position);
         let is_committed = verdict == StepVerdict::Committed;
         self.record_backlog(index, workload, is_committed);
@@ -151,7 +171,7 @@ impl Router {
     #[inline]
     pub fn record_backlog(&mut self, index: WorkloadIndex, workload: &Workload, is_progress: bool) {
         let route = self.routes.get_route(&self.agent_table, index);
-        let waiting_count = workload.input_tail.0 - workload.position.next_input_offset.0;
+        let waiting_count = workload.count_runnable_inputs();
         let backlog_count = waiting_count.min(MAX_BACKLOG_PER_WORKLOAD);
         self.backlogs
             .update_route(workload.app, route, |route| route.backlog_count = backlog_count as u16);

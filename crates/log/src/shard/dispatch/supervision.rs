@@ -26,7 +26,7 @@ impl Dispatcher {
         }
         self.router.set_time(now);
         let is_changed = self.router.agent_table.update_statuses(now);
-        let has_waiting_inputs = state.counters.processed_input_count < state.counters.input_count;
+        let has_waiting_inputs = state.count_runnable_inputs() > 0;
         let is_handover =
             self.router.agent_table.links.iter().any(|link| link.status == Status::Leaving);
         if is_changed || (is_handover && self.sweeper.get_deadline().is_none()) {

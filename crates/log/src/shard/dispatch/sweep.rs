@@ -80,7 +80,7 @@ impl Sweeper {
         pass.feed_counts.resize(router.agent_table.links.len(), 0);
         for (index, workload) in state.workloads.iter_from(pass.next_index).take(ROUTES_PER_SLICE) {
             pass.next_index = index + 1;
-            if workload.has_waiting_inputs()
+            if workload.count_runnable_inputs() > 0
                 || router.routes.get(index).is_some_and(|route| !route.feeds.is_empty())
             {
                 self.visit_route(router, index, workload, &is_throttled);

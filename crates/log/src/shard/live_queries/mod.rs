@@ -201,20 +201,22 @@ impl LiveQueries {
         }
     }
 
-    /// Fails the waiters that have timed out.
+    /// Fails the waiters that have timed out or that need inputs behind a pause.
     fn fail_waiters(&mut self, context: &mut Context<'_>, state: &ShardState) {
         let now = context.now.monotonic;
         self.evaluations.retain(|(index, _), evaluation| {
             let workload = state.get_workload(*index).expect("workloads are never removed");
             let processed_offset = workload.position.next_input_offset;
+            let pause = state.find_pause(*index);
             evaluation.waiters.retain(|&Waiter { requester, min_offset, deadline }| {
-                if now < deadline {
-                    return true;
-                }
-                let error = Error::Unavailable(format!(
-                    "the workload is behind, or no agent answered within {TIMEOUT:?}: \
-                     required_offset={min_offset}, processed_offset={processed_offset}"
-                ));
+                let error = match &pause {
+                    Some(pause) if pause.offset < min_offset => pause.build_error(),
+                    _ if now < deadline => return true,
+                    _ => Error::Unavailable(format!(
+                        "the workload is behind, or no agent answered within {TIMEOUT:?}: \
+                         required_offset={min_offset}, processed_offset={processed_offset}"
+                    )),
+                };
                 *self.waiter_counts.entry(evaluation.app).or_default() -= 1;
                 requester.send_error(context, error);
                 false

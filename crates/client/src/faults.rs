@@ -1,0 +1,275 @@
+//! Lists the inputs that faulted, and redrives or dismisses them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
+
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use serde::Serialize;
+use tailfold_protocol::{
+    AppId, Error, InputOffset,
+    fault::FaultKind,
+    metadata::Change,
+    origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive},
+    pause::Incident,
+    records::InputBatch,
+    shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
+    version::FormatVersion,
+};
+
+use crate::Client;
+
+const CONCURRENT_WORKLOAD_COUNT: usize = 64;
+/// A redrive request is sent once it has this size, so one more record stays within its limit.
+const REDRIVE_BATCH_BYTES: usize = 128 << 10;
+/// Inputs that are further apart are read separately.
+const MAX_INPUTS_PER_READ: u64 = 4096;
+
+/// An input that was rejected although its guest did not decide so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Fault {
+    pub key: String,
+    pub input_offset: InputOffset,
+    pub kind: FaultKind,
+    pub reason: String,
+    /// False once the fault is redriven or dismissed.
+    pub is_open: bool,
+}
+
+/// Selects faults inside the audit horizon.
+#[derive(Clone, Debug, Default)]
+pub struct FaultSelection {
+    /// `None` selects every workload.
+    pub key: Option<String>,
+    /// Reads whole output logs instead of the ranges with open faults. That also finds closed
+    /// faults, and those that were committed in format version 1, which kept no ranges.
+    pub scans_history: bool,
+}
+
+/// The faults that one call closed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct RedriveSummary {
+    pub workload_count: u64,
+    pub input_count: u64,
+}
+
+/// Reads the faults of one workload in order.
+struct FaultScanner {
+    client: Client,
+    info: WorkloadInfo,
+    /// The inputs whose outputs remain to be read.
+    ranges: VecDeque<Range<InputOffset>>,
+}
+
+impl FaultScanner {
+    async fn open(client: Client, info: WorkloadInfo, scans_history: bool) -> Result<Self, Error> {
+        let mut ranges: VecDeque<_> = match scans_history {
+            true => std::iter::once(InputOffset(0)..info.position.next_input_offset).collect(),
+            false => info.open_faults.iter().map(|range| range.start..range.end).collect(),
+        };
+        let from = ranges.front().map_or(0, |range| range.start.0);
+        let query = WorkloadQuery::FirstUnexpired { log: LogKind::Inputs, from };
+        let response = client.read_workload(info.app, &info.key, query).await?;
+        let first = InputOffset(expect_variant!(response, ShardResponse::UnexpiredOffset)?);
+        ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
+        Ok(Self { client, info, ranges })
+    }
+
+    /// Returns the next faults, or none at the end.
+    async fn read_faults(&mut self) -> Result<Vec<Fault>, Error> {
+        let (WorkloadInfo { app, key, closed_fault_offset, .. }, mut faults) =
+            (&self.info, Vec::new());
+        while faults.is_empty()
+            && let Some(range) = self.ranges.pop_front()
+        {
+            if range.is_empty() {
+                continue;
+            }
+            let limit = u32::try_from(range.end.0 - range.start.0).unwrap_or(u32::MAX);
+            let outputs = self.client.read_outputs_of_inputs(*app, key, range.start, limit).await?;
+            let mut next_offset = range.end;
+            for output in outputs.iter() {
+                let (input_offset, body) =
+                    output.map(|output| (output.input_offset, output.body))?;
+                // A rejection is its input's only output, so the rest of a cut input can be left out.
+                next_offset = input_offset + 1;
+                if let Some((kind, reason)) = body.find_fault().filter(|_| input_offset < range.end)
+                {
+                    let is_open = input_offset >= *closed_fault_offset;
+                    faults.push(Fault {
+                        key: key.clone(),
+                        input_offset,
+                        kind,
+                        reason: reason.into(),
+                        is_open,
+                    });
+                }
+            }
+            self.ranges.push_front(next_offset..range.end);
+        }
+        Ok(faults)
+    }
+
+    /// Closes the workload's open faults in order, and returns their number.
+    async fn close_faults(mut self, is_dismissal: bool) -> Result<u64, Error> {
+        let mut closed_count = 0;
+        while let faults = self.read_faults().await?
+            && !faults.is_empty()
+        {
+            let open = faults.iter().filter(|fault| fault.is_open);
+            let offsets: Vec<_> = open.map(|fault| fault.input_offset).collect();
+            closed_count +=
+                if is_dismissal { offsets.len() } else { self.redrive_inputs(&offsets).await? };
+        }
+        self.send_redrive(InputBatch::default(), self.info.position.next_input_offset).await?;
+        Ok(closed_count as u64)
+    }
+
+    async fn redrive_inputs(&self, mut offsets: &[InputOffset]) -> Result<usize, Error> {
+        let (WorkloadInfo { app, key, .. }, mut copy_count) = (&self.info, 0);
+        while let Some(&from) = offsets.first() {
+            let near_count = offsets.partition_point(|offset| *offset < from + MAX_INPUTS_PER_READ);
+            let limit = (offsets[near_count - 1].0 - from.0 + 1) as u32;
+            let (mut batch, mut end) = (InputBatch::default(), from);
+            for input in self.client.read_inputs(*app, key, from, limit).await?.iter() {
+                let input = input?;
+                if offsets.first() == Some(&input.offset)
+                    && batch.get_size_bytes() < REDRIVE_BATCH_BYTES
+                {
+                    batch.push(&input);
+                    (offsets, end) = (&offsets[1..], input.offset + 1);
+                }
+            }
+            if batch.is_empty() {
+                return Err(Error::NotFound(format!("input {from} of workload {key:?}")));
+            }
+            copy_count += self.send_redrive(batch, end).await?;
+        }
+        Ok(copy_count)
+    }
+
+    async fn send_redrive(&self, inputs: InputBatch, end: InputOffset) -> Result<usize, Error> {
+        let (app, key) = (self.info.app, self.info.key.clone());
+        let shard = self.client.locate_shard(app, &key);
+        let response = self
+            .client
+            .request_shard(shard, ShardRequest::Redrive(Redrive { app, key, inputs, end }));
+        Ok(expect_variant!(response.await?, ShardResponse::Origins)?.len())
+    }
+}
+
+impl Client {
+    /// Streams the selected faults in batches, by key and then by offset.
+    pub async fn list_faults(
+        &self,
+        app: AppId,
+        selection: &FaultSelection,
+    ) -> Result<BoxStream<'static, Result<Vec<Fault>, Error>>, Error> {
+        let (client, scans_history) = (self.clone(), selection.scans_history);
+        let start_scan = move |info| {
+            let scanner = FaultScanner::open(client.clone(), info, scans_history);
+            async move {
+                let mut scanner = scanner.await?;
+                let first = scanner.read_faults().await?;
+                let remaining = stream::try_unfold(scanner, |mut scanner| async move {
+                    let faults = scanner.read_faults().await?;
+                    Ok((!faults.is_empty()).then_some((faults, scanner)))
+                });
+                Ok::<_, Error>(stream::iter([Ok(first)]).chain(remaining))
+            }
+        };
+        let scans = stream::iter(self.select_workloads(app, selection).await?).map(start_scan);
+        Ok(scans.buffered(CONCURRENT_WORKLOAD_COUNT).try_flatten().boxed())
+    }
+
+    /// Appends the input of each selected open fault again, in order. No input is appended twice,
+    /// however many calls fail, repeat or overlap.
+    pub async fn redrive_faults(
+        &self,
+        app_name: &str,
+        selection: &FaultSelection,
+        actor: Option<String>,
+    ) -> Result<RedriveSummary, Error> {
+        self.close_faults(app_name, selection, false, actor).await
+    }
+
+    /// Closes the selected open faults for good, without appending their inputs.
+    pub async fn dismiss_faults(
+        &self,
+        app_name: &str,
+        selection: &FaultSelection,
+        actor: Option<String>,
+    ) -> Result<RedriveSummary, Error> {
+        self.close_faults(app_name, selection, true, actor).await
+    }
+
+    /// Returns the origin of each input in `range` that no producer appended.
+    pub async fn read_origins(
+        &self,
+        app: AppId,
+        key: &str,
+        range: Range<InputOffset>,
+    ) -> Result<BTreeMap<InputOffset, InputOrigin>, Error> {
+        let mut origins = BTreeMap::new();
+        let mut next = Some(range.start)
+            .filter(|_| self.get_cluster_map().active_version >= FormatVersion::V2);
+        while let Some(from) = next {
+            let response =
+                self.read_workload(app, key, WorkloadQuery::Origins { from, end: range.end });
+            let page = expect_variant!(response.await?, ShardResponse::Origins)?;
+            next = page.get(MAX_ORIGINS_PER_READ - 1).map(|(last, _)| *last + 1);
+            origins.extend(page);
+        }
+        Ok(origins)
+    }
+
+    async fn close_faults(
+        &self,
+        app_name: &str,
+        selection: &FaultSelection,
+        is_dismissal: bool,
+        actor: Option<String>,
+    ) -> Result<RedriveSummary, Error> {
+        let change = Change::RecordRedrive {
+            app: app_name.to_owned(),
+            key: selection.key.clone(),
+            is_dismissal,
+        };
+        let app = self.apply_change(change, actor).await?.find_application(app_name)?;
+        let close_workload = |info| async move {
+            FaultScanner::open(self.clone(), info, selection.scans_history)
+                .await?
+                .close_faults(is_dismissal)
+                .await
+        };
+        let workloads = stream::iter(self.select_workloads(app, selection).await?);
+        let mut counts = workloads.map(close_workload).buffer_unordered(CONCURRENT_WORKLOAD_COUNT);
+        let mut summary = RedriveSummary::default();
+        while let Some(input_count) = counts.try_next().await? {
+            summary.workload_count += u64::from(input_count > 0);
+            summary.input_count += input_count;
+        }
+        Ok(summary)
+    }
+
+    async fn select_workloads(
+        &self,
+        app: AppId,
+        selection: &FaultSelection,
+    ) -> Result<Vec<WorkloadInfo>, Error> {
+        let mut workloads = match &selection.key {
+            Some(key) => {
+                let info = self.describe_workload(app, key).await?;
+                vec![info.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?]
+            }
+            None if selection.scans_history => self.list_workloads(app, "").await?,
+            None => self.list_incidents(app, Incident::Faulted).await?,
+        };
+        workloads.sort_by(|left, right| left.key.cmp(&right.key));
+        Ok(workloads)
+    }
+}

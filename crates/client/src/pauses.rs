@@ -1,0 +1,137 @@
+//! Pauses and resumes workloads, and finds those that need an operator.
+
+use futures_util::future::try_join_all;
+use tailfold_protocol::{
+    AppId, Error, GroupId, WorkloadIndex,
+    metadata::Change,
+    pause::{ApplicationStatus, Directive, DirectiveAction, Incident},
+    shard::{ShardRequest, ShardResponse, WorkloadInfo},
+    version::FormatVersion,
+};
+
+use crate::Client;
+
+impl Client {
+    /// Pauses the workload `key`, or every present and future one of the application. No output of
+    /// theirs commits after the call returns. Inputs are still saved.
+    pub async fn pause_workloads(
+        &self,
+        app_name: &str,
+        key: Option<&str>,
+        actor: Option<String>,
+    ) -> Result<(), Error> {
+        self.issue_directive(app_name, key, DirectiveAction::Pause, actor).await
+    }
+
+    /// Resumes the workload `key`, or every paused one of the application, on its latest deployment.
+    pub async fn resume_workloads(
+        &self,
+        app_name: &str,
+        key: Option<&str>,
+        actor: Option<String>,
+    ) -> Result<(), Error> {
+        self.issue_directive(app_name, key, DirectiveAction::Resume, actor).await
+    }
+
+    /// Like [`Self::resume_workloads`], and rejects the input at which `key` is paused. Without a
+    /// key, rejects each input whose fault caused a pause.
+    pub async fn skip_inputs(
+        &self,
+        app_name: &str,
+        key: Option<&str>,
+        actor: Option<String>,
+    ) -> Result<(), Error> {
+        let mut expected_offset = None;
+        if let Some(key) = key {
+            let info = self.describe_workload(self.find_application(app_name).await?, key).await?;
+            let refusal = match info.and_then(|info| Some((info.pause?, info.input_tail))) {
+                None => Some("it is not paused".to_owned()),
+                Some((pause, tail)) if pause.offset == tail => {
+                    Some("no input is waiting".to_owned())
+                }
+                Some((pause, _)) => {
+                    expected_offset = Some(pause.offset);
+                    (!pause.cause.is_skippable())
+                        .then(|| format!("it needs another deployment, because {}", pause.cause))
+                }
+            };
+            if let Some(refusal) = refusal {
+                return Err(Error::InvalidRequest(format!(
+                    "cannot skip an input of workload {key:?}: {refusal}"
+                )));
+            }
+        }
+        self.issue_directive(app_name, key, DirectiveAction::SkipInput { expected_offset }, actor)
+            .await
+    }
+
+    async fn issue_directive(
+        &self,
+        app_name: &str,
+        key: Option<&str>,
+        action: DirectiveAction,
+        actor: Option<String>,
+    ) -> Result<(), Error> {
+        let directive = Directive { key: key.map(str::to_owned), action };
+        let map = self
+            .apply_change(Change::IssueDirective { app: app_name.to_owned(), directive }, actor)
+            .await?;
+        let app = map.find_application(app_name)?;
+        let id = map.applications[app.0 as usize].latest_directive;
+        let shards =
+            key.map_or_else(|| map.list_shards().collect(), |key| vec![map.locate_shard(app, key)]);
+        let find_directive = |response| {
+            let status = expect_variant!(response, ShardResponse::Application)?;
+            Ok((status.latest_directive >= id).then_some(()))
+        };
+        self.wait_for_shards(
+            "the request",
+            shards,
+            ShardRequest::DescribeApplication { app },
+            find_directive,
+        )
+        .await
+    }
+
+    /// Returns the sums over all shards.
+    pub async fn describe_application(&self, app: AppId) -> Result<ApplicationStatus, Error> {
+        let send_request =
+            |shard| self.request_shard(shard, ShardRequest::DescribeApplication { app });
+        let mut total = ApplicationStatus::default();
+        for response in self.list_current_shards().map(send_request).collect::<Vec<_>>() {
+            total.add_shard(&expect_variant!(response.await?, ShardResponse::Application)?);
+        }
+        Ok(total)
+    }
+
+    /// Returns the workloads of `app` that have `incident`. It takes no scan of the others.
+    pub async fn list_incidents(
+        &self,
+        app: AppId,
+        incident: Incident,
+    ) -> Result<Vec<WorkloadInfo>, Error> {
+        let list_shard = |shard| async move {
+            let mut workloads: Vec<WorkloadInfo> = Vec::new();
+            loop {
+                let start = workloads.last().map_or(WorkloadIndex(0), |last| last.index + 1);
+                let request = ShardRequest::ListIncidents { app, incident, start, limit: u32::MAX };
+                let page = expect_variant!(
+                    self.request_shard(shard, request).await?,
+                    ShardResponse::Workloads
+                )?;
+                if page.is_empty() {
+                    return Ok::<_, Error>(workloads);
+                }
+                workloads.extend(page);
+            }
+        };
+        let lists = try_join_all(self.list_current_shards().map(list_shard)).await?;
+        Ok(lists.into_iter().flatten().collect())
+    }
+
+    /// Returns no shard before format version 2, which introduced pauses and faults.
+    fn list_current_shards(&self) -> impl Iterator<Item = GroupId> + use<> {
+        let is_active = self.get_cluster_map().active_version >= FormatVersion::V2;
+        self.shared.layout.list_shards().filter(move |_| is_active)
+    }
+}

@@ -1,0 +1,150 @@
+//! Deploys, promotes and rolls back an application's modules.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tailfold_protocol::{
+    AppId, Digest, Error, GroupId,
+    deployment::{Deployment, GuestLimits},
+    limits::MAX_MODULE_BYTES,
+    metadata::Change,
+    release::ReleaseOptions,
+    shard::{ShardRequest, ShardResponse},
+};
+
+use crate::Client;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+impl Client {
+    /// Deploys an instrumented module and waits until every shard has installed it, so that it
+    /// governs every input appended afterward. The cluster refuses any other module. This is the
+    /// last step of `tailfold_deploy::deploy_source`, which first runs the dry run.
+    pub async fn deploy_module(
+        &self,
+        app_name: &str,
+        module: Bytes,
+        source_hash: Digest,
+        limits: GuestLimits,
+        actor: Option<String>,
+    ) -> Result<(AppId, Deployment), Error> {
+        self.release_module(app_name, module, source_hash, limits, ReleaseOptions::default(), actor)
+            .await
+    }
+
+    /// Like [`Self::deploy_module`], with a fault policy or as a canary.
+    pub async fn release_module(
+        &self,
+        app_name: &str,
+        module: Bytes,
+        source_hash: Digest,
+        limits: GuestLimits,
+        options: ReleaseOptions,
+        actor: Option<String>,
+    ) -> Result<(AppId, Deployment), Error> {
+        Error::check_size("the module", module.len(), MAX_MODULE_BYTES)?;
+        let (module_hash, options) = (Digest::from_content(&module), options.into());
+        let change =
+            Change::Deploy { app: app_name.to_owned(), module, source_hash, limits, options };
+        let (app, deployment) = self.install_deployment(app_name, change, actor).await?;
+        if deployment.module_hash != module_hash {
+            return Err(Error::OutcomeUnknown(format!(
+                "the shards have module {} as deployment {} of {app_name:?}, from a concurrent \
+                 deployment or one that preceded a recovery of the metadata group",
+                deployment.module_hash, deployment.id
+            )));
+        }
+        Ok((app, deployment))
+    }
+
+    /// Deploys the application's canary to every workload, and returns the new deployment.
+    pub async fn promote_canary(
+        &self,
+        app_name: &str,
+        actor: Option<String>,
+    ) -> Result<Deployment, Error> {
+        Ok(self
+            .install_deployment(app_name, Change::Promote { app: app_name.to_owned() }, actor)
+            .await?
+            .1)
+    }
+
+    /// Withdraws the application's canaries, or else its latest deployment. Returns the new
+    /// deployment, which copies the one before them.
+    pub async fn roll_back(
+        &self,
+        app_name: &str,
+        actor: Option<String>,
+    ) -> Result<Deployment, Error> {
+        Ok(self
+            .install_deployment(app_name, Change::Rollback { app: app_name.to_owned() }, actor)
+            .await?
+            .1)
+    }
+
+    /// Applies `change` and waits until every shard has the application's latest deployment.
+    async fn install_deployment(
+        &self,
+        app_name: &str,
+        change: Change,
+        actor: Option<String>,
+    ) -> Result<(AppId, Deployment), Error> {
+        let map = self.apply_change(change, actor).await?;
+        let app = map.find_application(app_name)?;
+        let id = map.applications[app.0 as usize].latest_deployment;
+        let find_deployment = |response| {
+            let deployments = expect_variant!(response, ShardResponse::Deployments)?;
+            Ok(deployments.into_iter().find(|deployment| deployment.id == id))
+        };
+        let subject = format!("deployment {id} of {app_name:?}");
+        let request = ShardRequest::ListDeployments { app };
+        Ok((
+            app,
+            self.wait_for_shards(
+                &subject,
+                self.shared.layout.list_shards().collect(),
+                request,
+                find_deployment,
+            )
+            .await?,
+        ))
+    }
+
+    /// Repeats `request` until `find_change` has a result for each of `pending_shards`, and returns
+    /// one. `subject` names a change that the metadata group has committed.
+    pub(crate) async fn wait_for_shards<T>(
+        &self,
+        subject: &str,
+        mut pending_shards: Vec<GroupId>,
+        request: ShardRequest,
+        find_change: impl Fn(ShardResponse) -> Result<Option<T>, Error>,
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + self.retry_policy.timeout;
+        let poll_shards = async {
+            loop {
+                let send_request = |shard| (shard, self.request_shard(shard, request.clone()));
+                let responses: Vec<_> = pending_shards.drain(..).map(send_request).collect();
+                let mut change = None;
+                for (shard, response) in responses {
+                    change = match response.await {
+                        Err(Error::UnknownApplication(_)) => None,
+                        response => find_change(response?)?,
+                    };
+                    pending_shards.extend(change.is_none().then_some(shard));
+                }
+                if let Some(change) = change.filter(|_| pending_shards.is_empty()) {
+                    return Ok(change);
+                } else if Instant::now() >= deadline {
+                    return Err(Error::Unavailable(format!("pending_shards={pending_shards:?}")));
+                }
+                futures_timer::Delay::new(POLL_INTERVAL).await;
+            }
+        };
+        poll_shards.await.map_err(|error| {
+            Error::OutcomeUnknown(format!(
+                "{subject} is saved, and each shard installs it when it is available, but not all \
+                 have yet: {error}"
+            ))
+        })
+    }
+}

@@ -1,0 +1,215 @@
+//! Each application's deployments and directives, in the order in which every shard applies them.
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, DeploymentId, DirectiveId, Error, Timestamp,
+    cluster::{Application, ClusterMap},
+    deployment::Deployment,
+    fault::FaultKind,
+    limits::MAX_KEY_BYTES,
+    pause::{Directive, DirectiveAction},
+    release::{Canary, ReleaseOptions, Releases},
+    version::{FormatVersion, since_v2},
+};
+
+const MAX_DIRECTIVES_PER_RESPONSE: usize = 256;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IssuedDirective {
+    pub id: DirectiveId,
+    pub directive: Directive,
+    latest_deployment: DeploymentId,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Applications {
+    /// By application id, then by deployment id minus 1.
+    deployments: Vec<Vec<Deployment>>,
+    /// By application id, oldest first.
+    #[serde(default, with = "since_v2")]
+    directives: Vec<Vec<IssuedDirective>>,
+}
+
+impl Applications {
+    pub fn get_deployment(&self, app: AppId, id: DeploymentId) -> Option<&Deployment> {
+        self.deployments.get(app.0 as usize)?.get((id.0 as usize).checked_sub(1)?)
+    }
+
+    /// Returns some of the directives after `previous` that precede the successor of `deployment`.
+    pub fn list_directives(
+        &self,
+        app: AppId,
+        deployment: DeploymentId,
+        previous: DirectiveId,
+    ) -> &[IssuedDirective] {
+        let all = self.directives.get(app.0 as usize).map_or(&[][..], Vec::as_slice);
+        let newer = &all[all.partition_point(|issued| issued.id <= previous)..];
+        let due_count = newer.partition_point(|issued| issued.latest_deployment <= deployment);
+        &newer[..due_count.min(MAX_DIRECTIVES_PER_RESPONSE)]
+    }
+
+    /// Makes `map`, which can know changes that a rewind lost, name only what the group has.
+    pub fn reconcile_map(&mut self, map: &mut ClusterMap) {
+        self.deployments.resize_with(map.applications.len(), Vec::new);
+        for (index, application) in map.applications.iter_mut().enumerate() {
+            application.latest_deployment = DeploymentId(self.deployments[index].len() as u32);
+            let latest = self.directives.get(index).and_then(|all| all.last());
+            application.latest_directive = latest.map(|issued| issued.id).unwrap_or_default();
+        }
+    }
+
+    /// Completes `deployment`, which has its module, limits and time, and adds it unless it equals
+    /// the latest one.
+    pub fn deploy_module(
+        &mut self,
+        map: &mut ClusterMap,
+        name: &str,
+        mut deployment: Deployment,
+        options: &ReleaseOptions,
+    ) -> Result<String, Error> {
+        options.canary.as_ref().map_or(Ok(()), Canary::check_limits)?;
+        let app = match map.find_application(name) {
+            Ok(app) => app,
+            Err(_) if options.canary.is_some() => {
+                return Err(Error::InvalidRequest(format!(
+                    "the first deployment of {name:?} cannot be a canary: the other keys would \
+                     have no module"
+                )));
+            }
+            Err(_) => {
+                map.applications.push(Application { name: name.into(), ..Application::default() });
+                self.deployments.push(Vec::new());
+                AppId(self.deployments.len() as u32 - 1)
+            }
+        };
+        let releases = self.get_releases(app);
+        if map.active_version >= FormatVersion::V2 {
+            let earlier = releases.0.last().and_then(|last| last.fault_policy).unwrap_or_default();
+            deployment.fault_policy = Some(options.fault_policy.inherit_from(earlier));
+            deployment.canary = options.canary.clone();
+            deployment.withdraws = releases.select_withdrawals(&deployment);
+        }
+        let is_unchanged = releases.0.last().is_some_and(|last| {
+            let Deployment { id, source_hash, created_at, withdraws, .. } = last.clone();
+            *last == Deployment { id, source_hash, created_at, withdraws, ..deployment.clone() }
+        });
+        Ok(if is_unchanged { String::new() } else { self.add_deployment(map, app, deployment) })
+    }
+
+    pub fn promote_canary(
+        &mut self,
+        map: &mut ClusterMap,
+        name: &str,
+        created_at: Timestamp,
+    ) -> Result<String, Error> {
+        let app = map.find_application(name)?;
+        let releases = self.get_releases(app);
+        let Some(canary) = releases.0.last().filter(|last| last.canary.is_some()) else {
+            return Err(Error::InvalidRequest(format!(
+                "{name:?} has no canary to promote: deployment {} governs every workload",
+                releases.get_stable().id
+            )));
+        };
+        let (id, mut copy) = (canary.id, Deployment { canary: None, created_at, ..canary.clone() });
+        copy.withdraws = releases.select_withdrawals(&copy);
+        Ok(format!("promoted deployment {id}: {}", self.add_deployment(map, app, copy)))
+    }
+
+    pub fn roll_back(
+        &mut self,
+        map: &mut ClusterMap,
+        name: &str,
+        created_at: Timestamp,
+    ) -> Result<String, Error> {
+        let app = map.find_application(name)?;
+        let releases = self.get_releases(app);
+        let source = releases.find_rollback_source().ok_or_else(|| {
+            Error::InvalidRequest(format!("{name:?} has no earlier deployment to roll back to"))
+        })?;
+        let (id, withdraws) = (source.id, releases.list_remaining_after(source.id).collect());
+        let fault_policy = Some(source.fault_policy.unwrap_or_default());
+        let copy = Deployment { fault_policy, withdraws, created_at, ..source.clone() };
+        Ok(format!("rolled back to deployment {id}: {}", self.add_deployment(map, app, copy)))
+    }
+
+    pub fn add_directive(
+        &mut self,
+        map: &mut ClusterMap,
+        name: &str,
+        directive: &Directive,
+        time: Timestamp,
+    ) -> Result<String, Error> {
+        let app = map.find_application(name)?.0 as usize;
+        let workloads = describe_workloads(name, directive.key.as_deref())?;
+        let application = &mut map.applications[app];
+        let id = DirectiveId(time.get_unsigned_micros()).max(application.latest_directive + 1);
+        application.latest_directive = id;
+        let latest_deployment = application.latest_deployment;
+        self.directives.resize_with(self.directives.len().max(app + 1), Vec::new);
+        self.directives[app].push(IssuedDirective {
+            id,
+            directive: directive.clone(),
+            latest_deployment,
+        });
+        Ok(match directive.action {
+            DirectiveAction::Pause => format!("paused {workloads}"),
+            DirectiveAction::Resume => format!("resumed {workloads}"),
+            DirectiveAction::SkipInput { expected_offset: Some(offset) } => {
+                format!("resumed {workloads} and skipped input {offset}")
+            }
+            DirectiveAction::SkipInput { expected_offset: None } => {
+                format!("resumed {workloads} and skipped each input that caused a pause")
+            }
+        })
+    }
+
+    fn get_releases(&self, app: AppId) -> Releases<'_> {
+        Releases(&self.deployments[app.0 as usize])
+    }
+
+    /// Gives `deployment` the next id, and returns its description.
+    pub fn add_deployment(
+        &mut self,
+        map: &mut ClusterMap,
+        app: AppId,
+        deployment: Deployment,
+    ) -> String {
+        let Application { name, latest_deployment: id, .. } = &mut map.applications[app.0 as usize];
+        *id = *id + 1;
+        let mut description =
+            format!("deployed module {} to {name} as deployment {id}", deployment.module_hash);
+        if deployment.fault_policy.is_some() {
+            let [on_limit, on_trap] =
+                [FaultKind::Limit, FaultKind::Trap].map(|kind| deployment.get_fault_action(kind));
+            description += &format!(" with on_limit={on_limit} and on_trap={on_trap}");
+        }
+        if let Some(canary) = &deployment.canary {
+            description += &format!(", for {canary}");
+        }
+        for withdrawn in &deployment.withdraws {
+            description += &format!("; withdrew deployment {withdrawn}");
+        }
+        self.deployments[app.0 as usize].push(Deployment { id: *id, ..deployment });
+        description
+    }
+}
+
+pub fn describe_redrive(
+    map: &ClusterMap,
+    name: &str,
+    key: Option<&str>,
+    is_dismissal: bool,
+) -> Result<String, Error> {
+    map.find_application(name)?;
+    let action = if is_dismissal { "dismissing" } else { "redriving" };
+    Ok(format!("started {action} the faults of {}", describe_workloads(name, key)?))
+}
+
+fn describe_workloads(name: &str, key: Option<&str>) -> Result<String, Error> {
+    let Some(key) = key else { return Ok(format!("every workload of {name}")) };
+    if key.is_empty() {
+        return Err(Error::InvalidRequest("the workload key is empty".into()));
+    }
+    Error::check_size("the workload key", key.len(), MAX_KEY_BYTES)?;
+    Ok(format!("workload {key:?} of {name}"))
+}

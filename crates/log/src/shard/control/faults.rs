@@ -1,0 +1,160 @@
+//! Where one workload's open faults are, and which inputs are copies of closed ones.
+//!
+//! The output log has each fault's reason. The ledger only narrows the search, so its size is
+//! bounded however many inputs fault.
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{InputOffset, Timestamp, fault::FaultRange, origin::InputOrigin};
+
+/// Beyond this number, the two ranges that are closest to each other merge.
+const MAX_RANGE_COUNT: usize = 64;
+
+/// `count` consecutive inputs from `offset`, which copy as many from `original_offset`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct CopyRun {
+    offset: InputOffset,
+    original_offset: InputOffset,
+    count: u64,
+    saved_at: Timestamp,
+}
+
+impl CopyRun {
+    fn list_origins(&self, skipped_count: u64) -> impl Iterator<Item = (InputOffset, InputOrigin)> {
+        (skipped_count..self.count).map(|index| {
+            (
+                self.offset + index,
+                InputOrigin::Redrive { original_offset: self.original_offset + index },
+            )
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FaultLedger {
+    /// Every fault below this offset is redriven or dismissed. Never decreases.
+    closed_offset: InputOffset,
+    /// Disjoint, ascending, and at or above `closed_offset`.
+    open_ranges: Vec<FaultRange>,
+    /// Ascending in both offsets.
+    copies: Vec<CopyRun>,
+}
+
+impl FaultLedger {
+    pub(super) const fn new() -> Self {
+        Self { closed_offset: InputOffset(0), open_ranges: Vec::new(), copies: Vec::new() }
+    }
+
+    pub fn get_closed_offset(&self) -> InputOffset {
+        self.closed_offset
+    }
+
+    pub fn list_open(&self) -> &[FaultRange] {
+        &self.open_ranges
+    }
+
+    /// Returns the origins of the inputs from `from` that have one.
+    pub fn list_origins(
+        &self,
+        from: InputOffset,
+    ) -> impl Iterator<Item = (InputOffset, InputOrigin)> {
+        let runs =
+            &self.copies[self.copies.partition_point(|run| run.offset + run.count <= from)..];
+        runs.iter().flat_map(move |run| run.list_origins(from.0.saturating_sub(run.offset.0)))
+    }
+
+    /// Returns the copy of the input at `original`, if it was redriven.
+    pub(super) fn find_copy(&self, original: InputOffset) -> Option<(InputOffset, InputOrigin)> {
+        let preceding_count = self.copies.partition_point(|run| run.original_offset <= original);
+        let run = self.copies[..preceding_count].last()?;
+        run.list_origins(original.0 - run.original_offset.0).next()
+    }
+
+    pub(super) fn record_fault(&mut self, offset: InputOffset) {
+        let ranges = &mut self.open_ranges;
+        if let Some(last) = ranges.last_mut().filter(|last| last.end == offset) {
+            (last.end, last.fault_count) = (offset + 1, last.fault_count + 1);
+            return;
+        }
+        ranges.push(FaultRange { start: offset, end: offset + 1, fault_count: 1 });
+        if ranges.len() > MAX_RANGE_COUNT {
+            let measure_gap = |index: &usize| ranges[*index].start.0 - ranges[index - 1].end.0;
+            let index =
+                (1..ranges.len()).min_by_key(measure_gap).expect("there are several ranges");
+            let removed = ranges.remove(index);
+            let merged = &mut ranges[index - 1];
+            (merged.end, merged.fault_count) =
+                (removed.end, merged.fault_count + removed.fault_count);
+        }
+    }
+
+    /// Records that the input at `offset` copies the one at `original_offset`, which is not closed.
+    /// Returns the number of open faults that this closes.
+    pub(super) fn record_copy(
+        &mut self,
+        offset: InputOffset,
+        original_offset: InputOffset,
+        saved_at: Timestamp,
+    ) -> u64 {
+        assert!(original_offset >= self.closed_offset, "input {original_offset} is closed");
+        let continues_run = |run: &&mut CopyRun| {
+            (run.offset + run.count, run.original_offset + run.count) == (offset, original_offset)
+        };
+        match self.copies.last_mut().filter(continues_run) {
+            Some(run) => (run.count, run.saved_at) = (run.count + 1, saved_at),
+            None => self.copies.push(CopyRun { offset, original_offset, count: 1, saved_at }),
+        }
+        let mut closed_count = self.close_faults(original_offset);
+        let contains_original = |range: &&mut FaultRange| range.start == original_offset;
+        if let Some(range) = self.open_ranges.first_mut().filter(contains_original) {
+            range.fault_count -= 1;
+            closed_count += 1;
+        }
+        closed_count + self.close_faults(original_offset + 1)
+    }
+
+    /// Closes the faults below `end`. Returns the fault count of the ranges that this empties.
+    pub(super) fn close_faults(&mut self, end: InputOffset) -> u64 {
+        self.closed_offset = self.closed_offset.max(end);
+        let is_empty = |range: &&FaultRange| range.end <= end || range.fault_count == 0;
+        let empty_count = self.open_ranges.iter().take_while(is_empty).count();
+        let closed_count =
+            self.open_ranges.drain(..empty_count).map(|range| range.fault_count).sum();
+        if let Some(first) = self.open_ranges.first_mut() {
+            first.start = first.start.max(end);
+        }
+        closed_count
+    }
+
+    pub(super) fn expire_copies(&mut self, horizon_start: Timestamp) {
+        self.copies.drain(..self.copies.partition_point(|run| run.saved_at < horizon_start));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn covers_every_fault_with_few_ranges_and_links_each_copy() {
+        let mut ledger = FaultLedger::new();
+        let offsets: Vec<_> =
+            (0..1000).map(|index| InputOffset(index * index / 7 + index)).collect();
+        offsets.iter().for_each(|offset| ledger.record_fault(*offset));
+        assert_eq!(ledger.list_open().len(), MAX_RANGE_COUNT);
+        for (index, original_offset) in offsets.iter().copied().enumerate() {
+            let open = ledger.list_open();
+            assert!((open[0].start..open[0].end).contains(&original_offset));
+            assert_eq!(
+                open.iter().map(|range| range.fault_count).sum::<u64>(),
+                1000 - index as u64
+            );
+            let offset = InputOffset(1_000_000 + index as u64);
+            assert_eq!(ledger.find_copy(original_offset), None);
+            assert_eq!(ledger.record_copy(offset, original_offset, Timestamp(0)), 1);
+            let expected = Some((offset, InputOrigin::Redrive { original_offset }));
+            assert_eq!(ledger.find_copy(original_offset), expected);
+            assert_eq!(ledger.list_origins(offset).next(), expected);
+        }
+        assert_eq!(ledger.list_open(), []);
+    }
+}

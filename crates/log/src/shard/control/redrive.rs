@@ -1,0 +1,51 @@
+//! Appends faulted inputs again, each at most once.
+
+use tailfold_protocol::{
+    Error, InputOffset,
+    origin::{InputOrigin, Redrive},
+};
+use tailfold_storage::GroupStore;
+
+use crate::shard::{apply::ApplyObserver, state::ShardState};
+
+impl ShardState {
+    /// Returns the copies of the request's inputs, also those that an earlier request appended.
+    pub(in crate::shard) fn apply_redrive(
+        &mut self,
+        redrive: &Redrive,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<Vec<(InputOffset, InputOrigin)>, Error> {
+        let Redrive { app, key, inputs, end } = redrive;
+        let index = self.find_workload(*app, key);
+        let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
+        let processed = self.workloads[index].position.next_input_offset;
+        let inputs = inputs.iter().collect::<Result<Vec<_>, _>>()?;
+        let offsets = inputs.iter().map(|input| input.offset).chain([*end]);
+        if *end > processed || !offsets.is_sorted_by(|left, right| left < right) {
+            return Err(Error::InvalidRequest(format!(
+                "a redrive needs ascending offsets below end={end}, which must be at most the \
+                 {processed} processed inputs"
+            )));
+        }
+        let (time, horizon_start) = (self.time, self.horizon_start);
+        let closed_offset = self.workloads[index].get_faults().get_closed_offset();
+        let open_inputs = &inputs[inputs.partition_point(|input| input.offset < closed_offset)..];
+        let mut closed_count = 0;
+        for input in open_inputs {
+            let offset = self.save_input(index, input.data, store, observer);
+            let control = self.get_workload_and_releases(index).0.control.get_or_insert_default();
+            closed_count += control.faults.record_copy(offset, input.offset, time);
+        }
+        let faults =
+            &mut self.get_workload_and_releases(index).0.control.get_or_insert_default().faults;
+        closed_count += faults.close_faults(*end);
+        faults.expire_copies(horizon_start);
+        let copies = inputs.iter().filter_map(|input| faults.find_copy(input.offset)).collect();
+        let status = &mut self.get_control_mut(*app).status;
+        status.open_fault_count -= closed_count;
+        status.redriven_input_count += open_inputs.len() as u64;
+        self.index_incidents(index);
+        Ok(copies)
+    }
+}

@@ -1,0 +1,144 @@
+//! Pauses, skips and redrives.
+
+use tailfold_protocol::{
+    origin::Redrive,
+    pause::{Directive, DirectiveAction, PauseCause},
+    records::InputBatch,
+};
+
+use super::{releases::TestCluster, *};
+
+const GAS_REASON: &str = "gas limit exceeded: limit=5";
+
+impl TestCluster {
+    fn reject_input(&mut self, input_index: u32, reason: &str) -> StepVerdict {
+        let outputs =
+            &encode_value(&StepOutput { input_index, body: OutputBody::Rejected { reason } });
+        self.shard.get_verdict(&Step {
+            outputs,
+            ..self.build_step(input_index + 1, MigrationVerdict::Migrated)
+        })
+    }
+
+    /// Returns the command, which it has applied once.
+    fn apply_directive(&mut self, key: Option<&str>, action: DirectiveAction) -> Command {
+        let previous = self.shard.state.get_latest_directive(APP);
+        let directives = vec![Directive { key: key.map(str::to_owned), action }];
+        let command = Command::Directives { app: APP, previous, last: previous + 1, directives };
+        self.shard.apply_command(command.clone());
+        command
+    }
+
+    /// Returns the counts of paused workloads, paused inputs and runnable inputs.
+    fn count_paused(&self) -> [u64; 3] {
+        let status = self.shard.state.describe_application(APP);
+        [
+            status.paused_workload_count,
+            status.paused_input_count,
+            self.shard.state.count_runnable_inputs(),
+        ]
+    }
+}
+
+#[test]
+fn a_limit_pauses_at_its_input_until_a_newer_deployment_governs_it() {
+    let mut cluster = TestCluster::new();
+    cluster.shard.append_inputs(4);
+    assert_eq!(cluster.reject_input(0, "insufficient funds"), StepVerdict::Committed);
+    assert_eq!(cluster.reject_input(0, "trap: integer overflow"), StepVerdict::Committed);
+    assert_eq!(cluster.reject_input(1, GAS_REASON), StepVerdict::Invalid);
+    assert_eq!(cluster.reject_input(0, GAS_REASON), StepVerdict::Superseded);
+    cluster.shard.append_inputs(1);
+    assert_eq!(cluster.fold_inputs(1), StepVerdict::Superseded);
+    assert_eq!(cluster.count_paused(), [1, 3, 0]);
+    cluster.deploy_module(2);
+    assert_eq!((cluster.count_paused(), cluster.list_pending()), ([0, 0, 3], vec![(2, 2)]));
+    assert_eq!(cluster.fold_inputs(1), StepVerdict::Committed);
+
+    // A newer deployment that already exists is tried without a pause.
+    cluster.deploy_module(3);
+    assert_eq!(cluster.reject_input(0, GAS_REASON), StepVerdict::Superseded);
+    assert_eq!((cluster.get_pause_cause(), cluster.list_pending()), (None, vec![(3, 3)]));
+    let status = cluster.shard.state.describe_application(APP);
+    assert_eq!((status.rejection_count, status.open_fault_count), (1, 1));
+}
+
+#[test]
+fn a_deployment_of_version_1_rejects_at_a_limit() {
+    let mut cluster = TestCluster::new();
+    cluster.shard.deploy_module();
+    cluster.shard.append_inputs(2);
+    assert_eq!(cluster.reject_input(1, GAS_REASON), StepVerdict::Committed);
+}
+
+#[test]
+fn a_skip_applies_once_and_refuses_a_step_in_flight() {
+    let mut cluster = TestCluster::new();
+    cluster.shard.append_inputs(2);
+    let in_flight = cluster.shard.build_step(1);
+    cluster.reject_input(0, GAS_REASON);
+    let command =
+        cluster.apply_directive(None, DirectiveAction::SkipInput { expected_offset: None });
+    assert_eq!(cluster.shard.get_verdict(&in_flight), StepVerdict::Superseded);
+    let reason = cluster.shard.state.workloads[WORKLOAD].list_skips()[0].reason.clone();
+    assert_eq!(reason, "skipped by an operator: gas limit exceeded: limit=5");
+    assert_eq!(cluster.reject_input(0, &reason), StepVerdict::Committed);
+    cluster.reject_input(0, GAS_REASON);
+    cluster.shard.apply_command(command);
+    cluster.deploy_module(2);
+    assert_eq!(cluster.shard.state.workloads[WORKLOAD].list_skips().len(), 1);
+}
+
+#[test]
+fn an_operators_pause_covers_future_keys_and_outlasts_a_deployment_and_a_restart() {
+    let mut cluster = TestCluster::new();
+    cluster.shard.append_inputs(1);
+    cluster.apply_directive(None, DirectiveAction::Pause);
+    assert_eq!(cluster.get_pause_cause(), Some(PauseCause::Operator));
+    assert_eq!(cluster.fold_inputs(1), StepVerdict::Superseded);
+    for key in 1..1000 {
+        cluster.shard.append_record(&key.to_string(), b"", b"input");
+    }
+    cluster.deploy_module(2);
+    cluster.apply_directive(Some("merchant"), DirectiveAction::Resume);
+    assert_eq!(cluster.fold_inputs(1), StepVerdict::Committed);
+    cluster.shard.restart_from_checkpoint();
+    assert_eq!(cluster.count_paused(), [999, 999, 0]);
+
+    cluster.apply_directive(None, DirectiveAction::Resume);
+    cluster.apply_directive(Some("999"), DirectiveAction::Pause);
+    cluster.apply_directive(Some("future"), DirectiveAction::Pause);
+    assert_eq!(cluster.count_paused(), [743, 743, 256]);
+    while let Some(app) = cluster.shard.state.find_pending_review() {
+        cluster.shard.apply_command(Command::ReviewPauses { app });
+    }
+    cluster.shard.append_record("future", b"", b"input");
+    assert_eq!(cluster.count_paused(), [2, 2, 998]);
+}
+
+#[test]
+fn overlapping_redrives_append_each_input_once() {
+    let mut cluster = TestCluster::new();
+    cluster.shard.append_inputs(6);
+    (0..3)
+        .for_each(|_| assert_eq!(cluster.reject_input(1, "panicked: no"), StepVerdict::Committed));
+    let mut redrive_inputs = |offsets: &[u64], end| {
+        let mut inputs = InputBatch::default();
+        for offset in offsets.iter().copied().map(InputOffset) {
+            inputs.push(&InputRecord { offset, timestamp: Timestamp(0), data: b"input" });
+        }
+        let redrive = Redrive { app: APP, key: "merchant".into(), inputs, end: InputOffset(end) };
+        let appended_count = cluster.shard.state.counters.input_count;
+        cluster.shard.apply_command(Command::Redrive(redrive));
+        let state = &cluster.shard.state;
+        (
+            state.counters.input_count - appended_count,
+            state.describe_application(APP).open_fault_count,
+        )
+    };
+    assert_eq!(redrive_inputs(&[3, 1], 4), (0, 3));
+    assert_eq!(redrive_inputs(&[1], 7), (0, 3));
+    assert_eq!(redrive_inputs(&[1, 3], 4), (2, 1));
+    assert_eq!(redrive_inputs(&[1, 3, 5], 6), (1, 0));
+    assert_eq!(redrive_inputs(&[1, 3], 4), (0, 0));
+}

@@ -1,0 +1,27 @@
+//! Inputs that no producer appended.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AppId, InputOffset, records::InputBatch};
+
+/// A read of origins that returns fewer has reached the end of its range.
+pub const MAX_ORIGINS_PER_READ: usize = 16_384;
+
+/// What caused an input. An input from a producer has no origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InputOrigin {
+    /// A copy of the same workload's input at `original_offset`, which faulted.
+    Redrive { original_offset: InputOffset },
+}
+
+/// Closes a workload's faults below `end`: appends `inputs` again, and dismisses the others.
+/// A fault is closed once, so a repeated or concurrent request appends nothing twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Redrive {
+    pub app: AppId,
+    pub key: String,
+    /// The originals, in ascending order of offset.
+    pub inputs: InputBatch,
+    pub end: InputOffset,
+}

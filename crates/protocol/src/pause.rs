@@ -1,0 +1,169 @@
+//! Pauses, skipped inputs, and the operators' directives that cause and end them.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DeploymentId, DirectiveId, Error, InputOffset, Timestamp, fault::FaultKind};
+
+/// Counts the changes to how a workload's unprocessed inputs are to be folded. It is part of a
+/// step's condition, so a step that was in flight during such a change cannot commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision(pub u32);
+
+/// Why a workload processes no input from `offset` on. Its inputs are still saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pause {
+    pub offset: InputOffset,
+    pub cause: PauseCause,
+    /// The deployment that governed the input at `offset` when the workload paused.
+    pub deployment: DeploymentId,
+    pub paused_at: Timestamp,
+}
+
+impl Pause {
+    /// Returns the refusal of a request that needs the waiting inputs to be processed.
+    pub fn build_error(&self) -> Error {
+        Error::WorkloadPaused { offset: self.offset, reason: self.cause.to_string() }
+    }
+}
+
+/// A newer deployment ends a pause of any cause but `Operator`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PauseCause {
+    Operator,
+    Fault {
+        kind: FaultKind,
+        reason: String,
+        /// Why the workload is not on the deployment that governs the input.
+        migration_failure: Option<String>,
+    },
+    /// The state cannot migrate out of the withdrawn deployment that holds it.
+    Migration {
+        withdrawn: DeploymentId,
+        reason: String,
+    },
+    /// The module of a deployment that the workload needs cannot be loaded.
+    Module {
+        deployment: DeploymentId,
+        reason: String,
+    },
+}
+
+impl PauseCause {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Operator => "operator",
+            Self::Fault { kind, .. } => kind.as_str(),
+            Self::Migration { .. } => "migration",
+            Self::Module { .. } => "module",
+        }
+    }
+
+    /// Returns whether skipping the next input can let the workload continue.
+    pub fn is_skippable(&self) -> bool {
+        matches!(self, Self::Operator | Self::Fault { .. })
+    }
+}
+
+impl fmt::Display for PauseCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Operator => formatter.write_str("an operator paused it"),
+            Self::Fault { reason, migration_failure: None, .. } => formatter.write_str(reason),
+            Self::Fault { reason, migration_failure: Some(failure), .. } => {
+                write!(
+                    formatter,
+                    "{reason}, on an earlier module because a migration failed: {failure}"
+                )
+            }
+            Self::Migration { withdrawn, reason } => {
+                write!(
+                    formatter,
+                    "it cannot migrate out of withdrawn deployment {withdrawn}: {reason}"
+                )
+            }
+            Self::Module { deployment, reason } => {
+                write!(
+                    formatter,
+                    "the module of deployment {deployment} cannot be loaded: {reason}"
+                )
+            }
+        }
+    }
+}
+
+/// An input that is rejected with `reason` and never passed to the guest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skip {
+    pub offset: InputOffset,
+    pub reason: String,
+}
+
+/// An operator's decision about one workload, or about all of an application if `key` is `None`.
+/// The metadata group orders an application's directives, and each shard applies each one once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directive {
+    pub key: Option<String>,
+    pub action: DirectiveAction,
+}
+
+/// What a [`Directive`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DirectiveAction {
+    /// Also applies to workloads that have no input yet.
+    Pause,
+    Resume,
+    /// Resumes, and skips the input at which the workload is paused unless `expected_offset` names
+    /// another. Without a key, skips only inputs that faulted.
+    SkipInput {
+        expected_offset: Option<InputOffset>,
+    },
+}
+
+/// A state of a workload that needs an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Incident {
+    Paused,
+    /// It has faults that are neither redriven nor dismissed.
+    Faulted,
+    /// It runs an earlier module because its migration to a current deployment failed.
+    FailedMigration,
+}
+
+/// One application in one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApplicationStatus {
+    /// The last directive that has taken effect.
+    pub latest_directive: DirectiveId,
+    /// Whether an operator paused the application as a whole.
+    pub is_paused: bool,
+    /// While `is_paused`, omits the workloads that have been idle since.
+    pub paused_workload_count: u64,
+    /// The inputs that wait in paused workloads.
+    pub paused_input_count: u64,
+    /// The guests' deliberate rejections.
+    pub rejection_count: u64,
+    pub fault_counts: BTreeMap<FaultKind, u64>,
+    /// The faults that are neither redriven nor dismissed.
+    pub open_fault_count: u64,
+    pub redriven_input_count: u64,
+    /// The workloads with [`Incident::FailedMigration`].
+    pub unmigrated_workload_count: u64,
+}
+
+impl ApplicationStatus {
+    pub fn add_shard(&mut self, shard: &Self) {
+        self.latest_directive = self.latest_directive.max(shard.latest_directive);
+        self.is_paused |= shard.is_paused;
+        self.paused_workload_count += shard.paused_workload_count;
+        self.paused_input_count += shard.paused_input_count;
+        self.rejection_count += shard.rejection_count;
+        for (kind, count) in &shard.fault_counts {
+            *self.fault_counts.entry(*kind).or_default() += count;
+        }
+        self.open_fault_count += shard.open_fault_count;
+        self.redriven_input_count += shard.redriven_input_count;
+        self.unmigrated_workload_count += shard.unmigrated_workload_count;
+    }
+}

@@ -1,0 +1,211 @@
+//! Canaries, withdrawals and rollbacks: which of an application's deployments a workload enters.
+//!
+//! Deployments are immutable. A promotion or a rollback is a new deployment that copies an earlier
+//! one, so a workload's deployment ids only increase.
+//!
+//! # Invariants
+//!
+//! - An application's first deployment is not a canary.
+//! - A canary withdraws nothing, so every workload has a deployment after each withdrawn one.
+
+use std::{collections::BTreeSet, fmt};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeploymentId, Digest, Error, deployment::Deployment, fault::FaultPolicy, limits::MAX_KEY_BYTES,
+};
+
+const MILLION: u32 = 1_000_000;
+const MAX_CANARY_KEY_COUNT: usize = 1000;
+/// Differs from every seed of `ClusterMap::locate_shard`, so that a canary spans all shards.
+const CANARY_SEED: u64 = u64::MAX;
+
+/// The workloads that a staged deployment governs: `keys`, and a share of all others by hash. A
+/// larger share includes every key of a smaller one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canary {
+    pub parts_per_million: u32,
+    pub keys: BTreeSet<String>,
+}
+
+impl Canary {
+    /// Returns `None` if neither a percentage, such as `0.5%`, nor a key is given.
+    pub fn parse(percentage: Option<&str>, keys: &[String]) -> Result<Option<Self>, Error> {
+        let parse_share = |text: &str| {
+            let percent = text.strip_suffix('%').unwrap_or(text).trim().parse::<f64>().ok();
+            let percent = percent.filter(|percent| (0.0001..=100.0).contains(percent));
+            percent.map(|percent| (percent * 10_000.0).round() as u32).ok_or_else(|| {
+                Error::InvalidRequest(format!(
+                    "invalid canary {text:?}: expected a percentage from 0.0001% to 100%"
+                ))
+            })
+        };
+        let parts_per_million = percentage.map_or(Ok(0), parse_share)?;
+        let canary = Self { parts_per_million, keys: keys.iter().cloned().collect() };
+        canary.check_limits()?;
+        Ok((canary != Self::default()).then_some(canary))
+    }
+
+    pub fn check_limits(&self) -> Result<(), Error> {
+        if self.keys.len() > MAX_CANARY_KEY_COUNT {
+            return Err(Error::InvalidRequest(format!(
+                "the canary has too many keys: key_count={}, limit={MAX_CANARY_KEY_COUNT}",
+                self.keys.len()
+            )));
+        } else if self.keys.contains("") {
+            return Err(Error::InvalidRequest("a canary key is empty".into()));
+        }
+        self.keys
+            .iter()
+            .try_for_each(|key| Error::check_size("a canary key", key.len(), MAX_KEY_BYTES))
+    }
+
+    pub fn includes_key(&self, key: &str) -> bool {
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), CANARY_SEED);
+        hash % u64::from(MILLION) < self.parts_per_million.into() || self.keys.contains(key)
+    }
+}
+
+impl fmt::Display for Canary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let percent = f64::from(self.parts_per_million) / 10_000.0;
+        match (self.parts_per_million, &self.keys) {
+            (0, keys) => write!(formatter, "the keys {keys:?}"),
+            (_, keys) if keys.is_empty() => write!(formatter, "{percent}% of the keys"),
+            (_, keys) => write!(formatter, "{percent}% of the keys and {keys:?}"),
+        }
+    }
+}
+
+/// How a module is released.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseOptions {
+    pub fault_policy: FaultPolicy,
+    pub canary: Option<Canary>,
+}
+
+/// Instrumentation can differ between releases, so equal sources count as well.
+fn have_same_module(left: &Deployment, right: &Deployment) -> bool {
+    left.module_hash == right.module_hash
+        || (left.source_hash == right.source_hash && left.source_hash != Digest::default())
+}
+
+/// The deployments of one application, oldest first. There is at least one.
+#[derive(Clone, Copy)]
+pub struct Releases<'a>(pub &'a [Deployment]);
+
+impl<'a> Releases<'a> {
+    pub fn get_deployment(self, id: DeploymentId) -> &'a Deployment {
+        &self.0[id.0 as usize - 1]
+    }
+
+    pub fn list_after(self, id: DeploymentId) -> &'a [Deployment] {
+        &self.0[id.0 as usize..]
+    }
+
+    /// Returns the latest deployment that is not a canary.
+    pub fn get_stable(self) -> &'a Deployment {
+        self.0.iter().rfind(|deployment| deployment.canary.is_none()).expect("the first is stable")
+    }
+
+    /// Returns the deployment that governs the next input of the workload `key`.
+    #[inline]
+    pub fn select_target(self, key: &str) -> &'a Deployment {
+        self.0.iter().rfind(|deployment| deployment.includes_key(key)).expect("the first is stable")
+    }
+
+    /// Returns the deployment that withdrew `id`.
+    pub fn find_withdrawal(self, id: DeploymentId) -> Option<DeploymentId> {
+        self.list_after(id).iter().find(|later| later.withdraws.contains(&id)).map(|later| later.id)
+    }
+
+    pub fn is_withdrawn(self, id: DeploymentId) -> bool {
+        self.find_withdrawal(id).is_some()
+    }
+
+    /// Returns those of `candidates`, which ascend to the target of `key`, that its state migrates
+    /// through from the module of `running`.
+    pub fn select_path(
+        self,
+        key: &str,
+        running: DeploymentId,
+        candidates: impl Iterator<Item = DeploymentId>,
+    ) -> Vec<DeploymentId> {
+        let (stable, running) = (self.get_stable().id, self.get_deployment(running));
+        let mut path = Vec::new();
+        for deployment in candidates.map(|id| self.get_deployment(id)) {
+            let is_superseded = deployment.canary.is_some() && deployment.id < stable;
+            if deployment.includes_key(key) && !is_superseded && !self.is_withdrawn(deployment.id) {
+                // A round trip through other modules could only lose state.
+                if have_same_module(deployment, running) {
+                    path.clear();
+                }
+                path.push(deployment.id);
+            }
+        }
+        path
+    }
+
+    /// Returns what `next` withdraws: if its module was stable before, the deployments since.
+    pub fn select_withdrawals(self, next: &Deployment) -> Vec<DeploymentId> {
+        let is_earlier =
+            |other: &&Deployment| other.canary.is_none() && have_same_module(other, next);
+        let Some(earlier) = self.0.iter().rfind(is_earlier).filter(|_| next.canary.is_none())
+        else {
+            return Vec::new();
+        };
+        // To return to a withdrawn module is an upgrade, whose path leads through its predecessors.
+        let predecessor_count =
+            if self.is_withdrawn(earlier.id) { earlier.id.0 as usize } else { 0 };
+        let is_kept = |deployment: &Deployment| {
+            let mut kept = self.0[..predecessor_count].iter().chain([next]);
+            kept.any(|other| have_same_module(other, deployment))
+        };
+        self.list_remaining_after(earlier.id)
+            .filter(|id| !is_kept(self.get_deployment(*id)))
+            .collect()
+    }
+
+    /// Returns the deployments after `id` that are not withdrawn.
+    pub fn list_remaining_after(self, id: DeploymentId) -> impl Iterator<Item = DeploymentId> {
+        self.list_after(id).iter().map(|later| later.id).filter(move |id| !self.is_withdrawn(*id))
+    }
+
+    /// Returns the deployment that a rollback copies: the stable one while canaries follow it,
+    /// otherwise the last one before it that differs from it and was not withdrawn.
+    pub fn find_rollback_source(self) -> Option<&'a Deployment> {
+        let stable = self.get_stable();
+        if !self.list_after(stable.id).is_empty() {
+            return Some(stable);
+        }
+        let get_settings = |deployment: &Deployment| {
+            (deployment.module_hash, deployment.limits, deployment.fault_policy.unwrap_or_default())
+        };
+        self.0.iter().rfind(|deployment| {
+            deployment.canary.is_none()
+                && get_settings(deployment) != get_settings(stable)
+                && !self.is_withdrawn(deployment.id)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_larger_canary_includes_the_keys_of_a_smaller_one() {
+        let select_keys = |percentage| {
+            let canary = Canary::parse(Some(percentage), &[]).unwrap().unwrap();
+            (0..40_000).filter(|key| canary.includes_key(&key.to_string())).collect::<BTreeSet<_>>()
+        };
+        let [small, large, all] = ["1%", "12.5", "100%"].map(select_keys);
+        assert!(small.len().abs_diff(400) < 60 && large.len().abs_diff(5000) < 200);
+        assert!(small.is_subset(&large));
+        assert_eq!(all.len(), 40_000);
+        for percentage in ["0%", "101%", "-1%", "NaN", "", "1%%", "1,5%"] {
+            assert!(Canary::parse(Some(percentage), &[]).is_err(), "{percentage}");
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! An operator who pauses, resumes, skips, stages and rolls back at random, and who ends the
+//! remaining pauses before a history is verified.
+
+use rand::RngExt;
+use tailfold_client::core::Recipient;
+use tailfold_protocol::{
+    GroupId,
+    deployment::{GuestLimits, MigrationVerdict},
+    fault::{FaultAction, FaultPolicy},
+    message::Response,
+    metadata::Change,
+    pause::{Directive, DirectiveAction, Pause, PauseCause},
+    release::{Canary, ReleaseOptions},
+    shard::{ShardResponse, WorkloadInfo, WorkloadQuery},
+};
+
+use crate::{
+    check::{Violation, ensure, fail},
+    guest::{Behavior, Guests, VERSION_COUNT},
+    simulation::Simulation,
+};
+
+const APP_NAME: &str = "app";
+const DESCRIBE_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(100);
+
+pub fn build_deployment(version: u32, options: ReleaseOptions) -> Change {
+    let module = Guests::get_shared().get_module(version);
+    let (module, source_hash) = (module.bytes.clone(), module.source_hash);
+    let (limits, options) = (GuestLimits::default(), options.into());
+    Change::Deploy { app: APP_NAME.into(), module, source_hash, limits, options }
+}
+
+fn build_directive(key: Option<String>, action: DirectiveAction) -> Change {
+    Change::IssueDirective { app: APP_NAME.into(), directive: Directive { key, action } }
+}
+
+fn build_options(on_trap: FaultAction, canary: Option<Canary>) -> ReleaseOptions {
+    ReleaseOptions { fault_policy: FaultPolicy { on_limit: None, on_trap: Some(on_trap) }, canary }
+}
+
+impl Simulation {
+    /// Submits a few changes without waiting for their results.
+    pub fn start_operator_actions(&mut self) {
+        for _ in 0..self.world.scheduler.draw_item(&[1, 2, 4]) {
+            let change = self.draw_operator_action();
+            let request = self.build_change_request(change);
+            self.submit_change(request);
+        }
+    }
+
+    fn draw_operator_action(&mut self) -> Change {
+        let (scheduler, keys) = (&mut self.world.scheduler, &self.traffic.keys);
+        let key = keys[scheduler.random.random_range(0..keys.len())].clone();
+        let key = scheduler.random.random_bool(0.5).then_some(key);
+        match scheduler.random.random_range(0..10) {
+            0..2 => {
+                self.history.has_manual_pauses = true;
+                build_directive(key, DirectiveAction::Pause)
+            }
+            2 => build_directive(key, DirectiveAction::Resume),
+            3..5 => build_directive(key, DirectiveAction::SkipInput { expected_offset: None }),
+            5 => Change::Rollback { app: APP_NAME.into() },
+            6 => Change::Promote { app: APP_NAME.into() },
+            _ => {
+                let canary = Canary { parts_per_million: 300_000, keys: key.into_iter().collect() };
+                let canary = scheduler.random.random_bool(0.5).then_some(canary);
+                let on_trap = scheduler.draw_item(&[FaultAction::Pause, FaultAction::Reject]);
+                build_deployment(
+                    scheduler.random.random_range(0..VERSION_COUNT),
+                    build_options(on_trap, canary),
+                )
+            }
+        }
+    }
+
+    /// Returns whether the workload's leader reports a pause, which exempts it from promise 3.
+    pub fn is_reported_paused(&mut self, workload: usize) -> Result<bool, Violation> {
+        let (_, request) = self.prepare_read(workload, WorkloadQuery::Describe);
+        let leader = Recipient::Leader(self.locate_shard(workload));
+        let result = self.send_request(leader, request, DESCRIBE_TIMEOUT)?;
+        Ok(
+            matches!(result, Ok(Response::Shard(ShardResponse::Workload(Some(info)))) if info.pause.is_some()),
+        )
+    }
+
+    /// Requires that the pause has a real cause, and takes one step toward its end.
+    pub fn remedy_pause(
+        &mut self,
+        workload: usize,
+        info: &WorkloadInfo,
+        pause: &Pause,
+    ) -> Result<(), Violation> {
+        let history = &mut self.history;
+        *history.pause_counts.entry(pause.cause.get_name()).or_default() += 1;
+        let input = history.workloads[workload].inputs.get(&pause.offset);
+        let can_trap = input
+            .is_none_or(|(id, _)| history.appends[*id as usize].input.behavior == Behavior::Trap);
+        let deployments = self.fetch_deployments(workload)?;
+        let entered = info
+            .boundaries
+            .iter()
+            .rfind(|boundary| boundary.verdict == Some(MigrationVerdict::Migrated));
+        let running = entered.map_or(info.initial_deployment, |boundary| boundary.deployment);
+        let key = Some(info.key.clone());
+        let has_cause = match pause.cause {
+            PauseCause::Operator => self.history.has_manual_pauses,
+            PauseCause::Fault { .. } => can_trap,
+            PauseCause::Migration { .. } => {
+                deployments.iter().any(|later| later.withdraws.contains(&running))
+            }
+            PauseCause::Module { .. } => fail!(Liveness, "a valid module paused {info:?}"),
+        };
+        ensure!(has_cause, Liveness, "workload {workload} is paused without a cause: {info:?}");
+        let change = match pause.cause {
+            PauseCause::Operator => build_directive(key, DirectiveAction::Resume),
+            PauseCause::Fault { .. } if self.world.scheduler.random.random_bool(0.5) => {
+                build_directive(
+                    key,
+                    DirectiveAction::SkipInput { expected_offset: Some(pause.offset) },
+                )
+            }
+            // A canary of the running module needs no migration and withdraws nothing.
+            _ => {
+                let module_hash = deployments[running.0 as usize - 1].module_hash;
+                let canary = Canary { parts_per_million: 0, keys: key.into_iter().collect() };
+                build_deployment(
+                    Guests::get_shared().find_version(module_hash),
+                    build_options(FaultAction::Reject, Some(canary)),
+                )
+            }
+        };
+        let request = self.build_change_request(change);
+        self.require_response(GroupId::METADATA, request).map(drop)
+    }
+}
