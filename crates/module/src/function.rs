@@ -30,6 +30,10 @@ const MAX_UNCHECKED_STORES: usize =
     (undo::SLOT_BYTES - undo::FLUSH_THRESHOLD_BYTES) / undo::MAX_STORE_ENTRY_BYTES / 2;
 /// A longer function also checks gas after its calls, which bounds the work of unwinding.
 const MAX_UNCHECKED_OPERATORS: usize = 4096;
+/// A leaf function can use 128 bytes below the stack pointer, after aligning it, without lowering it.
+const RED_ZONE_BYTES: i32 = 256;
+const GET_STACK_POINTER: Operator<'_> = Operator::GlobalGet { global_index: STACK_POINTER_INDEX };
+const SET_STACK_POINTER: Operator<'_> = Operator::GlobalSet { global_index: STACK_POINTER_INDEX };
 /// The injected locals, in index order after the guest's.
 pub const SCRATCH_TYPES: [ValType; 9] = {
     use ValType::*;
@@ -228,6 +232,9 @@ pub fn instrument_function(
     let store_count = operators.iter().filter_map(classify_store).count();
     let checks_every_store = store_count > MAX_UNCHECKED_STORES;
     let checks_control_points = store_count > 0 && !checks_every_store;
+    // A function with an ordinary frame reads the stack pointer once, and lowers it.
+    let may_use_red_zone = !operators.contains(&SET_STACK_POINTER)
+        || operators.iter().filter(|&operator| *operator == GET_STACK_POINTER).count() > 1;
     let (gas, stack) = (map.get_counter(Counter::Gas), map.get_counter(Counter::Stack));
 
     let size_units = (operators.len() / OPERATORS_PER_UNIT) as u32;
@@ -263,8 +270,10 @@ pub fn instrument_function(
                 writer.function.instructions().local_get(remaining).global_set(stack);
             }
             writer.function.instruction(&map.instruction(operator.clone())?);
-            if matches!(operator, Operator::GlobalSet { global_index: STACK_POINTER_INDEX }) {
-                emit_stack_pointer_check(&mut writer.function.instructions(), map);
+            if *operator == SET_STACK_POINTER {
+                emit_stack_pointer_check(&mut writer.function.instructions(), map, 0);
+            } else if *operator == GET_STACK_POINTER && may_use_red_zone {
+                emit_stack_pointer_check(&mut writer.function.instructions(), map, RED_ZONE_BYTES);
             }
             if is_call(operator) && checks_control_points {
                 writer.emit_undo_check();

@@ -9,8 +9,6 @@ use crate::{
 
 /// A bulk write costs one unit of gas for each `1 << BULK_GAS_SHIFT` bytes.
 const BULK_GAS_SHIFT: i64 = 3;
-/// A leaf function can use 128 bytes below the stack pointer, after aligning it, without lowering it.
-const RED_ZONE_BYTES: i32 = 256;
 
 /// Traps if the condition on the stack is true.
 pub fn emit_trap_if(sink: &mut InstructionSink<'_>) {
@@ -35,13 +33,14 @@ pub fn emit_bulk_charge(
     emit_gas_check(sink, map);
 }
 
-/// Follows a write of the shadow stack pointer: records its lowest value, and reports an overflow
-/// as an exceeded stack limit.
-pub fn emit_stack_pointer_check(sink: &mut InstructionSink<'_>, map: IndexMap) {
+/// Records that the call uses the shadow stack down to `margin_bytes` below the stack pointer, and
+/// reports an overflow as an exceeded stack limit.
+pub fn emit_stack_pointer_check(sink: &mut InstructionSink<'_>, map: IndexMap, margin_bytes: i32) {
     let Some(lowest) = map.lowest_stack_pointer else { return };
-    sink.global_get(lowest).global_get(STACK_POINTER_INDEX).i32_gt_s().if_(BlockType::Empty);
-    sink.global_get(STACK_POINTER_INDEX).global_set(lowest);
-    sink.global_get(lowest).i32_const(RED_ZONE_BYTES).i32_lt_s().if_(BlockType::Empty);
+    sink.global_get(lowest).global_get(STACK_POINTER_INDEX).i32_const(margin_bytes).i32_sub();
+    sink.i32_gt_s().if_(BlockType::Empty);
+    sink.global_get(STACK_POINTER_INDEX).i32_const(margin_bytes).i32_sub().global_set(lowest);
+    sink.global_get(lowest).i32_const(0).i32_lt_s().if_(BlockType::Empty);
     sink.i32_const(-1).global_set(map.get_counter(Counter::Stack)).unreachable().end().end();
 }
 
@@ -50,7 +49,7 @@ fn emit_stack_erasure(sink: &mut InstructionSink<'_>, map: IndexMap, start: u32,
     let Some(lowest) = map.lowest_stack_pointer else { return };
     let cursor = map.get_counter(Counter::UndoCursor);
     sink.global_get(STACK_POINTER_INDEX);
-    sink.global_get(lowest).i32_const(RED_ZONE_BYTES).i32_sub().local_tee(start);
+    sink.global_get(lowest).local_tee(start);
     sink.i32_sub().local_set(length);
     emit_bulk_charge(sink, map, |sink| {
         sink.local_get(length);

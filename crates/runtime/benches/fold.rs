@@ -79,7 +79,10 @@ fn time_fold(
     let (gas, duration) = measure_cpu(|| {
         let apply_input = |(index, data): &(usize, Vec<u8>)| {
             let outcome = apply_data(&mut workloads[*index], data, &mut outputs);
-            assert_eq!((outcome.output_count, outcome.is_rejected), (1, name == "poison"));
+            assert_eq!(
+                (outcome.output_count, outcome.is_rejected),
+                (1, name.starts_with("poison"))
+            );
             outcome.gas_used
         };
         inputs.iter().map(apply_input).sum::<u64>()
@@ -133,6 +136,8 @@ fn main() {
         |source| runtime.load_source(source, DeploymentId(1), GuestLimits::default()).unwrap();
     let (ledger, compile_time) = measure_cpu(|| load_source(LEDGER));
     println!("instrument and compile the ledger: {compile_time:.0?}");
+    // It erases neither its stack nor freed memory.
+    let released_ledger = load_source(include_bytes!("../tests/fixtures/0.1.0/ledger.wasm"));
     let scorer = load_source(FRAUD_SCORER);
 
     let binary: Encoder = |offset| generate_record(1, offset).to_vec();
@@ -140,7 +145,11 @@ fn main() {
     let card: Encoder = |offset| {
         format!(r#"{{"card":"tok_{}","amount":{}}}"#, offset * 7 % 200, offset % 9000).into()
     };
-    let cases: [(&str, &Program, Encoder, usize, bool); 9] = [
+    let cases: [(&str, &Program, Encoder, usize, bool); 13] = [
+        ("binary replay, SDK 0.1", &released_ledger, binary, 1, false),
+        ("json replay, SDK 0.1", &released_ledger, json, 1, false),
+        ("poison, SDK 0.1", &released_ledger, |_| b"not json".to_vec(), 1, false),
+        ("binary zipf 40k, SDK 0.1", &released_ledger, binary, 40_000, true),
         ("binary replay", &ledger, binary, 1, false),
         ("json replay", &ledger, json, 1, false),
         ("fraud replay", &scorer, card, 1, false),

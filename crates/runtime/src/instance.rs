@@ -16,7 +16,7 @@ use crate::{
     monitor::check_monitor,
     native_stack::run_on_guest_stack,
     prefetch::WorkingSet,
-    region::discard_pages,
+    region::{discard_pages, is_zero_page},
 };
 
 type Dispatcher = TypedFunc<(u32, u32, u64, i64, i64, u32, u32), (i64, u32)>;
@@ -200,7 +200,14 @@ impl Instance {
         }
         let original_bytes = call.undo_log.get_original_memory_bytes();
         if memory.len() > original_bytes {
-            discard_pages(&mut memory[original_bytes..]);
+            match &mut memory[original_bytes..] {
+                // The first allocation of a query or a rejection is not worth a system call.
+                added if added.len() == WASM_PAGE_BYTES => {
+                    let pages = added.chunks_mut(PAGE_BYTES);
+                    pages.filter(|page| !is_zero_page(page)).for_each(|page| page.fill(0));
+                }
+                added => discard_pages(added),
+            }
             self.shrink_memory(original_bytes)?;
         }
         self.dispatcher.call(&mut self.store, (Entry::RestoreGlobals as u32, 0, 0, 0, 0, 0, 0))?;
