@@ -1,6 +1,6 @@
 // Counts a workload's inputs and bytes, using the guest ABI without an SDK or a C library.
 //
-//   clang --target=wasm32 -O2 -nostdlib -mbulk-memory -Wl,--no-entry -o counter.wasm counter.c
+//   clang --target=wasm32 -O2 -nostdlib -mbulk-memory -Wl,--no-entry,--export=__wasm_call_ctors -o counter.wasm counter.c
 
 #include <stdint.h>
 

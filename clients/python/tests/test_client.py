@@ -38,6 +38,15 @@ def test_appends_reads_and_queries(client: Client, app: str, key: str) -> None:
     )
 
 
+def test_deploy_refuses_a_failed_migration_unless_allowed(client: Client, app: str) -> None:
+    client.append(app, "m", b"a")
+    module = b'(module (memory (export "memory") 1) (func (export "apply") (param i32 i64 i64)))'
+    with pytest.raises(TailfoldError, match="m: the migration would fail") as refusal:
+        client.deploy(app, module)
+    assert refusal.value.code == "state_change"
+    assert client.deploy(app, module, allow_state_change=True) == 2
+
+
 def test_a_state_keeps_every_digit(client: Client, app: str) -> None:
     state = "[0.1, 12345678901234567.89, 0.100000000000000000001, 1e400, 18446744073709551617]"
     module = f"""(module

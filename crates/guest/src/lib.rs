@@ -90,7 +90,10 @@ pub struct Input<'a> {
 impl<'a> Input<'a> {
     /// The error names the position and the expected type, and no value of the input.
     pub fn parse_json<T: serde::Deserialize<'a>>(&self) -> Result<T, Rejection> {
-        Ok(serde_json::from_slice(self.data)?)
+        // The message of a syntax error has no value.
+        serde_json::from_slice(self.data).map_err(|error| {
+            if error.is_data() { error.into() } else { Rejection::new(error.to_string()) }
+        })
     }
 }
 
