@@ -1,0 +1,49 @@
+"""All stock clients at once while gateways and log nodes are killed and frozen."""
+
+import signal
+import time
+
+from harness import LIBRARIES, Cluster, build_lines, wait_until
+
+# Every log node leads some shards. The frozen gateway outlasts its lease as a group coordinator.
+FAULTS = [
+    ("gateway-0", signal.SIGKILL, 7),
+    ("log-0", signal.SIGKILL, 2),
+    ("gateway-1", signal.SIGSTOP, 7),
+    ("log-1", signal.SIGSTOP, 4),
+    ("gateway-1", signal.SIGKILL, 2),
+    ("gateway-0", signal.SIGSTOP, 3),
+    ("gateway-0", signal.SIGKILL, 1),
+]
+RECOVERY_S = 3
+RECORDS_PER_TICK = 4
+
+
+def test_saves_each_record_once_in_order_and_skips_no_output(cluster: Cluster) -> None:
+    apps = {library: cluster.deploy_echo() for library in LIBRARIES}
+    consumers = [cluster.start_consumer(*pair) for pair in apps.items()]
+    producers = [cluster.start_client(library, "produce", app, is_idempotent=True) for library, app in apps.items()]
+    sent_count = 0
+
+    def send_records(duration_s: float) -> None:
+        nonlocal sent_count
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline:
+            for producer in producers:
+                producer.send_lines(build_lines(range(sent_count, sent_count + RECORDS_PER_TICK)))
+            sent_count += RECORDS_PER_TICK
+            time.sleep(0.005)
+
+    send_records(1)
+    wait_until(lambda: all(consumer.read_records() for consumer in consumers))
+    for node_id, signal_number, duration_s in FAULTS:
+        send_records(RECOVERY_S)
+        cluster.signal_node(node_id, signal_number)
+        send_records(duration_s)
+        if signal_number == signal.SIGKILL:
+            cluster.start_node(node_id)
+        else:
+            cluster.signal_node(node_id, signal.SIGCONT)
+    assert [producer.wait_for_exit() for producer in producers] == [0] * len(producers)
+    for consumer in consumers:
+        wait_until(lambda consumer=consumer: consumer.count_distinct_records() == sent_count)
