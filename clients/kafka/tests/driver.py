@@ -47,7 +47,9 @@ def run_confluent_kafka() -> None:
     if mode == "produce":
         producer, errors = confluent_kafka.Producer(config), []
         for line in sys.stdin.buffer:
-            producer.produce(topic, **parse_line(line), on_delivery=lambda error, _: errors.append(error))
+            producer.produce(
+                topic, **parse_line(line), on_delivery=lambda error, _: errors.append(error)
+            )
             producer.poll(0)
         producer.flush()
         sys.exit(next((str(error) for error in errors if error), 0))
@@ -65,9 +67,13 @@ def build_keyword_settings() -> dict:
         "security_protocol": protocol,
         "sasl_mechanism": "PLAIN",
         "sasl_plain_username": "any",
-        **select_settings(address="bootstrap_servers", token="sasl_plain_password", group="group_id"),
+        **select_settings(
+            address="bootstrap_servers", token="sasl_plain_password", group="group_id"
+        ),
         **select_settings(codec="compression_type", is_idempotent="enable_idempotence"),
-        "ssl_context": ssl.create_default_context(cafile=options["ca_file"]) if "ca_file" in options else None,
+        "ssl_context": ssl.create_default_context(cafile=options["ca_file"])
+        if "ca_file" in options
+        else None,
     }
 
 
@@ -99,7 +105,9 @@ async def run_aiokafka() -> None:
                 futures.append(await producer.send(topic, **parse_line(line)))
             await asyncio.gather(*futures)
         return
-    async with aiokafka.AIOKafkaConsumer(topic, auto_offset_reset="earliest", **settings) as consumer:
+    async with aiokafka.AIOKafkaConsumer(
+        topic, auto_offset_reset="earliest", **settings
+    ) as consumer:
         while not stopping.is_set():
             for records in (await consumer.getmany(timeout_ms=100)).values():
                 for record in records:

@@ -16,7 +16,7 @@ DIRECTORY = Path(__file__).parent
 ECHO_MODULE = DIRECTORY.parents[2] / "crates/cli/tests/cluster/interface/echo.wat"
 LIBRARIES = ["confluent-kafka", "kafka-python", "aiokafka", "kafkajs", "kcat"]
 KEY_COUNT = 16
-TIMEOUT_S = 20
+TIMEOUT_S = 150
 
 
 def wait_until(condition: Callable[[], object]) -> None:

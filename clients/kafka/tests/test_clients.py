@@ -19,7 +19,9 @@ def build_config(cluster: Cluster) -> dict:
 
 
 @pytest.mark.parametrize("library", LIBRARIES)
-def test_saves_every_codec_and_resumes_from_committed_offsets(cluster: Cluster, library: str) -> None:
+def test_saves_every_codec_and_resumes_from_committed_offsets(
+    cluster: Cluster, library: str
+) -> None:
     app, other_app = cluster.deploy_echo(), cluster.deploy_echo()
     codecs = ["gzip"] if library == "kafkajs" else ["gzip", "snappy", "lz4", "zstd"]
     variants = [{}, {"is_idempotent": True}, *({"codec": codec} for codec in codecs)]
@@ -39,20 +41,27 @@ def test_saves_every_codec_and_resumes_from_committed_offsets(cluster: Cluster, 
     wait_until(lambda: len(second.read_records()) >= 101)
     second.stop_consumer()
     *outputs, (key, value, headers) = sorted(second.read_records())
-    assert [f"{key}:{value}" for key, value, _ in outputs] == sorted(lines.split(), key=lambda line: line.split(":"))
+    assert [f"{key}:{value}" for key, value, _ in outputs] == sorted(
+        lines.split(), key=lambda line: line.split(":")
+    )
     assert (key, value) == ("trapping", "NULL")
     assert headers.startswith("input_offset=0,output_offset=0,rejected=trap")
 
 
 @pytest.mark.parametrize("library", LIBRARIES)
-def test_a_token_with_a_key_prefix_receives_only_its_outputs(cluster: Cluster, library: str) -> None:
+def test_a_token_with_a_key_prefix_receives_only_its_outputs(
+    cluster: Cluster, library: str
+) -> None:
     app = cluster.deploy_echo()
     scope = ["--role=consumer", "--app", app, "--key-prefix=m"]
     token = cluster.run_command("token", "create", app, *scope).strip()
     consumer = cluster.start_consumer(library, app, token=token)
     hidden_lines = "".join(f"other-{index}:0\n" for index in range(50))
     for end in (100, 200, 300):
-        assert cluster.produce_lines("kcat", app, build_lines(range(end - 100, end)) + hidden_lines) == 0
+        assert (
+            cluster.produce_lines("kcat", app, build_lines(range(end - 100, end)) + hidden_lines)
+            == 0
+        )
         wait_until(lambda end=end: consumer.count_distinct_records() >= end)
     consumer.stop_consumer()
     assert [key[0] for key, _, _ in consumer.read_records()] == ["m"] * 300
@@ -71,7 +80,9 @@ def test_a_transactional_producer_fails_with_the_cause(cluster: Cluster) -> None
 
 def test_an_administrator_lists_describes_and_deletes_a_group(cluster: Cluster) -> None:
     app, admin = cluster.deploy_echo(), AdminClient(build_config(cluster))
-    consumers = [cluster.start_consumer(library, app) for library in ("kcat", "kafka-python", "aiokafka")]
+    consumers = [
+        cluster.start_consumer(library, app) for library in ("kcat", "kafka-python", "aiokafka")
+    ]
 
     def count_assigned_partitions() -> list[int]:
         members = admin.describe_consumer_groups([app])[app].result().members

@@ -21,8 +21,19 @@ RECORDS_PER_TICK = 4
 
 def test_saves_each_record_once_in_order_and_skips_no_output(cluster: Cluster) -> None:
     apps = {library: cluster.deploy_echo() for library in LIBRARIES}
-    consumers = [cluster.start_consumer(*pair) for pair in apps.items()]
-    producers = [cluster.start_client(library, "produce", app, is_idempotent=True) for library, app in apps.items()]
+    # Once kafkajs has no open connection, it tries only its bootstrap addresses.
+    addresses = dict.fromkeys(LIBRARIES, cluster.description["kafka_address"])
+    addresses["kafkajs"] += "," + cluster.nodes["gateway-1"]["address"]
+    consumers = [
+        cluster.start_consumer(library, app, address=addresses[library])
+        for library, app in apps.items()
+    ]
+    producers = [
+        cluster.start_client(
+            library, "produce", app, address=addresses[library], is_idempotent=True
+        )
+        for library, app in apps.items()
+    ]
     sent_count = 0
 
     def send_records(duration_s: float) -> None:

@@ -10,5 +10,7 @@ pub mod faults;
 pub mod gateway_client;
 pub mod guests;
 pub mod history;
+pub mod kafka_client;
+mod librdkafka;
 pub mod load;
 pub mod violation;

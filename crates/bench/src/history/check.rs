@@ -189,6 +189,9 @@ impl WorkloadCheck<'_> {
                     continue;
                 }
                 AppendResult::Unknown { .. } => self.report.unknown_append_count += 1,
+                AppendResult::SavedInOrder => {
+                    acknowledgements_us.insert(data, event.returned_us);
+                }
                 AppendResult::Saved { offset, timestamp } => {
                     let is_repeated = acknowledgements_us.contains_key(data.as_slice());
                     acknowledgements_us.entry(data).or_insert(event.returned_us);
@@ -232,12 +235,38 @@ impl WorkloadCheck<'_> {
             }
             previous_timestamp = input.timestamp;
         }
+        self.check_producer_order(&offsets_by_data);
         self.report.saved_input_count += self.inputs.len() as u64;
         let find_interval_us = |data: &[u8]| {
             *first_attempts_us.get(data).unwrap_or(&0)
                 ..*acknowledgements_us.get(data).unwrap_or(&u64::MAX)
         };
         self.inputs.iter().map(|input| find_interval_us(&input.data)).collect()
+    }
+
+    /// Checks the inputs that were acknowledged without an offset.
+    fn check_producer_order(&mut self, offsets_by_data: &HashMap<&[u8], u64>) {
+        let mut last_offsets = HashMap::new();
+        for event in self.events {
+            let Observation::Append { data, result: AppendResult::SavedInOrder } =
+                &event.observation
+            else {
+                continue;
+            };
+            let Some(offset) = offsets_by_data.get(data.as_slice()) else {
+                self.add_violation(
+                    Promise::DurableInputs,
+                    format!("the final log lacks the input of {event:?}"),
+                );
+                continue;
+            };
+            if last_offsets.insert(&event.client, offset) > Some(offset) {
+                self.add_violation(
+                    Promise::Linearizability,
+                    format!("{event:?} overtook an earlier input of its producer"),
+                );
+            }
+        }
     }
 
     fn check_reads(&mut self) {

@@ -93,6 +93,8 @@ pub enum AppendResult {
         offset: u64,
         timestamp: Timestamp,
     },
+    /// Saved after the client's earlier inputs. Kafka reports no offset.
+    SavedInOrder,
     /// This attempt definitely had no effect.
     NotSaved {
         reason: String,

@@ -85,6 +85,11 @@ pub(super) fn check_linearizability(
             (append_us.start, Bound::AtMost, Counter::InputTail, offset, None)
         })
         .collect();
+    bounds.extend(
+        (appends_us.iter().zip(1..)).map(|(append_us, tail)| {
+            (append_us.end, Bound::AtLeast, Counter::InputTail, tail, None)
+        }),
+    );
     for (index, event) in events.iter().enumerate() {
         bounds.extend(list_bounds(event).into_iter().map(|(bound, counter, value)| {
             let time_us = if bound == Bound::AtMost { event.invoked_us } else { event.returned_us };
@@ -101,7 +106,7 @@ pub(super) fn check_linearizability(
         } else if bound == Bound::AtMost && value < *minimum {
             let [earlier, later] = [*witness, index].map(|index| match index {
                 Some(index) => format!("{:?}", events[index]),
-                None => format!("the append that started at time_us={time_us}"),
+                None => format!("the append that started or returned at time_us={time_us}"),
             });
             let description = format!(
                 "{counter:?} was at least {minimum} after {earlier}, but at most {value} for {later}"

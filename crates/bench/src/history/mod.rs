@@ -5,6 +5,7 @@ pub mod event;
 mod final_logs;
 mod horizon;
 mod http_clients;
+mod kafka_clients;
 mod linearizability;
 mod native_clients;
 mod recorder;

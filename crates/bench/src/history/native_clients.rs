@@ -15,7 +15,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    event::{AppendResult, Observation, Output},
+    event::{AppendResult, Observation},
     recorder::{KEY_PREFIX, Session},
 };
 use crate::{cluster::deploy_module, guests::digest::build_module};
@@ -175,12 +175,7 @@ pub async fn follow_outputs(mut session: Session, client: Client) {
         while !session.random.random_ratio(1, BATCHES_PER_SUBSCRIPTION)
             && let Ok(chunk) = subscription.next_batch().await
         {
-            let received_us = session.shared.clock.read_us();
-            // The check reports an undecodable output as missing.
-            for keyed in chunk.outputs.iter().flatten() {
-                let output = Output::new(keyed.offset.0, keyed.input_offset.0, keyed.body);
-                session.record_event(keyed.key, received_us, Observation::Delivery { output });
-            }
+            session.record_deliveries(&chunk.outputs);
         }
         options.start = Start::Cursor(subscription.get_cursor().clone());
     }

@@ -16,7 +16,10 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_client::Client;
-use tailfold_protocol::{AppId, Role, Timestamp, deployment::GuestLimits, text::parse_duration};
+use tailfold_protocol::{
+    AppId, Role, Timestamp, deployment::GuestLimits, records::KeyedOutputBatch,
+    text::parse_duration, version::FormatVersion,
+};
 use tokio::{
     sync::SetOnce,
     task::JoinSet,
@@ -25,14 +28,15 @@ use tokio::{
 
 use super::{
     check::History,
-    event::{AppendResult, Event, Observation},
+    event::{AppendResult, Event, Observation, Output},
     final_logs::{LogCopy, WorkloadReader, copy_logs},
-    http_clients, native_clients,
+    http_clients, kafka_clients, native_clients,
 };
 use crate::{
     clock::RunClock,
     cluster::{CLIENT_TIMEOUT, ClusterAccess, deploy_module},
     guests::digest::{Operation, build_module, encode_input},
+    kafka_client::KafkaGateways,
 };
 
 pub(super) const KEY_PREFIX: &str = "key-";
@@ -129,6 +133,15 @@ impl Session {
         }
     }
 
+    /// The check reports an undecodable output as missing.
+    pub fn record_deliveries(&self, outputs: &KeyedOutputBatch) {
+        let received_us = self.shared.clock.read_us();
+        for keyed in outputs.iter().flatten() {
+            let output = Output::new(keyed.offset.0, keyed.input_offset.0, keyed.body);
+            self.record_event(keyed.key, received_us, Observation::Delivery { output });
+        }
+    }
+
     /// Records an operation that has just returned.
     pub fn record_event(&self, key: &str, invoked_us: u64, observation: Observation) {
         let (client, key) = (self.name.clone(), key.to_owned());
@@ -168,7 +181,8 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Creates an application and starts the clients. HTTP clients need a gateway in `access`.
+    /// Creates an application and starts the clients. HTTP clients need a gateway in `access`, and
+    /// Kafka clients one without TLS.
     pub async fn start(access: &ClusterAccess, options: RecorderOptions) -> anyhow::Result<Self> {
         let client = access.connect_client(1, CLIENT_TIMEOUT).await?;
         let short_timeout_client = Client::start(tailfold_client::ClientConfig {
@@ -240,6 +254,15 @@ impl Recorder {
             clients.spawn(http_clients::append_lines(open("http-lines"), gateways.clone()));
             clients.spawn(http_clients::read_logs(open("http-reader"), gateways.clone()));
             clients.spawn(http_clients::query_states(open("http-auditor"), gateways));
+        }
+        let map = client.get_cluster_map();
+        if map.active_version >= FormatVersion::V2
+            && let [Ok(producer), Ok(consumer)] = [access; 2].map(KafkaGateways::new)
+        {
+            subscribers.push(kafka_clients::SUBSCRIBER.to_owned());
+            let session = open(kafka_clients::SUBSCRIBER);
+            subscriptions.spawn(kafka_clients::follow_outputs(session, consumer, map.shards.len()));
+            clients.spawn(kafka_clients::produce_batches(open("kafka-producer"), producer));
         }
         Ok(Self { client, shared, start_time, subscribers, clients, copier, subscriptions })
     }

@@ -110,6 +110,28 @@ fn detects_a_stale_or_wrong_live_query() {
 }
 
 #[test]
+fn detects_a_lost_reordered_or_invisible_kafka_input() {
+    let check_batch = |ids: &[u64], acknowledged_us| {
+        check_changed_history(|history| {
+            history.events.retain(|event| !matches!(event.observation, Observation::Append { .. }));
+            history
+                .events
+                .push(create_event(150, Observation::ReadInputs { from: 2, inputs: Vec::new() }));
+            history.events.extend(create_logs(ids).inputs.into_iter().map(
+                |Input { data, .. }| {
+                    let append = Observation::Append { data, result: AppendResult::SavedInOrder };
+                    Event { invoked_us: 0, ..create_event(acknowledged_us, append) }
+                },
+            ));
+        })
+    };
+    assert_eq!(check_batch(&[0, 1, 2], 300), []);
+    assert_eq!(check_batch(&[0, 1, 2, 3], 300), [Promise::DurableInputs]);
+    assert_eq!(check_batch(&[0, 2, 1], 300), [Promise::Linearizability]);
+    assert_eq!(check_batch(&[0, 1, 2], 100), [Promise::Linearizability]);
+}
+
+#[test]
 fn detects_lost_acknowledged_input() {
     let Input { offset, timestamp, data } = create_logs(&[0, 1, 2, 3]).inputs.remove(3);
     let append = Observation::Append { data, result: AppendResult::Saved { offset, timestamp } };

@@ -5,6 +5,7 @@ use std::{fmt::Write, mem, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use base64::prelude::*;
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use tailfold_client::{PendingAppend, Producer, Receipt};
 use tailfold_protocol::{
     AppId, GroupId, InputOffset, OutputOffset, Timestamp,
@@ -17,6 +18,7 @@ use tokio::{
 
 use super::{
     checker::Findings,
+    kafka::KafkaDestination,
     verifier::{SentInput, Verifier},
 };
 use crate::{
@@ -39,6 +41,7 @@ pub enum Destination {
         app: AppId,
         shard: GroupId,
     },
+    Kafka(KafkaDestination),
     HttpLines(GatewayClient),
     /// With a wait, each request is a call.
     HttpSingle(GatewayClient, Option<Duration>),
@@ -53,6 +56,8 @@ pub enum SubmitStatus {
 
 enum Request {
     Submitted(PendingAppend),
+    /// With the offset that each input must have, which its outputs then confirm.
+    Kafka(BoxFuture<'static, anyhow::Result<()>>, Vec<InputOffset>),
     HttpLines(GatewayClient, Bytes),
     HttpSingle {
         gateway: GatewayClient,
@@ -73,6 +78,7 @@ pub struct Appender {
     destination: Destination,
     inputs: Vec<SentInput>,
     body: AppendBatch,
+    offsets: Vec<InputOffset>,
     idempotency_key: String,
     base64_data: String,
     sent_batches: mpsc::UnboundedSender<SentBatch>,
@@ -88,12 +94,23 @@ impl Appender {
         clock: RunClock,
     ) -> (Self, impl Future<Output = anyhow::Result<()>>) {
         // HTTP requests are sent one at a time, which keeps each workload's order.
-        let is_native = matches!(destination, Destination::Shard { .. });
+        let is_pipelined = matches!(
+            destination,
+            Destination::Shard { .. } | Destination::Kafka(KafkaDestination::Librdkafka(_))
+        );
         let (sent_batches, receiver) = mpsc::unbounded_channel();
-        let window = Arc::new(Semaphore::new(if is_native { MAX_NATIVE_BATCHES } else { 1 }));
-        let (inputs, body, idempotency_key, base64_data) = Default::default();
-        let appender =
-            Self { destination, inputs, body, idempotency_key, base64_data, sent_batches, window };
+        let window = Arc::new(Semaphore::new(if is_pipelined { MAX_NATIVE_BATCHES } else { 1 }));
+        let (inputs, body, offsets, idempotency_key, base64_data) = Default::default();
+        let appender = Self {
+            destination,
+            inputs,
+            body,
+            offsets,
+            idempotency_key,
+            base64_data,
+            sent_batches,
+            window,
+        };
         (appender, receive_acknowledgements(receiver, verifier, clock))
     }
 
@@ -105,7 +122,9 @@ impl Appender {
         match self.destination {
             Destination::HttpSingle(..) => !self.inputs.is_empty(),
             Destination::HttpLines(_) => self.body.get_size_bytes() >= FULL_HTTP_BODY_BYTES,
-            Destination::Shard { .. } => self.body.get_size_bytes() >= FULL_BATCH_BYTES,
+            Destination::Kafka(_) | Destination::Shard { .. } => {
+                self.body.get_size_bytes() >= FULL_BATCH_BYTES
+            }
         }
     }
 
@@ -120,6 +139,15 @@ impl Appender {
         self.inputs.push(input);
         if let Destination::Shard { app, .. } = self.destination {
             return self.body.push(&AppendRecord { app, key, idempotency_key: b"", data });
+        }
+        if let Destination::Kafka(_) = self.destination {
+            self.offsets.push(InputOffset(offset));
+            return self.body.push(&AppendRecord {
+                app: AppId(0),
+                key,
+                idempotency_key: b"",
+                data,
+            });
         }
         self.idempotency_key.clear();
         write!(self.idempotency_key, "payment-request-{offset:020}")
@@ -153,6 +181,9 @@ impl Appender {
                         return SubmitStatus::Blocked;
                     }
                 }
+            }
+            Destination::Kafka(producer) => {
+                Request::Kafka(producer.submit_records(&body), mem::take(&mut self.offsets))
             }
             Destination::HttpLines(gateway) => Request::HttpLines(gateway.clone(), body.0.into()),
             Destination::HttpSingle(gateway, wait) => Request::HttpSingle {
@@ -210,6 +241,10 @@ async fn complete_request(
                     Receipt::from_outcome(outcome, result.timestamp)?;
                 receipts.push((offset, timestamp));
             }
+        }
+        Request::Kafka(acknowledgement, offsets) => {
+            acknowledgement.await?;
+            receipts.extend(offsets.into_iter().map(|offset| (offset, Timestamp(0))));
         }
         Request::HttpLines(gateway, lines) => {
             let append =

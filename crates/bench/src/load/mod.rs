@@ -9,6 +9,7 @@
 mod appender;
 mod checker;
 mod generator;
+mod kafka;
 mod live_queries;
 mod monitor;
 mod neighbor;

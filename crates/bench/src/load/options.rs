@@ -47,6 +47,17 @@ pub enum AppendProtocol {
     HttpSingle,
     /// Like http-single, and each request waits for its outputs instead of a subscriber
     HttpCall,
+    /// Idempotent producers and consumers of the built-in Kafka client
+    Kafka,
+    /// Like kafka, with librdkafka and its default settings
+    Librdkafka,
+}
+
+impl AppendProtocol {
+    /// Kafka acknowledges an input without its offset and timestamp.
+    pub fn is_kafka(self) -> bool {
+        matches!(self, Self::Kafka | Self::Librdkafka)
+    }
 }
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -103,9 +114,18 @@ pub struct LoadOptions {
     /// How inputs are appended
     #[arg(long, value_enum, default_value_t = AppendProtocol::Native)]
     pub protocol: AppendProtocol,
-    /// The number of HTTP connections, each with one request in flight
+    /// The number of Kafka producers or HTTP connections, each with one request in flight
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = value_parser!(u32).range(1..=10_000))]
     pub connections: u32,
+    /// The number of Kafka consumers, among which the partitions are divided
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub consumers: u32,
+    /// The shared library that `--protocol librdkafka` loads
+    #[arg(long, value_name = "PATH", default_value = "librdkafka.so.1")]
+    pub librdkafka: std::path::PathBuf,
+    /// Overrides a setting of librdkafka's producers and consumers; repeatable
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub librdkafka_setting: Vec<String>,
     /// State queries per second, at random past offsets
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=1000))]
     pub audit_rate: u32,
@@ -150,6 +170,10 @@ pub struct LoadOptions {
 
 impl LoadOptions {
     pub fn validate(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.protocol.is_kafka() || !matches!(self.guest, Guest::Digest | Guest::Fraud),
+            "Kafka acknowledgements have no timestamps, on which this guest's outputs depend; use a ledger"
+        );
         let day = Duration::from_secs(24 * 60 * 60);
         ensure!(self.duration >= Duration::from_millis(100), "--duration must be at least 100ms");
         let durations = [self.duration, self.warmup, self.fault_duration, self.disturb_after];

@@ -6,7 +6,7 @@ use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_client::{Client, Cursor, Start, SubscribeOptions, Subscription};
-use tailfold_protocol::{AppId, InputOffset};
+use tailfold_protocol::{AppId, InputOffset, Timestamp, records::InputRecord};
 use tokio::task::JoinSet;
 
 use super::{
@@ -109,7 +109,7 @@ impl Readers {
     }
 
     /// Compares every input log with its acknowledgements, and returns the number of inputs read.
-    pub async fn read_back_inputs(&self) -> anyhow::Result<u64> {
+    pub async fn read_back_inputs(&self, has_timestamps: bool) -> anyhow::Result<u64> {
         let reads = stream::iter(0..self.verifier.workloads.len()).map(|rank| async move {
             let (key, mut actual) = (&self.verifier.workloads[rank].key, LogHash::default());
             loop {
@@ -121,7 +121,9 @@ impl Readers {
                     break;
                 }
                 for input in inputs.iter() {
-                    actual.add_input(&input?);
+                    let input = input?;
+                    let timestamp = if has_timestamps { input.timestamp } else { Timestamp(0) };
+                    actual.add_input(&InputRecord { timestamp, ..input });
                 }
             }
             let expected = self.verifier.lock_checker(rank).acknowledged_inputs;

@@ -13,6 +13,7 @@ use super::{
     Progress,
     appender::{Appender, Destination},
     generator::{Pacing, Source, run_sources},
+    kafka::KafkaClients,
     live_queries::run_queries,
     monitor::{ShardCounters, sample_processes},
     neighbor::Neighbor,
@@ -65,12 +66,17 @@ pub async fn run_load(
     let subscriptions = readers.open_subscriptions(vec![Start::Latest; 2 * thread_count]).await?;
     let cursors =
         subscriptions.iter().map(|subscription| subscription.get_cursor().clone()).collect();
-    for subscription in
-        subscriptions.into_iter().filter(|_| options.protocol != AppendProtocol::HttpCall)
+    for subscription in subscriptions
+        .into_iter()
+        .filter(|_| options.protocol != AppendProtocol::HttpCall && !options.protocol.is_kafka())
     {
         tasks.spawn(readers.clone().verify_outputs(subscription));
     }
-    let sources = create_sources(options, access, &readers, &mut tasks)?;
+    let kafka = KafkaClients::new(options, access)?;
+    if options.protocol.is_kafka() {
+        kafka.start_consumers(&readers, &mut tasks).await?;
+    }
+    let sources = create_sources(options, access, &kafka, &readers, &mut tasks)?;
     let run = Run { options, access, cluster, report_progress, readers, seed, thread_count };
     let first_failure = async {
         while let Some(result) = tasks.join_next().await {
@@ -88,6 +94,7 @@ pub async fn run_load(
 fn create_sources(
     options: &LoadOptions,
     access: &ClusterAccess,
+    kafka: &KafkaClients<'_>,
     Readers { client, app, verifier, clock }: &Readers,
     tasks: &mut JoinSet<anyhow::Result<()>>,
 ) -> anyhow::Result<Vec<Source>> {
@@ -108,6 +115,9 @@ fn create_sources(
                 app: *app,
                 shard: GroupId(partition),
             },
+            AppendProtocol::Kafka | AppendProtocol::Librdkafka => {
+                Destination::Kafka(kafka.create_destination()?)
+            }
             AppendProtocol::HttpLines => Destination::HttpLines(connect_gateway()?),
             AppendProtocol::HttpSingle => Destination::HttpSingle(connect_gateway()?, None),
             AppendProtocol::HttpCall => {
@@ -193,7 +203,8 @@ impl Run<'_> {
         }
         if self.options.read_back || self.cluster.is_none() {
             (self.report_progress)(Progress::Phase("reading every input back"));
-            report.read_back_input_count = Some(self.readers.read_back_inputs().await?);
+            report.read_back_input_count =
+                Some(self.readers.read_back_inputs(!self.options.protocol.is_kafka()).await?);
         }
         report.violations.merge(std::mem::take(&mut verifier.totals.lock().violations));
         Ok(report)

@@ -10,6 +10,7 @@ mod encodings;
 mod fixture;
 mod horizon;
 mod https;
+mod kafka;
 mod live_queries;
 mod operations;
 mod partitions;

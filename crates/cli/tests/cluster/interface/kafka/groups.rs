@@ -1,0 +1,106 @@
+//! Generations and committed offsets.
+
+use kafka_protocol::{
+    ResponseError::{self, *},
+    messages::{
+        HeartbeatRequest, JoinGroupRequest, JoinGroupResponse, SyncGroupRequest,
+        join_group_request::JoinGroupRequestProtocol,
+        sync_group_request::SyncGroupRequestAssignment,
+    },
+    protocol::StrBytes,
+};
+use tailfold_protocol::Role;
+
+use super::support::{Peer, get_group_id, parse_code};
+use crate::{interface::fixture::Fixture, support::wait_until};
+
+const LONG_TIMEOUT_MS: i32 = 120_000;
+
+/// The leader assigns each member its own id.
+async fn join_group(peer: &mut Peer, member_id: StrBytes, timeout_ms: i32) -> JoinGroupResponse {
+    let request = JoinGroupRequest::default()
+        .with_group_id(get_group_id())
+        .with_member_id(member_id)
+        .with_session_timeout_ms(timeout_ms)
+        .with_protocol_type("consumer".into())
+        .with_protocols(vec![JoinGroupRequestProtocol::default().with_name("range".into())]);
+    let joined = peer.send_request(request).await;
+    parse_code(joined.error_code).unwrap();
+    let assignments = joined.members.iter().map(|member| {
+        let id = member.member_id.clone();
+        SyncGroupRequestAssignment::default().with_assignment(id.clone().into()).with_member_id(id)
+    });
+    let request = SyncGroupRequest::default()
+        .with_group_id(get_group_id())
+        .with_member_id(joined.member_id.clone())
+        .with_generation_id(joined.generation_id)
+        .with_assignments(assignments.collect());
+    assert_eq!(peer.send_request(request).await.assignment, joined.member_id.as_str());
+    joined
+}
+
+fn get_identity(joined: &JoinGroupResponse) -> (&StrBytes, i32) {
+    (&joined.member_id, joined.generation_id)
+}
+
+async fn send_heartbeat(
+    fixture: &Fixture,
+    joined: &JoinGroupResponse,
+) -> Result<(), ResponseError> {
+    let request = HeartbeatRequest::default()
+        .with_generation_id(joined.generation_id)
+        .with_member_id(joined.member_id.clone())
+        .with_group_id(get_group_id());
+    parse_code(Peer::connect(fixture).await.send_request(request).await.error_code)
+}
+
+/// Commits `offset` once a rebalance has started, as a consumer does before it rejoins.
+async fn commit_and_rejoin(
+    fixture: &Fixture,
+    joined: &JoinGroupResponse,
+    offset: i64,
+) -> JoinGroupResponse {
+    let is_rebalancing = async || send_heartbeat(fixture, joined).await == Err(RebalanceInProgress);
+    wait_until("the group rebalances", is_rebalancing).await.unwrap();
+    let peer = &mut Peer::connect(fixture).await;
+    assert_eq!(peer.commit_offset(get_identity(joined), offset).await, Ok(()));
+    join_group(peer, joined.member_id.clone(), LONG_TIMEOUT_MS).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_members_of_the_current_generation_commit() {
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let no_member = (&StrBytes::default(), -1);
+    assert_eq!(peer.fetch_committed_offset().await, Ok(None));
+    assert_eq!(peer.commit_offset(no_member, 1).await, Ok(()));
+    let first = join_group(peer, StrBytes::default(), LONG_TIMEOUT_MS).await;
+    assert_eq!(peer.commit_offset(no_member, 9).await, Err(UnknownMemberId));
+
+    let (silent, second) = tokio::join!(
+        join_group(peer, StrBytes::default(), 4000),
+        commit_and_rejoin(&fixture, &first, 2)
+    );
+    assert_eq!(silent.generation_id, second.generation_id);
+    assert_eq!(peer.commit_offset(get_identity(&first), 9).await, Err(IllegalGeneration));
+
+    let third = commit_and_rejoin(&fixture, &second, 3).await;
+    assert_eq!(third.members.len(), 1);
+    assert_eq!(peer.commit_offset(get_identity(&silent), 9).await, Err(UnknownMemberId));
+    assert_eq!(peer.fetch_committed_offset().await, Ok(Some(3)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offsets_and_members_survive_their_coordinator() {
+    let mut fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let joined = join_group(peer, StrBytes::default(), LONG_TIMEOUT_MS).await;
+    peer.commit_offset(get_identity(&joined), 7).await.unwrap();
+
+    let gateway = fixture.cluster.list_nodes(Role::Gateway)[0];
+    fixture.cluster.kill_node(gateway).unwrap();
+    fixture.cluster.start_node(gateway, &[]).unwrap();
+    fixture.cluster.wait_until_serving().unwrap();
+    assert_eq!(Peer::connect(&fixture).await.fetch_committed_offset().await, Ok(Some(7)));
+    assert!(commit_and_rejoin(&fixture, &joined, 8).await.generation_id > joined.generation_id);
+}

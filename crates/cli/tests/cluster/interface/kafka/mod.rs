@@ -1,0 +1,7 @@
+//! The Kafka protocol, request by request. clients/kafka/tests runs stock clients.
+
+mod access;
+mod consumers;
+mod groups;
+mod producers;
+mod support;
