@@ -18,7 +18,7 @@ use crate::{
     error::ConnectionError,
     fetch::{Fetcher, list_offsets},
     frames::{MAX_FRAME_BYTES, Request, read_frame, write_frame},
-    groups::{Coordinators, GroupApi},
+    groups::{Coordinators, GroupApi, decode_commit},
     metadata::describe_cluster,
     produce::{Appender, allocate_producer_id},
     sasl::authenticate_connection,
@@ -156,7 +156,9 @@ impl Session<'_> {
             ApiKey::SyncGroup => respond!(GroupApi::sync_group, groups),
             ApiKey::Heartbeat => respond!(GroupApi::record_heartbeat, groups),
             ApiKey::LeaveGroup => respond!(GroupApi::leave_group, groups),
-            ApiKey::OffsetCommit => respond!(GroupApi::commit_offsets, groups),
+            ApiKey::OffsetCommit => {
+                envelope.encode_response(&groups.commit_offsets(decode_commit(request)?).await)
+            }
             ApiKey::OffsetFetch => respond!(GroupApi::fetch_offsets, groups),
             ApiKey::ListGroups => envelope.encode_response(&groups.list_groups().await),
             ApiKey::DescribeGroups => respond!(GroupApi::describe_groups, groups),

@@ -36,7 +36,7 @@ const SUPPORTED_VERSIONS: [(ApiKey, i16, i16); 18] = [
     (ApiKey::Fetch, 4, 11),
     (ApiKey::ListOffsets, 1, 3),
     (ApiKey::Metadata, 0, 6),
-    (ApiKey::OffsetCommit, 2, 6),
+    (ApiKey::OffsetCommit, 1, 6),
     (ApiKey::OffsetFetch, 1, 5),
     (ApiKey::FindCoordinator, 0, 2),
     (ApiKey::JoinGroup, 0, 4),
@@ -137,6 +137,9 @@ impl Envelope {
 
     /// Returns a whole frame.
     pub fn encode_response(self, response: &impl Encodable) -> Result<Bytes, ConnectionError> {
+        if (self.api_key, self.version) == (ApiKey::OffsetCommit, 1) {
+            return Self { version: 2, ..self }.encode_response(response);
+        }
         let header = ResponseHeader::default().with_correlation_id(self.correlation_id);
         let header_version = self.api_key.response_header_version(self.version);
         let size_bytes =

@@ -33,7 +33,7 @@ impl LibrdkafkaProducer {
         let client =
             library.create_client(ClientKind::Producer, "enable.idempotence=true".into())?;
         let (functions, name) = (&library.functions, CString::new(app_name)?);
-        // SAFETY: `client` is never destroyed, and `name` is terminated.
+        // SAFETY: `client` is not yet destroyed, and `name` is terminated.
         let (topic, queue) = unsafe {
             (
                 (functions.topic_new)(client, name.as_ptr(), ptr::null_mut()),
@@ -47,10 +47,14 @@ impl LibrdkafkaProducer {
         let (sender, deliveries) = watch::channel(Ok(0));
         std::thread::spawn(move || {
             let mut total = Ok(0);
-            while sender.send(total).is_ok()
-                && let Ok(count) = total
-            {
-                total = count_deliveries(library, queue).map(|new_count| count + new_count);
+            while sender.send(total).is_ok() {
+                total = count_deliveries(library, queue).and_then(|count| Ok(total? + count));
+            }
+            // SAFETY: the producer has dropped its receiver, so nothing uses the handles.
+            unsafe {
+                (functions.queue_destroy)(queue);
+                (functions.topic_destroy)(topic);
+                (functions.destroy)(client);
             }
         });
         Ok(Self { library, topic, sent_count: 0, deliveries })
@@ -64,7 +68,7 @@ impl LibrdkafkaProducer {
         let library = self.library;
         let result = records.try_for_each(|(key, data)| {
             self.sent_count += 1;
-            // SAFETY: `topic` is never destroyed, and the call copies both slices.
+            // SAFETY: `topic` is not yet destroyed, and the call copies both slices.
             unsafe {
                 match (library.functions.produce)(
                     self.topic,
@@ -94,7 +98,7 @@ impl LibrdkafkaProducer {
 /// Waits for one event and returns the number of records that it acknowledges.
 fn count_deliveries(library: &Librdkafka, queue: Handle) -> Result<u64, c_int> {
     let functions = &library.functions;
-    // SAFETY: `queue` is never destroyed, and the messages are read before their event is.
+    // SAFETY: `queue` is not yet destroyed, and the messages are read before their event is.
     unsafe {
         let event = (functions.queue_poll)(queue, POLL_TIMEOUT_MS);
         if event.0.is_null() {
@@ -126,7 +130,7 @@ impl LibrdkafkaConsumer {
             library.create_client(ClientKind::Consumer, "group.id=tailfold-bench".into())?;
         let (functions, topic) =
             (&library.functions, CString::new(format!("{app_name}{OUTPUT_TOPIC_SUFFIX}"))?);
-        // SAFETY: `client` and `list` are never destroyed, and the calls copy `topic`.
+        // SAFETY: `client` is valid, and the calls copy `topic` and `list`.
         let error_code = unsafe {
             let list = (functions.topic_partition_list_new)(0);
             for (partition, offset) in offsets {
@@ -138,7 +142,9 @@ impl LibrdkafkaConsumer {
                     *offset,
                 );
             }
-            (functions.assign)(client, list)
+            let error_code = (functions.assign)(client, list);
+            (functions.topic_partition_list_destroy)(list);
+            error_code
         };
         library.check_error_code(error_code).map(|()| Self { library, client })
     }
@@ -148,7 +154,7 @@ impl LibrdkafkaConsumer {
         let (functions, mut outputs) = (&self.library.functions, KeyedOutputBatch::default());
         while outputs.get_size_bytes() < FULL_BATCH_BYTES {
             let timeout_ms = if outputs.is_empty() { POLL_TIMEOUT_MS } else { 0 };
-            // SAFETY: `client` is never destroyed, and the message is copied before it is.
+            // SAFETY: `client` is not yet destroyed, and the message is copied before it is.
             unsafe {
                 let message = (functions.consumer_poll)(self.client, timeout_ms);
                 if message.is_null() {
@@ -193,5 +199,12 @@ impl LibrdkafkaConsumer {
             outputs.push(&convert_record(fields, find_header)?);
         }
         Ok(())
+    }
+}
+
+impl Drop for LibrdkafkaConsumer {
+    fn drop(&mut self) {
+        // SAFETY: no message or other handle of `client` remains.
+        unsafe { (self.library.functions.destroy)(self.client) }
     }
 }

@@ -54,6 +54,9 @@ define_functions! {
     conf_set(Handle, *const c_char, *const c_char, *mut u8, usize) -> c_int;
     conf_set_events(Handle, c_int);
     new(ClientKind, Handle, *mut u8, usize) -> Handle;
+    destroy(Handle);
+    topic_destroy(Handle);
+    queue_destroy(Handle);
     err2str(c_int) -> *const c_char;
     topic_new(Handle, *const c_char, *mut c_void) -> Handle;
     produce(Handle, i32, c_int, *const u8, usize, *const u8, usize, *mut c_void) -> c_int;
@@ -65,6 +68,7 @@ define_functions! {
     topic_partition_list_new(c_int) -> Handle;
     topic_partition_list_add(Handle, *const c_char, i32) -> Handle;
     topic_partition_list_set_offset(Handle, *const c_char, i32, i64) -> c_int;
+    topic_partition_list_destroy(Handle);
     assign(Handle, Handle) -> c_int;
     consumer_poll(Handle, c_int) -> *mut Message;
     message_headers(*const Message, *mut Handle) -> c_int;

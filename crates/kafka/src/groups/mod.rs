@@ -8,4 +8,4 @@ mod members;
 mod membership;
 mod offsets;
 
-pub(crate) use self::{api::GroupApi, coordinator::Coordinators};
+pub(crate) use self::{api::GroupApi, coordinator::Coordinators, offsets::decode_commit};

@@ -1,15 +1,17 @@
 //! The requests that commit and read a group's offsets.
 
+use anyhow::Context;
 use kafka_protocol::{
     ResponseError,
     messages::{
-        OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse,
-        TopicName,
-        offset_commit_request::OffsetCommitRequestPartition,
+        GroupId, OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest,
+        OffsetFetchResponse, TopicName,
+        offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic},
         offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic},
         offset_fetch_request::OffsetFetchRequestTopic,
         offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic},
     },
+    protocol::StrBytes,
 };
 use tailfold_protocol::{
     Error,
@@ -17,9 +19,47 @@ use tailfold_protocol::{
 };
 
 use super::api::{GroupApi, report_result};
-use crate::{OUTPUT_TOPIC_SUFFIX, error::Refusal};
+use crate::{
+    OUTPUT_TOPIC_SUFFIX,
+    error::{ConnectionError, Refusal},
+    frames::Request,
+    records::FieldReader,
+};
 
 const MAX_METADATA_BYTES: usize = 256;
+
+/// `kafka-protocol` lacks version 1, which older releases of sarama send without negotiation. Its
+/// response is that of version 2.
+pub(crate) fn decode_commit(request: &Request) -> Result<OffsetCommitRequest, ConnectionError> {
+    if request.envelope.version > 1 {
+        return request.decode_body();
+    }
+    Ok(decode_commit_v1(&mut FieldReader(&request.body)).context("the request is truncated")?)
+}
+
+fn decode_commit_v1(fields: &mut FieldReader<'_>) -> Option<OffsetCommitRequest> {
+    let read_text =
+        |fields: &mut FieldReader<'_>| Some(StrBytes::from(fields.read_string()?.to_owned()));
+    let mut request = OffsetCommitRequest::default()
+        .with_group_id(GroupId(read_text(fields)?))
+        .with_generation_id_or_member_epoch(fields.read_i32()?)
+        .with_member_id(read_text(fields)?);
+    for _ in 0..fields.read_i32()? {
+        let mut topic =
+            OffsetCommitRequestTopic::default().with_name(TopicName(read_text(fields)?));
+        for _ in 0..fields.read_i32()? {
+            let (index, offset, _timestamp) =
+                (fields.read_i32()?, fields.read_i64()?, fields.read_i64()?);
+            let partition = OffsetCommitRequestPartition::default()
+                .with_partition_index(index)
+                .with_committed_offset(offset)
+                .with_committed_metadata(Some(read_text(fields)?));
+            topic.partitions.push(partition);
+        }
+        request.topics.push(topic);
+    }
+    Some(request)
+}
 
 fn parse_offset(partition: &OffsetCommitRequestPartition) -> Result<CommittedOffset, Refusal> {
     let metadata = partition.committed_metadata.as_deref().unwrap_or_default();

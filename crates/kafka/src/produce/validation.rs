@@ -25,15 +25,11 @@ pub(super) fn check_partition_count(body: &[u8]) -> Result<(), ConnectionError> 
         remaining_count = remaining_count.checked_sub(count)?;
         Some(count)
     };
-    let skip_string = |fields: &mut FieldReader<'_>| {
-        let length = fields.read_i16()?;
-        fields.read_bytes(length.max(0)).map(drop)
-    };
     let mut skip_body = |fields: &mut FieldReader<'_>| {
-        skip_string(fields)?;
+        fields.read_string()?;
         let (_acks, _timeout_ms) = (fields.read_i16()?, fields.read_i32()?);
         for _ in 0..read_count(fields)? {
-            skip_string(fields)?;
+            fields.read_string()?;
             for _ in 0..read_count(fields)? {
                 let (_index, length) = (fields.read_i32()?, fields.read_i32()?);
                 fields.read_bytes(length.max(0))?;

@@ -37,8 +37,14 @@ impl<'a> FieldReader<'a> {
         self.read_array().map(i32::from_be_bytes)
     }
 
-    fn read_i64(&mut self) -> Option<i64> {
+    pub fn read_i64(&mut self) -> Option<i64> {
         self.read_array().map(i64::from_be_bytes)
+    }
+
+    /// Returns a null string as an empty one.
+    pub fn read_string(&mut self) -> Option<&'a str> {
+        let length = self.read_i16()?;
+        str::from_utf8(self.read_bytes(length.max(0))?).ok()
     }
 
     #[inline]
