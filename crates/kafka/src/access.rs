@@ -57,11 +57,11 @@ impl Caller {
     /// A name that is both an application and another one's output topic has the latter's count.
     pub fn count_partitions(&self, topic: &str) -> Result<usize, Refusal> {
         let describe = |app| self.authorize_application(Action::Describe, app);
-        let inputs = describe(topic).map(|_| 1);
+        let count_inputs = || describe(topic).map(|_| 1);
         match topic.strip_suffix(OUTPUT_TOPIC_SUFFIX).map(describe) {
             Some(Ok(_)) => Ok(self.get_map().shards.len()),
-            Some(Err(refusal)) => inputs.or(Err(refusal)),
-            None => inputs,
+            Some(Err(refusal)) => count_inputs().or(Err(refusal)),
+            None => count_inputs(),
         }
     }
 

@@ -67,7 +67,7 @@ impl KafkaServer {
             Err(error) => {
                 metrics::counter!("tailfold_kafka_errors_total", "code" => "ConnectionClosed")
                     .increment(1);
-                tracing::debug!(%error, "closed a Kafka connection");
+                tracing::info!(%error, "closed a Kafka connection");
             }
         }
     }

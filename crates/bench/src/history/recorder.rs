@@ -133,10 +133,10 @@ impl Session {
         }
     }
 
-    /// The check reports an undecodable output as missing.
+    /// The check reports an undecodable output as missing. A Kafka topic has other writers' keys too.
     pub fn record_deliveries(&self, outputs: &KeyedOutputBatch) {
         let received_us = self.shared.clock.read_us();
-        for keyed in outputs.iter().flatten() {
+        for keyed in outputs.iter().flatten().filter(|keyed| keyed.key.starts_with(KEY_PREFIX)) {
             let output = Output::new(keyed.offset.0, keyed.input_offset.0, keyed.body);
             self.record_event(keyed.key, received_us, Observation::Delivery { output });
         }

@@ -97,8 +97,7 @@ async fn coordinate_group(
     let [mut renewed_at, mut used_at, mut deadline] = [Instant::now(); 3];
     let membership = Membership::restore(stored.generation, renewed_at);
     let mut group = Group { membership, offsets: stored.offsets, update: None };
-    let (mut revision, mut charge, mut operations) =
-        (stored.revision, broker.memory.charge(0), Vec::new());
+    let (mut revision, mut operations) = (stored.revision, Vec::new());
     loop {
         let _ = timeout_at(deadline, queue.recv_many(&mut operations, usize::MAX)).await;
         let now = Instant::now();
@@ -109,7 +108,6 @@ async fn coordinate_group(
         }
         operations.drain(..).for_each(|operation| operation(&mut group, now));
         let member_deadline = group.membership.poll(now);
-        charge.resize(group.membership.get_size_bytes());
         let generation = group.membership.unsaved_generation.take();
         if group.update.is_some() || generation.is_some() || now >= renewed_at + RENEWAL_INTERVAL {
             (revision, renewed_at) = (revision + 1, now);

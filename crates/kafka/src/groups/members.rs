@@ -10,6 +10,7 @@ use kafka_protocol::{
         LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
     },
 };
+use tailfold_protocol::memory::{MemoryBudget, MemoryCharge};
 
 use super::{
     api::{GroupApi, report_result},
@@ -19,16 +20,43 @@ use crate::error::Refusal;
 
 const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 1000..=30 * 60 * 1000;
 const MAX_PROTOCOL_COUNT: usize = 16;
+const MAX_NAME_BYTES: usize = 255;
+/// Covers the names and the fixed size of a member.
+const OVERHEAD_BYTES: usize = 1024;
 /// From this version of `JoinGroup`, a new member receives its id before it joins.
 const MEMBER_ID_REQUIRED_VERSION: i16 = 4;
 
-fn parse_settings(client_id: &str, request: &JoinGroupRequest) -> Result<MemberSettings, Refusal> {
+/// Bytes that a group retains, charged to the token that sent them.
+struct ChargedBytes {
+    bytes: Vec<u8>,
+    _charge: MemoryCharge,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn retain_bytes(memory: &MemoryBudget, bytes: &[u8]) -> Bytes {
+    Bytes::from_owner(ChargedBytes {
+        bytes: bytes.into(),
+        _charge: memory.charge(OVERHEAD_BYTES + bytes.len()),
+    })
+}
+
+fn parse_settings(
+    memory: &MemoryBudget,
+    client_id: &str,
+    request: &JoinGroupRequest,
+) -> Result<MemberSettings, Refusal> {
     let timeout_ms = request.session_timeout_ms;
     if !SESSION_TIMEOUTS_MS.contains(&timeout_ms) {
         let message = format!("session_timeout_ms={timeout_ms}, expected {SESSION_TIMEOUTS_MS:?}");
         return Err(Refusal::new(ResponseError::InvalidSessionTimeout, message));
     } else if request.protocol_type != *PROTOCOL_TYPE
         || request.protocols.len() > MAX_PROTOCOL_COUNT
+        || request.protocols.iter().any(|protocol| protocol.name.len() > MAX_NAME_BYTES)
     {
         let message =
             format!("expected at most {MAX_PROTOCOL_COUNT} protocols of type {PROTOCOL_TYPE:?}");
@@ -36,9 +64,9 @@ fn parse_settings(client_id: &str, request: &JoinGroupRequest) -> Result<MemberS
     }
     let session_timeout = Duration::from_millis(timeout_ms as u64);
     let protocols = (request.protocols.iter())
-        .map(|protocol| (protocol.name.to_string(), Bytes::copy_from_slice(&protocol.metadata)));
+        .map(|protocol| (protocol.name.to_string(), retain_bytes(memory, &protocol.metadata)));
     Ok(MemberSettings {
-        client_id: client_id.to_owned(),
+        client_id: client_id[..client_id.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
         session_timeout,
         rebalance_timeout: u64::try_from(request.rebalance_timeout_ms)
             .map_or(session_timeout, Duration::from_millis),
@@ -55,7 +83,7 @@ impl GroupApi<'_> {
     ) -> JoinGroupResponse {
         let mut reported_id = request.member_id.clone();
         let join = async {
-            let settings = parse_settings(client_id, &request)?;
+            let settings = parse_settings(&self.caller.memory, client_id, &request)?;
             let mut id = request.member_id.to_string();
             if id.is_empty() {
                 id = format!("{:032x}", rand::random::<u128>());
@@ -89,7 +117,10 @@ impl GroupApi<'_> {
         let SyncGroupRequest { group_id, generation_id, member_id, assignments, .. } = request;
         let assignments = (assignments.iter())
             .map(|member| {
-                (member.member_id.to_string(), Bytes::copy_from_slice(&member.assignment))
+                (
+                    member.member_id.to_string(),
+                    retain_bytes(&self.caller.memory, &member.assignment),
+                )
             })
             .collect();
         let sync = self.wait_for_operation(&group_id, move |group, now, waiter| {

@@ -143,15 +143,6 @@ impl Membership {
         self.members.is_empty()
     }
 
-    pub fn get_size_bytes(&self) -> usize {
-        let measure_member = |member: &Member| {
-            let protocols = member.settings.protocols.iter();
-            member.assignment.len()
-                + protocols.map(|(name, bytes)| name.len() + bytes.len()).sum::<usize>()
-        };
-        self.members.values().map(measure_member).sum()
-    }
-
     pub fn reserve_id(&mut self, id: String, deadline: Instant) -> Result<(), ResponseError> {
         if self.members.len() + self.reserved_ids.len() >= MAX_MEMBER_COUNT {
             return Err(ResponseError::GroupMaxSizeReached);
