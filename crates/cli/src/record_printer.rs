@@ -6,6 +6,7 @@ use tailfold_client::{Cursor, Receipt};
 use tailfold_gateway::lines::{Encoding, LineEncoder};
 use tailfold_protocol::{
     InputOffset,
+    origin::InputOrigin,
     records::{InputRecord, KeyedOutput, OutputBatch, OutputBody, OutputRecord},
 };
 
@@ -42,10 +43,10 @@ impl RecordPrinter {
         !std::io::stdout().is_terminal()
     }
 
-    pub fn write_input(&mut self, record: &InputRecord<'_>) {
+    pub fn write_input(&mut self, record: &InputRecord<'_>, origin: Option<&InputOrigin>) {
         match self {
             Self::Text(text) => write_body(text, record.offset, OutputBody::Data(record.data)),
-            Self::Json(encoder) => encoder.write_input(record),
+            Self::Json(encoder) => encoder.write_input(record, origin),
         }
     }
 

@@ -72,9 +72,9 @@ impl FaultScanner {
             false => info.open_faults.iter().map(|range| range.start..range.end).collect(),
         };
         let from = ranges.front().map_or(0, |range| range.start.0);
-        let query = WorkloadQuery::FirstUnexpired { log: LogKind::Inputs, from };
-        let response = client.read_workload(info.app, &info.key, query).await?;
-        let first = InputOffset(expect_variant!(response, ShardResponse::UnexpiredOffset)?);
+        let first = InputOffset(
+            client.find_first_unexpired(info.app, &info.key, LogKind::Inputs, from).await?,
+        );
         ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
         Ok(Self { client, info, ranges })
     }
@@ -125,7 +125,9 @@ impl FaultScanner {
             closed_count +=
                 if is_dismissal { offsets.len() } else { self.redrive_inputs(&offsets).await? };
         }
-        self.send_redrive(InputBatch::default(), self.info.position.next_input_offset).await?;
+        if closed_count > 0 || !self.info.open_faults.is_empty() {
+            self.send_redrive(InputBatch::default(), self.info.position.next_input_offset).await?;
+        }
         Ok(closed_count as u64)
     }
 

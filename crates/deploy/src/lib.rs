@@ -8,7 +8,12 @@ use bytes::Bytes;
 use serde::Serialize;
 use tailfold_audit::{AuditError, Auditor, DryRunOptions, DryRunReport};
 use tailfold_client::Client;
-use tailfold_protocol::{DeploymentId, Digest, Error, deployment::GuestLimits};
+use tailfold_protocol::{
+    DeploymentId, Digest, Error,
+    deployment::{Deployment, GuestLimits},
+    fault::{FaultAction, FaultKind},
+    release::{Canary, ReleaseOptions},
+};
 
 pub use crate::limits::LimitOverrides;
 use crate::limits::{find_latest_deployment, has_lower_limit};
@@ -17,6 +22,7 @@ use crate::limits::{find_latest_deployment, has_lower_limit};
 #[derive(Clone, Debug, Default)]
 pub struct DeployOptions {
     pub limits: LimitOverrides,
+    pub release: ReleaseOptions,
     /// Skips the dry run, and so accepts lost values, failed migrations and new traps.
     pub allow_state_change: bool,
     /// The name of the token that a gateway acts for.
@@ -52,6 +58,35 @@ pub struct DeployReport {
     pub source_hash: Digest,
     #[schema(value_type = Object)]
     pub limits: GuestLimits,
+    #[schema(value_type = String)]
+    pub on_limit: FaultAction,
+    #[schema(value_type = String)]
+    pub on_trap: FaultAction,
+    /// Null if the deployment governs every workload.
+    #[schema(value_type = Option<Object>)]
+    pub canary: Option<Canary>,
+    /// The deployments that this one withdrew.
+    #[schema(value_type = Vec<u32>)]
+    pub withdrawn: Vec<DeploymentId>,
+}
+
+impl DeployReport {
+    pub fn new(app: &str, deployment: Deployment) -> Self {
+        let [on_limit, on_trap] =
+            [FaultKind::Limit, FaultKind::Trap].map(|kind| deployment.get_fault_action(kind));
+        let Deployment { id, module_hash, source_hash, limits, canary, withdraws, .. } = deployment;
+        Self {
+            app: app.to_owned(),
+            deployment: id,
+            module_hash,
+            source_hash,
+            limits,
+            on_limit,
+            on_trap,
+            canary,
+            withdrawn: withdraws,
+        }
+    }
 }
 
 /// Validates and deploys `source`. Returns once it governs every new input of `app`.
@@ -75,13 +110,9 @@ pub async fn deploy_source(
             return Err(DeployError::Refused(report.into()));
         }
     }
-    let (_, deployment) =
-        client.deploy_module(app, module.bytes, module.source_hash, limits, options.actor).await?;
-    Ok(DeployReport {
-        app: app.to_owned(),
-        deployment: deployment.id,
-        module_hash: deployment.module_hash,
-        source_hash: deployment.source_hash,
-        limits,
-    })
+    let DeployOptions { release, actor, .. } = options;
+    let (_, deployment) = client
+        .release_module(app, module.bytes, module.source_hash, limits, release, actor)
+        .await?;
+    Ok(DeployReport::new(app, deployment))
 }

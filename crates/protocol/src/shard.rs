@@ -223,6 +223,9 @@ pub struct WorkloadInfo {
     /// Every fault below this offset is redriven or dismissed.
     #[serde(default, with = "crate::version::since_v2")]
     pub closed_fault_offset: InputOffset,
+    /// Whether a deployment after `position.deployment` governs new inputs.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub has_newer_deployment: bool,
 }
 
 /// A shard's replicated counters and its leader's measurements.

@@ -16,10 +16,13 @@ from ._producer import Producer
 from ._transport import Backoff, Transport, parse_lines
 from ._types import (
     CallResult,
+    Fault,
+    FaultAction,
     Input,
     LiveState,
     Output,
     OutputBatch,
+    Pause,
     Receipt,
     Record,
     State,
@@ -39,14 +42,15 @@ def _is_read_failure(error: TailfoldError, stream_duration_s: float) -> bool:
     return not is_interruption and stream_duration_s < _MAX_FAILING_STREAM_DURATION_S
 
 
-# A deployment's dry run reads every workload of the application.
-_DEPLOY_TIMEOUT_S = 600.0
+# A deployment's dry run or a redrive can read every workload of the application.
+_SCAN_TIMEOUT_S = 600.0
 
 
-def _build_path(app: str, key: str | None = None, resource: str = "", **query: object) -> str:
+def _build_path(app: str, key: str | None = None, resource: str = "", /, **query: object) -> str:
     path = f"/v1/apps/{quote(app, safe='')}"
     if key is not None:
         path += f"/workloads/{quote(key, safe='')}"
+    query |= {name: str(value).lower() for name, value in query.items() if isinstance(value, bool)}
     parameters = urlencode({name: value for name, value in query.items() if value is not None})
     return path + resource + (f"?{parameters}" if parameters else "")
 
@@ -86,15 +90,79 @@ class Client:
     def close(self) -> None:
         self._transport.close()
 
-    def deploy(self, app: str, module: bytes, *, allow_state_change: bool = False) -> int:
+    def deploy(
+        self,
+        app: str,
+        module: bytes,
+        *,
+        allow_state_change: bool = False,
+        on_limit: FaultAction | None = None,
+        on_trap: FaultAction | None = None,
+        canary_percent: float | None = None,
+        canary_key: str | None = None,
+        **limits: int,
+    ) -> int:
         """Deploys a WebAssembly module, in binary or text format. Returns the deployment id.
 
         Unless `allow_state_change` is set, an upgrade that loses or changes a value, fails a
-        migration or causes a new trap raises an error with the code "state_change".
+        migration or causes a new trap raises an error with the code "state_change". `limits` has
+        the HTTP API's names, such as `gas_per_input`.
         """
-        path = _build_path(app, allow_state_change="true" if allow_state_change else None)
-        response = self._send_request("PUT", path, module, _DEPLOY_TIMEOUT_S)
+        query: dict[str, object] = {"allow_state_change": allow_state_change or None, **limits}
+        query |= {"on_limit": on_limit, "on_trap": on_trap}
+        path = _build_path(app, None, "", canary=canary_percent, canary_key=canary_key, **query)
+        response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S)
         return int(json.loads(response)["deployment"])
+
+    def promote(self, app: str) -> int:
+        """Deploys the canary to every workload. Returns the deployment id. Is not retried."""
+        response = self._transport.send_request("POST", _build_path(app, None, "/promote"))
+        return int(json.loads(response)["deployment"])
+
+    def rollback(self, app: str) -> int:
+        """Withdraws the canary, or else the latest deployment. Returns the new deployment id.
+
+        It is not retried, because each request goes one deployment further back.
+        """
+        response = self._transport.send_request("POST", _build_path(app, None, "/rollback"))
+        return int(json.loads(response)["deployment"])
+
+    def pause(self, app: str, key: str | None = None) -> None:
+        """Stops processing the workload `key`, or all of `app`. Inputs are still saved."""
+        self._send_request("POST", _build_path(app, None, "/pause", key=key))
+
+    def resume(self, app: str, key: str | None = None, *, skip_input: bool = False) -> None:
+        """Continues the workload `key`, or all of `app`.
+
+        `skip_input` rejects the input at the pause. That is not retried, because a second request
+        could skip the next input too.
+        """
+        send_request = self._transport.send_request if skip_input else self._send_request
+        send_request("POST", _build_path(app, None, "/resume", key=key, skip_input=skip_input))
+
+    def get_pause(self, app: str, key: str) -> Pause | None:
+        pause = json.loads(self._send_request("GET", _build_path(app, key))).get("pause")
+        return Pause(*(pause[name] for name in Pause._fields)) if pause else None
+
+    def list_faults(
+        self, app: str, key: str | None = None, *, scan_history: bool = False
+    ) -> Iterator[Fault]:
+        """Yields the open faults or, with `scan_history`, all inside the audit horizon."""
+        path = _build_path(app, None, "/rejections", key=key, all=scan_history)
+        for lines in self._transport.stream_lines(path):
+            yield from (Fault(*(line[name] for name in Fault._fields)) for line in lines)
+
+    def redrive(self, app: str, key: str | None = None, *, scan_history: bool = False) -> int:
+        """Appends the input of each open fault again, once. Returns their number."""
+        path = _build_path(app, None, "/redrive", key=key, all=scan_history)
+        response = self._send_request("POST", path, None, _SCAN_TIMEOUT_S)
+        return int(json.loads(response)["input_count"])
+
+    def dismiss_faults(self, app: str, key: str | None = None) -> int:
+        """Closes each open fault without appending its input. Returns their number."""
+        path = _build_path(app, None, "/rejections", key=key)
+        response = self._send_request("DELETE", path, None, _SCAN_TIMEOUT_S)
+        return int(json.loads(response)["input_count"])
 
     def append(
         self, app: str, key: str, data: bytes, idempotency_key: str | None = None

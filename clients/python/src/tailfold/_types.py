@@ -4,7 +4,9 @@ import json
 from binascii import a2b_base64
 from datetime import datetime
 from decimal import Decimal
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
+
+FaultAction = Literal["pause", "reject"]
 
 
 class Record(NamedTuple):
@@ -40,6 +42,27 @@ class Output(NamedTuple):
     input_offset: int
     data: bytes | None
     rejection: str | None
+
+
+class Fault(NamedTuple):
+    """An input that was rejected although its guest did not decide so.
+
+    `is_open` is false once it is redriven or dismissed.
+    """
+
+    key: str
+    input_offset: int
+    kind: Literal["limit", "trap", "panic", "skip"]
+    reason: str
+    is_open: bool
+
+
+class Pause(NamedTuple):
+    """Why a workload processes no input from `offset` on."""
+
+    offset: int
+    cause: Literal["operator", "limit", "trap", "panic", "migration", "module"]
+    reason: str
 
 
 class OutputBatch(NamedTuple):

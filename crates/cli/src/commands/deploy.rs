@@ -7,6 +7,7 @@ use tailfold_audit::{Auditor, DryRunOptions, DryRunReport, Output};
 use tailfold_deploy::{DeployOptions, deploy_source};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
+use super::releases::{ReleaseArguments, format_deployment};
 use crate::{
     connection::ClusterArguments,
     module_arguments::{LimitArguments, read_module},
@@ -42,11 +43,14 @@ pub struct Arguments {
     #[command(flatten)]
     limits: LimitArguments,
     #[command(flatten)]
+    release: ReleaseArguments,
+    #[command(flatten)]
     cluster: ClusterArguments,
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { app, module, limits, output, allow_state_change, .. } = arguments;
+    let release = arguments.release.to_options()?;
     let source = read_module(&module)?.into();
     let client = arguments.cluster.connect_client().await?;
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
@@ -67,13 +71,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!("Note: {findings}");
         return Ok(());
     }
-    let options = DeployOptions { limits, allow_state_change, actor: None };
+    let options = DeployOptions { limits, release, allow_state_change, actor: None };
     let deployment = deploy_source(&client, &auditor, &app, source, options).await;
     let report = deployment.with_context(|| format!("cannot deploy {}", module.display()))?;
     drop(spinner);
-    output.print_result(&report, |report| {
-        format!("{app} runs deployment {} (module {:.16}).", report.deployment, report.module_hash)
-    })
+    output.print_result(&report, format_deployment)
 }
 
 fn format_dry_run(report: &DryRunReport) -> String {
@@ -123,9 +125,22 @@ pub async fn list_deployments(arguments: HistoryArguments) -> anyhow::Result<()>
                 (Some(offset), None) => format!("from input {offset}"),
                 (None, _) => String::new(),
             };
+            let release =
+                match (deployment.withdrawn_by, &deployment.canary) {
+                    (Some(id), _) => format!("withdrawn by {id}"),
+                    (None, Some(canary)) => format!("canary for {canary}"),
+                    (None, None) => "all keys".into(),
+                } + &format!(", on-limit {}, on-trap {}", deployment.on_limit, deployment.on_trap);
             let [module, source] =
                 [deployment.module_hash, deployment.source_hash].map(|hash| format!("{hash:.16}"));
-            [deployment.id.to_string(), deployment.created_at.to_string(), module, source, effect]
+            [
+                deployment.id.to_string(),
+                deployment.created_at.to_string(),
+                module,
+                source,
+                effect,
+                release,
+            ]
         });
         format_table(
             [
@@ -134,6 +149,7 @@ pub async fn list_deployments(arguments: HistoryArguments) -> anyhow::Result<()>
                 "MODULE",
                 "SOURCE",
                 if arguments.key.is_some() { "EFFECT" } else { "" },
+                "RELEASE",
             ],
             rows,
         )

@@ -2,6 +2,7 @@
 
 use serde_json::value::RawValue;
 use tailfold_audit::{Auditor, ExplainedInput, Explanation, Output};
+use tailfold_protocol::origin::InputOrigin;
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use crate::{
@@ -70,6 +71,9 @@ fn format_input(input: &ExplainedInput) -> String {
             "upgrade",
             &format!("the migration to deployment {} {verdict}", migration.deployment),
         );
+    }
+    if let Some(InputOrigin::Redrive { original_offset }) = input.origin {
+        add_line("origin", &format!("a redrive of input {original_offset}"));
     }
     add_line("data", &format_payload(&input.data.0));
     for output in &input.outputs {

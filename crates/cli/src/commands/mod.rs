@@ -11,13 +11,16 @@ mod deploy;
 mod dev;
 mod explain;
 mod export;
+mod faults;
 mod init;
 mod inspect;
 mod new;
 mod node;
 mod node_overrides;
+mod pauses;
 mod query;
 mod read;
+mod releases;
 mod retention;
 mod run;
 mod serve;
@@ -63,6 +66,20 @@ pub enum Command {
     Subscribe(subscribe::Arguments),
     /// Show the health of the cluster, or why a workload is stalled
     Status(status::Arguments),
+
+    // Handle releases and faults.
+    /// Deploy an application's canary to every workload
+    Promote(releases::Arguments),
+    /// Withdraw an application's canary, or else its latest deployment
+    Rollback(releases::Arguments),
+    /// Stop processing a workload or an application; inputs are still saved
+    Pause(pauses::Arguments),
+    /// Continue processing a paused workload or application
+    Resume(pauses::ResumeArguments),
+    /// List the inputs that a limit, a trap, a panic or a skip rejected
+    Rejections(faults::RejectionArguments),
+    /// Append the inputs that `rejections` lists again, each once
+    Redrive(faults::Arguments),
 
     // Audit.
     /// Show a workload's state: the latest, or at an offset or a time
@@ -126,6 +143,14 @@ impl Command {
             Self::Query(arguments) => block_on(query::run_command(arguments)),
             Self::Subscribe(arguments) => block_on(subscribe::run_command(arguments)),
             Self::Status(arguments) => block_on(status::run_command(arguments)),
+
+            // Handle releases and faults.
+            Self::Promote(arguments) => block_on(releases::promote_canary(arguments)),
+            Self::Rollback(arguments) => block_on(releases::roll_back(arguments)),
+            Self::Pause(arguments) => block_on(pauses::pause_workloads(arguments)),
+            Self::Resume(arguments) => block_on(pauses::resume_workloads(arguments)),
+            Self::Rejections(arguments) => block_on(faults::list_faults(arguments)),
+            Self::Redrive(arguments) => block_on(faults::redrive_faults(arguments)),
 
             // Audit.
             Self::State(arguments) => block_on(state::run_command(arguments)),

@@ -1,11 +1,17 @@
 //! `tailfold read`: prints or follows one workload's outputs, or prints its inputs.
 
-use std::{collections::VecDeque, ops::Range, pin::Pin, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    pin::Pin,
+    time::Duration,
+};
 
 use anyhow::{bail, ensure};
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset,
+    origin::InputOrigin,
     shard::{LogKind, ShardResponse, WorkloadQuery},
 };
 
@@ -95,6 +101,18 @@ impl LogReader<'_> {
             (!self.arguments.follow).then(|| offsets.end.saturating_sub(offsets.start));
         let progress =
             RecordPrinter::is_redirected().then(|| create_count_bar("Reading", total_count));
+        let origins = match self.arguments.inputs {
+            true => {
+                self.client
+                    .read_origins(
+                        self.app,
+                        &self.arguments.key,
+                        InputOffset(offsets.start)..InputOffset(offsets.end),
+                    )
+                    .await?
+            }
+            false => BTreeMap::new(),
+        };
         let (mut pages, mut unrequested, mut page_record_count) = (VecDeque::new(), offsets, 64);
         loop {
             while pages.len() < PREFETCH_PAGE_COUNT && !unrequested.is_empty() {
@@ -103,7 +121,7 @@ impl LogReader<'_> {
                 unrequested.start = page_end;
             }
             let Some(PendingPage { offsets, response }) = pages.pop_front() else { return Ok(()) };
-            let (record_count, size_bytes) = write_page(printer, response.await?)?;
+            let (record_count, size_bytes) = write_page(printer, response.await?, &origins)?;
             printer.flush_lines()?;
             if offsets.start + record_count < offsets.end {
                 pages.push_front(self.request_page(offsets.start + record_count..offsets.end));
@@ -190,12 +208,17 @@ impl LogReader<'_> {
 }
 
 /// Returns the number of records in `page` and their encoded size.
-fn write_page(printer: &mut RecordPrinter, page: ShardResponse) -> anyhow::Result<(u64, u64)> {
+fn write_page(
+    printer: &mut RecordPrinter,
+    page: ShardResponse,
+    origins: &BTreeMap<InputOffset, InputOrigin>,
+) -> anyhow::Result<(u64, u64)> {
     let mut record_count = 0;
     let size_bytes = match page {
         ShardResponse::Inputs(inputs) => {
             for input in inputs.iter() {
-                printer.write_input(&input?);
+                let input = input?;
+                printer.write_input(&input, origins.get(&input.offset));
                 record_count += 1;
             }
             inputs.get_size_bytes()

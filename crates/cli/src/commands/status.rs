@@ -108,6 +108,10 @@ fn format_cluster(report: &ClusterReport) -> String {
             log_nodes
         )
     );
+    if !report.paused_workloads.is_empty() {
+        text +=
+            &format!("\nPaused workloads:\n{}", format_workload_table(&report.paused_workloads));
+    }
     if !report.lagging_workloads.is_empty() {
         text +=
             &format!("\nLagging workloads:\n{}", format_workload_table(&report.lagging_workloads));

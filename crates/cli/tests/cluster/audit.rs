@@ -29,9 +29,13 @@ static RUNTIME: LazyLock<Runtime> =
 
 /// Returns the ledger with one field of its JSON outputs renamed.
 pub fn build_upgraded_ledger() -> Vec<u8> {
+    rename_output_field(b'P')
+}
+
+fn rename_output_field(first_letter: u8) -> Vec<u8> {
     let mut module = LEDGER.to_vec();
     let index = module.windows(8).position(|text| text == b"postings").unwrap();
-    module[index] = b'P';
+    module[index] = first_letter;
     module
 }
 
@@ -75,10 +79,7 @@ impl Merchant {
     }
 
     async fn upgrade(&mut self, source: &[u8]) -> Result<()> {
-        let program = deploy_source(&self.client, source).await?.1;
-        let withdrawn = &program.get_deployment().withdraws;
-        self.pending_programs.retain(|pending| !withdrawn.contains(&pending.get_deployment().id));
-        self.pending_programs.push(program);
+        self.pending_programs.push(deploy_source(&self.client, source).await?.1);
         Ok(())
     }
 
@@ -218,7 +219,8 @@ async fn upgrade_races_a_frozen_owner() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let mut merchant = Merchant::start("").await?;
     merchant.append_payments(40).await?;
-    for source in [&build_upgraded_ledger()[..], LEDGER] {
+    // A return to `LEDGER` would be a withdrawal, whose offset depends on the owner's progress.
+    for source in [&build_upgraded_ledger(), &rename_output_field(b'Q')] {
         let owner = merchant.wait_for_processing().await?.owner.unwrap();
         // The owner resumes with the old module, and with inputs that its successor has committed.
         merchant.cluster.signal_nodes(&[owner], Signal::STOP)?;

@@ -8,6 +8,7 @@ use tailfold_client::{Cursor, Receipt};
 use tailfold_protocol::{
     InputOffset, OutputOffset, Timestamp,
     codec::DecodeError,
+    origin::InputOrigin,
     records::{InputRecord, KeyedOutput, OutputBatch, OutputBody, OutputRecord},
 };
 
@@ -42,10 +43,13 @@ impl LineEncoder {
         std::mem::take(&mut self.buffer)
     }
 
-    pub fn write_input(&mut self, record: &InputRecord<'_>) {
+    pub fn write_input(&mut self, record: &InputRecord<'_>, origin: Option<&InputOrigin>) {
         self.write_integer(r#"{"offset":"#, record.offset.0);
         self.write_timestamp(record.timestamp);
         self.write_payload(record.data);
+        if let Some(origin) = origin {
+            self.write_value(r#","origin":"#, origin);
+        }
         self.write_raw("}\n");
     }
 
@@ -169,7 +173,8 @@ mod tests {
         let mut encoder = LineEncoder::new(Encoding::Text);
         for (offset, data) in [(0, &b"a\"\n"[..]), (1, &[0xff, 0])] {
             let timestamp = Timestamp(offset as i64);
-            encoder.write_input(&InputRecord { offset: InputOffset(offset), timestamp, data });
+            encoder
+                .write_input(&InputRecord { offset: InputOffset(offset), timestamp, data }, None);
         }
         assert_eq!(
             String::from_utf8(encoder.take_lines()).unwrap(),

@@ -7,7 +7,9 @@ use tailfold_audit::{DeploymentReport, DryRunOptions, DryRunReport};
 use tailfold_deploy::{DeployOptions, DeployReport, LimitOverrides, deploy_source};
 use tailfold_protocol::{
     access::{Action, Scope},
+    fault::{FaultAction, FaultPolicy},
     limits::MAX_MODULE_BYTES,
+    release::{Canary, ReleaseOptions},
 };
 
 use super::openapi::Binary;
@@ -46,10 +48,20 @@ pub(super) struct DeployParameters {
     output_count_per_input: Option<u32>,
     /// Deploys without the dry run, which refuses lost values, failed migrations and new traps.
     allow_state_change: Option<bool>,
+    /// `pause` (default) or `reject`. If absent, an earlier deployment's explicit value is kept.
+    #[param(value_type = Option<String>)]
+    on_limit: Option<FaultAction>,
+    /// `reject` (default) or `pause`, for traps and panics. Kept like `on_limit`.
+    #[param(value_type = Option<String>)]
+    on_trap: Option<FaultAction>,
+    /// Deploys to this percentage of the keys only.
+    canary: Option<String>,
+    /// Deploys to this key only, or in addition to `canary`.
+    canary_key: Option<String>,
 }
 
 impl DeployParameters {
-    fn into_options(self, actor: Option<String>) -> DeployOptions {
+    fn into_options(self, actor: Option<String>) -> Result<DeployOptions, ApiError> {
         let limits = LimitOverrides {
             gas_per_input: self.gas_per_input,
             memory_bytes: self.memory_bytes,
@@ -57,7 +69,16 @@ impl DeployParameters {
             output_bytes_per_input: self.output_bytes_per_input,
             output_count_per_input: self.output_count_per_input,
         };
-        DeployOptions { limits, allow_state_change: self.allow_state_change == Some(true), actor }
+        let release = ReleaseOptions {
+            fault_policy: FaultPolicy { on_limit: self.on_limit, on_trap: self.on_trap },
+            canary: Canary::parse(self.canary.as_deref(), self.canary_key.as_slice())?,
+        };
+        Ok(DeployOptions {
+            limits,
+            release,
+            allow_state_change: self.allow_state_change == Some(true),
+            actor,
+        })
     }
 }
 
@@ -82,7 +103,7 @@ pub(super) async fn deploy_module(
     caller.grant.authorize_action(Action::Administer, Scope::Application(&app))?;
     let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
-    let (gateway, options) = (&caller.gateway, parameters.into_options(caller.get_actor()));
+    let (gateway, options) = (&caller.gateway, parameters.into_options(caller.get_actor())?);
     Ok(Json(
         deploy_source(&gateway.audit_client, &caller.get_auditor(), &app, source, options).await?,
     ))

@@ -10,6 +10,7 @@ mod health;
 mod openapi;
 mod query;
 mod read;
+mod releases;
 mod streams;
 
 use std::{sync::Arc, time::Instant};
@@ -33,6 +34,12 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(applications::deploy_module))
         .routes(routes!(applications::list_deployments))
         .routes(routes!(applications::run_candidate))
+        .routes(routes!(releases::promote_canary))
+        .routes(routes!(releases::roll_back))
+        .routes(routes!(releases::pause_workloads))
+        .routes(routes!(releases::resume_workloads))
+        .routes(routes!(releases::list_faults, releases::dismiss_faults))
+        .routes(routes!(releases::redrive_faults))
         .routes(routes!(append::append_lines))
         .routes(routes!(append::append_input, read::read_inputs))
         .routes(routes!(read::read_outputs))

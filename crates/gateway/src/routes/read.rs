@@ -61,10 +61,14 @@ pub(super) async fn read_inputs(
         return Err(ApiError::new_invalid("follow=true applies to outputs only"));
     }
     let (from, limit) = (InputOffset(parameters.from), parameters.get_page_limit());
-    let inputs = caller.gateway.audit_client.read_inputs(app, &path.key, from, limit).await?;
+    let client = &caller.gateway.audit_client;
+    let inputs = client.read_inputs(app, &path.key, from, limit).await?;
+    let origins =
+        client.read_origins(app, &path.key, from..from + inputs.iter().count() as u64).await?;
     let mut encoder = LineEncoder::new(parameters.encoding);
     for record in inputs.iter().take(limit as usize) {
-        encoder.write_input(&record?);
+        let record = record?;
+        encoder.write_input(&record, origins.get(&record.offset));
     }
     Ok(create_lines_response(encoder.take_lines()))
 }

@@ -6,13 +6,14 @@ use serde::Serialize;
 use tailfold_client::{Client, ClusterStatus};
 use tailfold_protocol::{
     Error, GroupId, NodeId, Role,
-    cluster::{ClusterMap, NodeInfo},
+    cluster::NodeInfo,
     shard::{LATENCY_BUCKET_COUNT, ShardStatus, get_latency_bucket_bound},
 };
 use utoipa::ToSchema;
 
 use super::{
-    GatewayReport, Problem, VersionReport, WorkloadReport,
+    ApplicationReport, GatewayReport, Problem, VersionReport, WorkloadReport,
+    applications::{describe_applications, diagnose_application, fetch_paused_workloads},
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
     gateways::probe_gateways,
     throttles::{ThrottleReport, describe_throttles},
@@ -39,6 +40,8 @@ pub struct ClusterReport {
     pub shards: Vec<ShardReport>,
     /// Up to ten workloads with waiting inputs, longest without progress first.
     pub lagging_workloads: Vec<WorkloadReport>,
+    /// Up to ten paused workloads.
+    pub paused_workloads: Vec<WorkloadReport>,
     /// The upper bound of each of a shard's `latency_counts`.
     pub latency_bounds_ms: Vec<f64>,
 }
@@ -68,14 +71,6 @@ impl Counts {
         self.failed_migration_count += shard.failed_migration_count;
         self
     }
-}
-
-/// An application and its latest deployment.
-#[derive(Debug, Serialize, ToSchema)]
-pub struct ApplicationReport {
-    pub name: String,
-    /// The latest deployment.
-    pub deployment: u32,
 }
 
 /// Whether a node serves.
@@ -159,6 +154,9 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
     let mut problems = diagnose_cluster(&status, time, &lagging_workloads);
     problems.extend(diagnose_agents(&status, &agents));
     problems.extend(gateways.iter().filter_map(diagnose_gateway));
+    let applications = describe_applications(&status);
+    problems.extend(applications.iter().flat_map(diagnose_application));
+    let paused_workloads = fetch_paused_workloads(client, &status).await;
     let format_version = VersionReport::new(&status);
     problems.extend(format_version.diagnose_refusals());
     let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
@@ -169,7 +167,8 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
         format_version,
         throttles: describe_throttles(map, answered_shards().flat_map(|shard| &shard.throttles)),
         totals,
-        applications: list_application_reports(map),
+        applications,
+        paused_workloads,
         log_nodes,
         agents,
         gateways,
@@ -177,16 +176,6 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
         lagging_workloads,
         latency_bounds_ms: (0..LATENCY_BUCKET_COUNT).map(compute_bound_ms).collect(),
     })
-}
-
-pub fn list_application_reports(map: &ClusterMap) -> Vec<ApplicationReport> {
-    let applications = map.applications.iter();
-    applications
-        .map(|app| ApplicationReport {
-            name: app.name.clone(),
-            deployment: app.latest_deployment.0,
-        })
-        .collect()
 }
 
 fn describe_shard(status: &ClusterStatus, shard: GroupId) -> ShardReport {

@@ -13,7 +13,10 @@ use tailfold_protocol::{
     shard::WorkloadInfo,
 };
 
-use super::{AgentReport, GatewayReport, NodeState, WorkloadReport};
+use super::{
+    AgentReport, GatewayReport, NodeState, WorkloadReport,
+    applications::{diagnose_faults, diagnose_pause},
+};
 
 /// Longer than a takeover or an election.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
@@ -32,16 +35,20 @@ pub struct Problem {
 }
 
 impl Problem {
-    fn new(cause: impl Into<String>, action: impl Into<String>) -> Self {
+    pub(super) fn new(cause: impl Into<String>, action: impl Into<String>) -> Self {
         Self { cause: cause.into(), action: action.into() }
     }
 }
 
-pub(super) fn diagnose_workload(info: &WorkloadInfo, stall: Duration) -> Vec<Problem> {
-    let mut problems = Vec::new();
+pub(super) fn diagnose_workload(
+    app_name: &str,
+    info: &WorkloadInfo,
+    stall: Duration,
+) -> Vec<Problem> {
+    let mut problems = Vec::from_iter(diagnose_pause(info));
     let waiting_count = info.input_tail.0 - info.position.next_input_offset.0;
     match info.owner {
-        None if waiting_count > 0 => {
+        None if waiting_count > 0 && info.pause.is_none() => {
             problems.push(Problem::new("No agent holds a lease on the workload's shard.", START_AGENT_ACTION));
         }
         Some(owner) if stall >= STALL_THRESHOLD => problems.push(Problem::new(
@@ -59,12 +66,18 @@ pub(super) fn diagnose_workload(info: &WorkloadInfo, stall: Duration) -> Vec<Pro
         .iter()
         .rev()
         .find_map(|boundary| Some((boundary.deployment, boundary.verdict.as_ref()?)));
-    if let Some((deployment, MigrationVerdict::Failed { reason })) = last_verdict {
+    if let Some((deployment, MigrationVerdict::Failed { reason })) = last_verdict
+        && !info.has_newer_deployment
+    {
         problems.push(Problem::new(
             format!("The migration to deployment {deployment} failed, so an older module runs: {reason}"),
             "Fix export_state or import_state, check the module with `tailfold deploy --dry-run`, and deploy it.",
         ));
     }
+    problems.extend(diagnose_faults(
+        app_name,
+        info.open_faults.iter().map(|range| range.fault_count).sum(),
+    ));
     problems
 }
 

@@ -1,5 +1,6 @@
 //! Reports on the cluster and its workloads, with the cause of each problem and what to do.
 
+mod applications;
 mod cluster;
 mod diagnosis;
 mod gateways;
@@ -8,9 +9,11 @@ mod throttles;
 mod versions;
 mod workload;
 
+pub use applications::{
+    ApplicationHealth, ApplicationReport, PauseReport, list_application_reports,
+};
 pub use cluster::{
-    AgentReport, ApplicationReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport,
-    fetch_cluster_report, list_application_reports,
+    AgentReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport, fetch_cluster_report,
 };
 pub use diagnosis::{Problem, format_list};
 pub use gateways::GatewayReport;

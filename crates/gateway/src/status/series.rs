@@ -7,7 +7,7 @@ use std::fmt::{Display, Write};
 
 use tailfold_protocol::NodeId;
 
-use super::{ClusterReport, Counts, NodeState, ShardReport, ThrottleReport};
+use super::{ApplicationHealth, ClusterReport, Counts, NodeState, ShardReport, ThrottleReport};
 
 type GetValue = fn(&ShardReport, &Counts) -> f64;
 
@@ -38,6 +38,20 @@ const SHARD_FAMILIES: [(&str, &str, GetValue); 12] = [
     }),
     ("snapshot_age_seconds", "The age of the oldest outdated snapshot.", |shard, _| {
         shard.oldest_snapshot_age_ms as f64 / 1000.0
+    }),
+];
+
+type GetCount = fn(&ApplicationHealth) -> u64;
+
+const APPLICATION_FAMILIES: [(&str, &str, GetCount); 7] = [
+    ("paused", "Whether an operator paused the application.", |app| app.is_paused.into()),
+    ("paused_workloads", "Paused workloads.", |app| app.paused_workload_count),
+    ("paused_inputs", "Inputs that wait in paused workloads.", |app| app.paused_input_count),
+    ("rejections_total", "Inputs that a guest rejected deliberately.", |app| app.rejection_count),
+    ("open_faults", "Faults neither redriven nor dismissed.", |app| app.open_fault_count),
+    ("redriven_inputs_total", "Inputs appended again.", |app| app.redriven_input_count),
+    ("unmigrated_workloads", "Workloads whose migration failed.", |app| {
+        app.unmigrated_workload_count
     }),
 ];
 
@@ -83,6 +97,7 @@ pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
     for (labels, shard) in shards.iter().filter(|(_, shard)| shard.counts.is_some()) {
         write_latency(&mut exposition, labels, &shard.latency_counts, &report.latency_bounds_ms);
     }
+    write_applications(&mut exposition, report);
     exposition.start_family("agent_up", "gauge", "Whether the agent holds a lease or is drained.");
     report.agents.iter().for_each(|node| write_liveness(&mut exposition, node.id, node.state));
     exposition.start_family("gateway_up", "gauge", "Whether the gateway answers or is drained.");
@@ -107,6 +122,33 @@ pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
         exposition.write_sample("", labels, nodes.len());
     }
     exposition.text
+}
+
+/// Omits the counters while a shard does not answer, because a partial sum would look like a reset.
+/// An application's name has no character that a label must escape.
+fn write_applications(exposition: &mut Exposition, report: &ClusterReport) {
+    let is_complete = report.shards.iter().all(|shard| shard.counts.is_some());
+    let list_applications = |is_counter: bool| {
+        let applications = report.applications.iter().filter(move |_| is_complete || !is_counter);
+        applications.filter_map(|app| Some((format!("app=\"{}\"", app.name), app.health.as_ref()?)))
+    };
+    for (name, help, get_count) in APPLICATION_FAMILIES {
+        let is_counter = name.ends_with("_total");
+        exposition.start_family(
+            &format!("app_{name}"),
+            if is_counter { "counter" } else { "gauge" },
+            help,
+        );
+        for (labels, health) in list_applications(is_counter) {
+            exposition.write_sample("", labels, get_count(health));
+        }
+    }
+    exposition.start_family("app_faults_total", "counter", "Inputs that a fault rejected.");
+    for (labels, health) in list_applications(true) {
+        for (kind, count) in &health.fault_counts {
+            exposition.write_sample("", format_args!("{labels},kind=\"{kind}\""), count);
+        }
+    }
 }
 
 fn write_liveness(exposition: &mut Exposition, node: NodeId, state: NodeState) {

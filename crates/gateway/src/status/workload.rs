@@ -13,7 +13,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    Problem,
+    PauseReport, Problem,
     diagnosis::{diagnose_shard, diagnose_workload},
 };
 
@@ -45,22 +45,22 @@ pub struct WorkloadReport {
     pub snapshot_offset: u64,
     /// For how long inputs have been waiting without progress.
     pub stall_ms: u64,
+    /// Null unless the workload is paused, in which case `stall_ms` is 0.
+    pub pause: Option<PauseReport>,
     pub problems: Vec<Problem>,
 }
 
 impl WorkloadReport {
     pub(super) fn from_info(map: &ClusterMap, info: &WorkloadInfo) -> Self {
-        let stall = if info.input_tail > info.position.next_input_offset {
+        let stall = if info.input_tail > info.position.next_input_offset && info.pause.is_none() {
             info.shard_time.duration_since(info.last_progress_at)
         } else {
             Duration::ZERO
         };
+        let app_name = map.applications.get(info.app.0 as usize).map_or("", |app| &app.name);
         Self {
-            app: map
-                .applications
-                .get(info.app.0 as usize)
-                .map(|app| app.name.clone())
-                .unwrap_or_default(),
+            app: app_name.to_owned(),
+            pause: info.pause.as_ref().map(PauseReport::from),
             key: info.key.clone(),
             shard: map.locate_shard(info.app, &info.key).0,
             owner: info.owner,
@@ -72,7 +72,7 @@ impl WorkloadReport {
             output_tail: info.position.output_tail.0,
             snapshot_offset: info.snapshot_offset.0,
             stall_ms: stall.as_millis() as u64,
-            problems: diagnose_workload(info, stall),
+            problems: diagnose_workload(app_name, info, stall),
         }
     }
 }

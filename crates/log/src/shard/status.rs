@@ -54,6 +54,12 @@ impl Describer<'_, '_> {
             skips: workload.list_skips().to_vec(),
             open_faults: workload.get_faults().list_open().to_vec(),
             closed_fault_offset: workload.get_faults().get_closed_offset(),
+            has_newer_deployment: self
+                .state
+                .get_releases(workload.app)
+                .select_target(&workload.key)
+                .id
+                > workload.position.deployment,
             owner,
             standby,
             log_leader: self.context.node,

@@ -1,4 +1,4 @@
-//! Fencing by conditional steps, with an upgrade, snapshots and trimming.
+//! Fencing by conditional steps, with an upgrade, an operator's decisions, snapshots and trimming.
 //!
 //! Two agents both own one workload for the whole run. Their steps and snapshots can be delayed,
 //! reordered, duplicated or lost, and either can crash and restore at any time.
@@ -9,6 +9,7 @@
 //! - A chain hash is the sequence that it covers, so hashes never collide.
 //! - The guest's state is its chain. An output is that state, so any divergence changes an output.
 //! - The shard applies one condition for every step; an agent's reaction to a refusal is a restore.
+//! - To one workload, a canary or a promotion is a deployment, and a rollback is a withdrawal.
 
 use std::collections::BTreeSet;
 
@@ -28,6 +29,19 @@ enum Defect {
     NoBoundaryCheck,
     NoSnapshotCheck,
     TrimPastSnapshot,
+    NoRevisionCheck,
+    NoPauseCheck,
+}
+
+/// Each starts a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Pause,
+    /// Moves a pending boundary to the next input.
+    Resume,
+    Skip,
+    /// Removes a pending boundary.
+    Withdraw,
 }
 
 #[derive(Debug)]
@@ -35,11 +49,13 @@ pub struct FencingModel {
     /// Whether one memory fault may change an agent's state between two steps.
     can_corrupt_agent: bool,
     max_pending_messages: usize,
+    max_decision_count: u8,
     defect: Option<Defect>,
 }
 
 /// A sequence of symbols from 1 to 7, in base 8.
 type Chain = u32;
+const SKIP_SYMBOL: Chain = 5;
 const MIGRATION_SYMBOL: Chain = 6;
 const CORRUPTION_SYMBOL: Chain = 7;
 
@@ -53,12 +69,14 @@ pub struct Position {
 
 impl Position {
     /// Folds one input, after the migration if `boundary` is its offset. Returns its output.
-    fn fold_input(&mut self, boundary: Option<usize>) -> Option<Chain> {
+    fn fold_input(&mut self, boundary: Option<usize>, skip: Option<usize>) -> Option<Chain> {
         if boundary == Some(self.next_input_offset) {
             (self.chain, self.is_upgraded) = (8 * self.chain + MIGRATION_SYMBOL, true);
         }
-        self.chain = 8 * self.chain + self.next_input_offset as Chain + 1;
-        let output = HAS_OUTPUT[self.next_input_offset].then_some(self.chain);
+        let is_skipped = skip == Some(self.next_input_offset);
+        self.chain = 8 * self.chain
+            + if is_skipped { SKIP_SYMBOL } else { self.next_input_offset as Chain + 1 };
+        let output = (is_skipped || HAS_OUTPUT[self.next_input_offset]).then_some(self.chain);
         self.next_input_offset += 1;
         self.output_tail += usize::from(output.is_some());
         output
@@ -67,7 +85,7 @@ impl Position {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Message {
-    Step { expected: Position, next: Position, outputs: Vec<Chain> },
+    Step { expected: Position, next: Position, outputs: Vec<Chain>, revision: u8 },
     Snapshot(Position),
 }
 
@@ -76,6 +94,8 @@ struct Agent {
     position: Position,
     /// The agent learns of the deployment boundary at any time after it commits.
     boundary: Option<usize>,
+    skip: Option<usize>,
+    revision: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -83,6 +103,8 @@ pub struct State {
     input_tail: usize,
     first_retained_input: usize,
     boundary: Option<usize>,
+    skip: Option<usize>,
+    revision: u8,
     position: Position,
     outputs: Vec<Chain>,
     /// The committed positions, at which a snapshot is acceptable.
@@ -90,6 +112,8 @@ pub struct State {
     snapshot: Position,
     agents: [Agent; 2],
     messages: BTreeSet<Message>,
+    paused_offset: Option<usize>,
+    is_withdrawn: bool,
     has_corrupted_agent: bool,
 }
 
@@ -97,6 +121,7 @@ pub struct State {
 pub enum Action {
     AppendInput,
     Deploy,
+    Decide(Decision),
     Trim,
     LearnBoundary(usize),
     SendStep {
@@ -111,8 +136,45 @@ pub enum Action {
     Lose(Message),
 }
 
+impl State {
+    fn assign_agent(&self, position: Position) -> Agent {
+        Agent { position, boundary: self.boundary, skip: self.skip, revision: self.revision }
+    }
+
+    /// Returns `None` if `decision` does not apply.
+    fn apply_decision(&mut self, decision: Decision) -> Option<()> {
+        let offset = self.position.next_input_offset;
+        let is_pending = self.boundary >= Some(offset);
+        match decision {
+            Decision::Pause if self.paused_offset.is_none() => self.paused_offset = Some(offset),
+            Decision::Resume => {
+                self.paused_offset.take()?;
+                self.boundary = if is_pending { Some(offset) } else { self.boundary };
+            }
+            Decision::Skip if self.skip.is_none() && offset < self.input_tail => {
+                self.skip = Some(self.paused_offset.take()?)
+            }
+            Decision::Withdraw if is_pending => (self.boundary, self.is_withdrawn) = (None, true),
+            _ => return None,
+        }
+        self.revision += 1;
+        Some(())
+    }
+}
+
 impl FencingModel {
-    fn accepts_step(&self, state: &State, expected: Position, next: Position) -> bool {
+    fn accepts_step(
+        &self,
+        state: &State,
+        expected: Position,
+        next: Position,
+        revision: u8,
+    ) -> bool {
+        if (revision != state.revision && self.defect != Some(Defect::NoRevisionCheck))
+            || (state.paused_offset.is_some() && self.defect != Some(Defect::NoPauseCheck))
+        {
+            return false;
+        }
         let actual = state.position;
         let matches = match self.defect {
             Some(Defect::NoCondition) => true,
@@ -132,8 +194,8 @@ impl FencingModel {
 
     fn deliver_message(&self, state: &mut State, message: Message) {
         match message {
-            Message::Step { expected, next, outputs }
-                if self.accepts_step(state, expected, next) =>
+            Message::Step { expected, next, outputs, revision }
+                if self.accepts_step(state, expected, next, revision) =>
             {
                 state.outputs.extend(outputs);
                 state.position = Position { output_tail: state.outputs.len(), ..next };
@@ -154,7 +216,8 @@ impl FencingModel {
 /// Returns the position and the outputs of one uninterrupted run over `input_count` inputs.
 fn fold_reference(state: &State, input_count: usize) -> (Position, Vec<Chain>) {
     let mut position = Position::default();
-    let outputs = (0..input_count).filter_map(|_| position.fold_input(state.boundary)).collect();
+    let outputs =
+        (0..input_count).filter_map(|_| position.fold_input(state.boundary, state.skip)).collect();
     (position, outputs)
 }
 
@@ -169,7 +232,11 @@ impl Model for FencingModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.push(Action::Trim);
         actions.extend((state.input_tail < HAS_OUTPUT.len()).then_some(Action::AppendInput));
-        actions.extend(state.boundary.is_none().then_some(Action::Deploy));
+        actions.extend((state.boundary.is_none() && !state.is_withdrawn).then_some(Action::Deploy));
+        if state.revision < self.max_decision_count {
+            use Decision::*;
+            actions.extend([Pause, Resume, Skip, Withdraw].map(Action::Decide));
+        }
         for (agent, Agent { position, .. }) in state.agents.iter().enumerate() {
             actions.extend([Action::LearnBoundary(agent), Action::Restore(agent)]);
             actions.extend(
@@ -204,20 +271,28 @@ impl Model for FencingModel {
                 };
                 state.first_retained_input = covered.next_input_offset;
             }
-            Action::LearnBoundary(agent) => state.agents[agent].boundary = state.boundary,
+            Action::Decide(decision) => state.apply_decision(decision)?,
+            // The agent keeps its results of an earlier revision, which a real one discards.
+            Action::LearnBoundary(agent) => {
+                state.agents[agent] = state.assign_agent(state.agents[agent].position)
+            }
             Action::SendStep { agent, input_count } => {
-                let Agent { position, boundary } = &mut state.agents[agent];
+                let Agent { position, boundary, skip, revision } = &mut state.agents[agent];
                 let expected = *position;
-                let outputs =
-                    (0..input_count).filter_map(|_| position.fold_input(*boundary)).collect();
-                state.messages.insert(Message::Step { expected, next: *position, outputs });
+                let outputs = (0..input_count)
+                    .filter_map(|_| position.fold_input(*boundary, *skip))
+                    .collect();
+                state.messages.insert(Message::Step {
+                    expected,
+                    next: *position,
+                    outputs,
+                    revision: *revision,
+                });
             }
             Action::SendSnapshot(agent) => {
                 state.messages.insert(Message::Snapshot(state.agents[agent].position));
             }
-            Action::Restore(agent) => {
-                state.agents[agent] = Agent { position: state.snapshot, boundary: state.boundary }
-            }
+            Action::Restore(agent) => state.agents[agent] = state.assign_agent(state.snapshot),
             Action::Corrupt(agent) => {
                 let position = &mut state.agents[agent].position;
                 (position.chain, state.has_corrupted_agent) =
@@ -255,6 +330,16 @@ impl Model for FencingModel {
                     .iter()
                     .all(|point| point.next_input_offset <= state.position.next_input_offset)
             }),
+            Property::always("a paused workload stays at its offset", |_, state: &State| {
+                state.paused_offset.is_none_or(|offset| offset == state.position.next_input_offset)
+            }),
+            Property::sometimes(
+                "all inputs commit across a skip",
+                |model: &Self, state: &State| {
+                    let is_complete = state.position.next_input_offset == HAS_OUTPUT.len();
+                    is_complete && (state.skip.is_some() || model.max_decision_count == 0)
+                },
+            ),
             Property::sometimes(
                 "all inputs commit across an upgrade, a snapshot and a trim",
                 |_, state: &State| {
@@ -271,13 +356,19 @@ fn holds_for_two_owners() {
     assert_correct(FencingModel {
         can_corrupt_agent: false,
         max_pending_messages: 2,
+        max_decision_count: 0,
         defect: None,
     });
 }
 
 #[test]
 fn holds_when_an_agent_diverges() {
-    assert_correct(FencingModel { can_corrupt_agent: true, max_pending_messages: 1, defect: None });
+    assert_correct(FencingModel {
+        can_corrupt_agent: true,
+        max_pending_messages: 1,
+        max_decision_count: 0,
+        defect: None,
+    });
 }
 
 #[test]
@@ -295,7 +386,21 @@ fn fails_without_any_one_check() {
         assert_refuted(FencingModel {
             can_corrupt_agent,
             max_pending_messages: 2,
+            max_decision_count: 0,
             defect: Some(defect),
         });
     }
+}
+
+#[test]
+fn holds_across_pauses_skips_and_withdrawals_only_with_both_checks() {
+    let create_model = |defect| FencingModel {
+        can_corrupt_agent: false,
+        max_pending_messages: 1,
+        max_decision_count: 2,
+        defect,
+    };
+    assert_correct(create_model(None));
+    assert_refuted(create_model(Some(Defect::NoRevisionCheck)));
+    assert_refuted(create_model(Some(Defect::NoPauseCheck)));
 }

@@ -16,9 +16,11 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
     match (method, path.rsplit('/').next().unwrap()) {
         ("post", "inputs") => &["producer"],
         ("get", "outputs") => &["consumer", "auditor"],
-        ("get", "inputs" | "query" | "state" | "explain" | "verify" | "export" | "admin-log") => {
-            &["auditor"]
-        }
+        (
+            "get",
+            "inputs" | "query" | "state" | "explain" | "verify" | "export" | "rejections"
+            | "admin-log",
+        ) => &["auditor"],
         ("get", "apps" | "deployments" | "{key}" | "status" | "metrics" | "retention") => {
             &["producer", "consumer", "auditor"]
         }

@@ -14,6 +14,8 @@ mod kafka;
 mod live_queries;
 mod operations;
 mod partitions;
+mod pauses;
 mod records;
+mod releases;
 mod repeated_appends;
 mod rewinds;

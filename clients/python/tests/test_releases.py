@@ -1,0 +1,32 @@
+"""Pauses, faults and staged releases."""
+
+import secrets
+
+import pytest
+from conftest import COUNTER_MODULE, wait_until
+
+from tailfold import Client, Fault, Pause, TailfoldError
+
+
+def test_pauses_skips_and_redrives_an_input(client: Client) -> None:
+    app, module = f"paused-{secrets.token_hex(4)}", COUNTER_MODULE.read_bytes()
+    client.deploy(app, module)
+    client.deploy(app, module, output_bytes_per_input=1, canary_key="a")
+    for _ in range(10):
+        client.append(app, "a", b"x")
+    wait_until(lambda: client.get_pause(app, "a"))
+    pause, reason = client.get_pause(app, "a"), "output size limit exceeded: limit_bytes=1"
+    assert pause == Pause(len(list(client.read_outputs(app, "a"))), "limit", reason)
+    with pytest.raises(TailfoldError, match="workload_paused"):
+        client.query(app, "a")
+
+    client.resume(app, "a", skip_input=True)
+    expected = Fault("a", pause.offset, "skip", f"skipped by an operator: {reason}", is_open=True)
+    wait_until(lambda: list(client.list_faults(app)) == [expected])
+    assert client.rollback(app) == 3
+    client.pause(app)
+    assert (client.redrive(app), client.redrive(app), client.dismiss_faults(app)) == (1, 0, 0)
+    client.resume(app)
+    assert client.query(app, "a").offset == 11
+    assert client.deploy(app, module, on_limit="reject", canary_percent=0.5) == 4
+    assert client.promote(app) == 5

@@ -1,0 +1,90 @@
+//! `tailfold rejections` and `tailfold redrive`: list faults, and append their inputs again.
+
+use futures_util::TryStreamExt;
+use tailfold_client::{Fault, FaultSelection, RedriveSummary};
+
+use crate::{
+    connection::ClusterArguments,
+    output::{OutputArguments, escape_controls, print_note, write_stdout},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    app: String,
+    /// The workload [default: all of the application]
+    key: Option<String>,
+    /// Scan whole output logs, which also finds closed faults and those from before release 0.2
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(clap::Args)]
+pub struct RejectionArguments {
+    /// Close the open faults for good, so that `redrive` and `status` ignore them
+    #[arg(long)]
+    dismiss: bool,
+    #[command(flatten)]
+    faults: Arguments,
+}
+
+impl Arguments {
+    fn to_selection(&self) -> FaultSelection {
+        FaultSelection { key: self.key.clone(), scans_history: self.all }
+    }
+
+    fn print_summary(&self, verb: &str, summary: RedriveSummary) -> anyhow::Result<()> {
+        let RedriveSummary { workload_count, input_count } = summary;
+        self.output.print_result(&summary, |_| {
+            format!("{verb} {input_count} inputs of {workload_count} workloads.")
+        })
+    }
+}
+
+pub async fn list_faults(
+    RejectionArguments { dismiss, faults: arguments }: RejectionArguments,
+) -> anyhow::Result<()> {
+    let (client, selection) = (arguments.cluster.connect_client().await?, arguments.to_selection());
+    if dismiss {
+        return arguments.print_summary(
+            "Dismissed",
+            client.dismiss_faults(&arguments.app, &selection, None).await?,
+        );
+    }
+    let mut batches =
+        client.list_faults(client.find_application(&arguments.app).await?, &selection).await?;
+    let mut fault_count = 0;
+    while let Some(faults) = batches.try_next().await? {
+        let mut text = String::new();
+        for fault in &faults {
+            text += &if arguments.output.json {
+                serde_json::to_string(fault)?
+            } else {
+                format_fault(fault)
+            };
+            text.push('\n');
+        }
+        fault_count += faults.len();
+        write_stdout(text.as_bytes())?;
+    }
+    if fault_count == 0 {
+        print_note("found no faults; a guest's deliberate rejections are only in its outputs");
+    }
+    Ok(())
+}
+
+pub async fn redrive_faults(arguments: Arguments) -> anyhow::Result<()> {
+    let client = arguments.cluster.connect_client().await?;
+    arguments.print_summary(
+        "Redrove",
+        client.redrive_faults(&arguments.app, &arguments.to_selection(), None).await?,
+    )
+}
+
+fn format_fault(Fault { key, input_offset, reason, is_open, .. }: &Fault) -> String {
+    let suffix = if *is_open { "" } else { " (closed)" };
+    format!("{}, input {input_offset}{suffix}: {}", escape_controls(key), escape_controls(reason))
+}

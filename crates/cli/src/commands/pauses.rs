@@ -1,0 +1,82 @@
+//! `tailfold pause` and `tailfold resume`: stop and continue the processing of inputs.
+
+use serde::Serialize;
+use tailfold_client::Client;
+
+use crate::{
+    connection::ClusterArguments,
+    output::{OutputArguments, print_note},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    app: String,
+    /// The workload [default: all of the application, including future ones]
+    key: Option<String>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ResumeArguments {
+    /// Reject the input at which the workload is paused. Without a key, reject each input whose
+    /// fault caused a pause
+    #[arg(long)]
+    skip_input: bool,
+    #[command(flatten)]
+    workloads: Arguments,
+}
+
+#[derive(Serialize)]
+struct Confirmation<'a> {
+    app: &'a str,
+    key: Option<&'a str>,
+    is_paused: bool,
+}
+
+impl Arguments {
+    async fn note_absent_workload(&self, client: &Client) -> anyhow::Result<()> {
+        if let Some(key) = &self.key
+            && client
+                .describe_workload(client.find_application(&self.app).await?, key)
+                .await?
+                .is_none()
+        {
+            print_note(&format!("workload {key:?} has no inputs yet"));
+        }
+        Ok(())
+    }
+
+    fn print_confirmation(&self, is_paused: bool, effect: &str) -> anyhow::Result<()> {
+        let (app, key) = (&self.app, self.key.as_deref());
+        let verb = if is_paused { "Paused" } else { "Resumed" };
+        self.output.print_result(&Confirmation { app, key, is_paused }, |_| match key {
+            Some(key) => format!("{verb} workload {key:?} of {app}.{effect}"),
+            None => format!("{verb} every workload of {app}.{effect}"),
+        })
+    }
+}
+
+pub async fn pause_workloads(arguments: Arguments) -> anyhow::Result<()> {
+    let (client, app) = (arguments.cluster.connect_client().await?, &arguments.app);
+    client.pause_workloads(app, arguments.key.as_deref(), None).await?;
+    arguments.note_absent_workload(&client).await?;
+    arguments.print_confirmation(true, " Inputs are still saved.")
+}
+
+pub async fn resume_workloads(
+    ResumeArguments { skip_input, workloads }: ResumeArguments,
+) -> anyhow::Result<()> {
+    let (client, app, key) =
+        (workloads.cluster.connect_client().await?, &workloads.app, workloads.key.as_deref());
+    if skip_input {
+        client.skip_inputs(app, key, None).await?;
+        return workloads
+            .print_confirmation(false, " `tailfold rejections` lists the skipped inputs.");
+    }
+    client.resume_workloads(app, key, None).await?;
+    workloads.note_absent_workload(&client).await?;
+    workloads.print_confirmation(false, "")
+}

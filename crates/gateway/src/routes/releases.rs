@@ -1,0 +1,179 @@
+//! Promotions, rollbacks, pauses and faults.
+
+use axum::{Json, http::StatusCode, response::Response};
+use futures_util::StreamExt;
+use serde::Deserialize;
+use tailfold_client::{FaultSelection, RedriveSummary};
+use tailfold_deploy::DeployReport;
+use tailfold_protocol::access::Action;
+
+use super::streams::stream_lines;
+use crate::{
+    access::Caller,
+    error::ApiError,
+    extract::{AppPath, NoParameters, Path, Query},
+    lines::LineEncoder,
+};
+
+/// Deploy the canary to every workload
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/promote", tag = "applications", params(AppPath),
+    responses((status = 200, body = DeployReport, description = "Installed in every shard"))
+)]
+pub(super) async fn promote_canary(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    _: Query<NoParameters>,
+) -> Result<Json<DeployReport>, ApiError> {
+    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    let deployment = caller.gateway.client.promote_canary(&app, caller.get_actor()).await?;
+    Ok(Json(DeployReport::new(&app, deployment)))
+}
+
+/// Withdraw the canary, or else the latest deployment
+///
+/// Each request goes one deployment further back.
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/rollback", tag = "applications", params(AppPath),
+    responses((status = 200, body = DeployReport, description = "Installed in every shard"))
+)]
+pub(super) async fn roll_back(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    _: Query<NoParameters>,
+) -> Result<Json<DeployReport>, ApiError> {
+    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    let deployment = caller.gateway.client.roll_back(&app, caller.get_actor()).await?;
+    Ok(Json(DeployReport::new(&app, deployment)))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PauseParameters {
+    /// If absent, every workload, including future ones.
+    key: Option<String>,
+}
+
+/// Stop processing inputs
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/pause", tag = "applications", params(AppPath, PauseParameters),
+    responses((status = 204, description = "No further output commits. Inputs are still saved"))
+)]
+pub(super) async fn pause_workloads(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(PauseParameters { key }): Query<PauseParameters>,
+) -> Result<StatusCode, ApiError> {
+    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.gateway.client.pause_workloads(&app, key.as_deref(), caller.get_actor()).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ResumeParameters {
+    /// If absent, every paused workload.
+    key: Option<String>,
+    /// Rejects the input at which `key` is paused, or each input whose fault caused a pause.
+    #[serde(default)]
+    skip_input: bool,
+}
+
+/// Continue processing inputs
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/resume", tag = "applications", params(AppPath, ResumeParameters),
+    responses((status = 204, description = "The workloads continue on their latest deployment"))
+)]
+pub(super) async fn resume_workloads(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(ResumeParameters { key, skip_input }): Query<ResumeParameters>,
+) -> Result<StatusCode, ApiError> {
+    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    let (client, key, actor) = (&caller.gateway.client, key.as_deref(), caller.get_actor());
+    match skip_input {
+        true => client.skip_inputs(&app, key, actor).await?,
+        false => client.resume_workloads(&app, key, actor).await?,
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FaultParameters {
+    /// If absent, every workload.
+    key: Option<String>,
+    /// Scans whole output logs, which also finds closed faults and those from before release 0.2.
+    #[serde(default)]
+    all: bool,
+}
+
+impl From<FaultParameters> for FaultSelection {
+    fn from(FaultParameters { key, all }: FaultParameters) -> Self {
+        Self { key, scans_history: all }
+    }
+}
+
+/// List the inputs that a limit, a trap, a panic or a skip rejected
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/rejections", tag = "applications", params(AppPath, FaultParameters),
+    responses((status = 200, body = String, content_type = "application/x-ndjson", description = "One line for each fault: key, input_offset, kind, reason, is_open"))
+)]
+pub(super) async fn list_faults(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(parameters): Query<FaultParameters>,
+) -> Result<Response, ApiError> {
+    let key_prefix = parameters.key.as_deref().unwrap_or_default();
+    let app = caller.authorize_prefix(Action::Audit, &app, key_prefix).await?;
+    let batches = caller.gateway.audit_client.list_faults(app, &parameters.into()).await?;
+    let chunks = batches.map(|faults| {
+        let mut encoder = LineEncoder::default();
+        faults?.iter().for_each(|fault| encoder.write_object(fault));
+        Ok(encoder.take_lines())
+    });
+    Ok(stream_lines(caller, chunks))
+}
+
+/// Append the input of each open fault again, once
+#[utoipa::path(
+    post, path = "/v1/apps/{app}/redrive", tag = "applications", params(AppPath, FaultParameters),
+    responses((status = 200, body = Object, description = "input_count and workload_count"))
+)]
+pub(super) async fn redrive_faults(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(parameters): Query<FaultParameters>,
+) -> Result<Json<RedriveSummary>, ApiError> {
+    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    Ok(Json(
+        caller
+            .gateway
+            .audit_client
+            .redrive_faults(&app, &parameters.into(), caller.get_actor())
+            .await?,
+    ))
+}
+
+/// Close each open fault without appending its input again
+#[utoipa::path(
+    delete, path = "/v1/apps/{app}/rejections", tag = "applications", params(AppPath, FaultParameters),
+    responses((status = 200, body = Object, description = "input_count and workload_count"))
+)]
+pub(super) async fn dismiss_faults(
+    caller: Caller,
+    Path(AppPath { app }): Path<AppPath>,
+    Query(parameters): Query<FaultParameters>,
+) -> Result<Json<RedriveSummary>, ApiError> {
+    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    Ok(Json(
+        caller
+            .gateway
+            .audit_client
+            .dismiss_faults(&app, &parameters.into(), caller.get_actor())
+            .await?,
+    ))
+}

@@ -1,0 +1,190 @@
+//! Reports each application's pauses, faults and failed migrations.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tailfold_client::{Client, ClusterStatus};
+use tailfold_protocol::{
+    AppId, WorkloadIndex,
+    cluster::ClusterMap,
+    fault::FaultKind,
+    pause::{ApplicationStatus, Incident, Pause, PauseCause},
+    shard::{ShardRequest, ShardResponse, WorkloadInfo},
+};
+use utoipa::ToSchema;
+
+use super::{Problem, WorkloadReport};
+
+const MAX_PAUSED_WORKLOAD_COUNT: usize = 10;
+const LIST_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// An application and its latest deployment.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ApplicationReport {
+    pub name: String,
+    /// The latest deployment.
+    pub deployment: u32,
+    /// Present in a cluster report.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub health: Option<ApplicationHealth>,
+}
+
+/// Sums over the shards that answered.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ApplicationHealth {
+    /// Whether an operator paused the application as a whole.
+    pub is_paused: bool,
+    /// While `is_paused`, omits the workloads that have been idle since.
+    pub paused_workload_count: u64,
+    /// The inputs that wait in paused workloads.
+    pub paused_input_count: u64,
+    /// The guests' deliberate rejections.
+    pub rejection_count: u64,
+    /// All faults so far, by kind: `limit`, `trap`, `panic` and `skip`.
+    pub fault_counts: BTreeMap<&'static str, u64>,
+    /// The faults that are neither redriven nor dismissed.
+    pub open_fault_count: u64,
+    pub redriven_input_count: u64,
+    /// The workloads that run an earlier module because their migration failed.
+    pub unmigrated_workload_count: u64,
+}
+
+impl From<ApplicationStatus> for ApplicationHealth {
+    fn from(status: ApplicationStatus) -> Self {
+        let count_faults =
+            |kind: FaultKind| (kind.as_str(), status.fault_counts.get(&kind).copied().unwrap_or(0));
+        Self {
+            is_paused: status.is_paused,
+            paused_workload_count: status.paused_workload_count,
+            paused_input_count: status.paused_input_count,
+            rejection_count: status.rejection_count,
+            fault_counts: FaultKind::ALL.map(count_faults).into(),
+            open_fault_count: status.open_fault_count,
+            redriven_input_count: status.redriven_input_count,
+            unmigrated_workload_count: status.unmigrated_workload_count,
+        }
+    }
+}
+
+/// Why a workload processes no input from `offset` on.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct PauseReport {
+    pub offset: u64,
+    /// `operator`, `limit`, `trap`, `panic`, `migration` or `module`.
+    pub cause: &'static str,
+    pub reason: String,
+    pub paused_at: String,
+}
+
+impl From<&Pause> for PauseReport {
+    fn from(pause: &Pause) -> Self {
+        let (cause, reason) = (pause.cause.get_name(), pause.cause.to_string());
+        Self { offset: pause.offset.0, cause, reason, paused_at: pause.paused_at.to_string() }
+    }
+}
+
+pub fn list_application_reports(map: &ClusterMap) -> Vec<ApplicationReport> {
+    let applications = map.applications.iter();
+    applications
+        .map(|app| ApplicationReport {
+            name: app.name.clone(),
+            deployment: app.latest_deployment.0,
+            health: None,
+        })
+        .collect()
+}
+
+pub(super) fn describe_applications(status: &ClusterStatus) -> Vec<ApplicationReport> {
+    let mut reports = list_application_reports(&status.cluster_map);
+    for (index, report) in reports.iter_mut().enumerate() {
+        let mut total = ApplicationStatus::default();
+        let parts =
+            status.shards.iter().flatten().filter_map(|shard| shard.applications.get(index));
+        parts.for_each(|part| total.add_shard(part));
+        report.health = Some(total.into());
+    }
+    reports
+}
+
+/// Returns a few of the paused workloads. The counts do not depend on these requests.
+pub(super) async fn fetch_paused_workloads(
+    client: &Client,
+    status: &ClusterStatus,
+) -> Vec<WorkloadReport> {
+    let (client, map) = (client.with_timeout(LIST_TIMEOUT), &status.cluster_map);
+    let mut responses = Vec::new();
+    for (shard, answer) in map.list_shards().zip(&status.shards) {
+        let applications = answer.iter().flat_map(|answer| &answer.applications);
+        for (app, application) in (0..).map(AppId).zip(applications) {
+            if application.paused_workload_count > 0 && responses.len() < MAX_PAUSED_WORKLOAD_COUNT
+            {
+                let (start, limit) = (WorkloadIndex(0), MAX_PAUSED_WORKLOAD_COUNT as u32);
+                let request =
+                    ShardRequest::ListIncidents { app, incident: Incident::Paused, start, limit };
+                responses.push(client.request_shard(shard, request));
+            }
+        }
+    }
+    let workloads = join_all(responses).await.into_iter().flat_map(|response| match response {
+        Ok(ShardResponse::Workloads(workloads)) => workloads,
+        _ => Vec::new(),
+    });
+    let paused = workloads.filter(|info| info.pause.is_some()).take(MAX_PAUSED_WORKLOAD_COUNT);
+    paused.map(|info| WorkloadReport::from_info(map, &info)).collect()
+}
+
+pub(super) fn diagnose_application(report: &ApplicationReport) -> Vec<Problem> {
+    let ApplicationReport { name, health: Some(health), .. } = report else { return Vec::new() };
+    let mut problems = Vec::new();
+    let ApplicationHealth { paused_workload_count, paused_input_count, .. } = health;
+    if health.is_paused {
+        problems.push(Problem::new(
+            format!("An operator paused {name}, and {paused_input_count} inputs wait."),
+            format!("Run `tailfold resume {name}`."),
+        ));
+    } else if *paused_workload_count > 0 {
+        problems.push(Problem::new(
+            format!("{name} has {paused_workload_count} paused workloads, in which {paused_input_count} inputs wait."),
+            format!("Run `tailfold status {name} KEY` for the cause and the remedy."),
+        ));
+    }
+    problems.extend(diagnose_faults(name, health.open_fault_count));
+    if health.unmigrated_workload_count > 0 {
+        problems.push(Problem::new(
+            format!("The migration of {} workloads of {name} failed, so they run an older module.", health.unmigrated_workload_count),
+            format!("Run `tailfold status {name}` for the reasons. Deploy a fix, or run `tailfold rollback {name}`."),
+        ));
+    }
+    problems
+}
+
+pub(super) fn diagnose_faults(app_name: &str, open_count: u64) -> Option<Problem> {
+    (open_count > 0).then(|| {
+        Problem::new(
+            format!(
+                "{open_count} inputs of {app_name} were rejected by a fault, not by the guest."
+            ),
+            format!(
+                "List them with `tailfold rejections {app_name}`. After a fix, run `tailfold \
+                 redrive {app_name}`; to give them up, pass --dismiss to the first command."
+            ),
+        )
+    })
+}
+
+pub(super) fn diagnose_pause(info: &WorkloadInfo) -> Option<Problem> {
+    let Pause { offset, cause, .. } = info.pause.as_ref()?;
+    let action = match cause {
+        PauseCause::Operator => "Run `tailfold resume APP KEY`.",
+        PauseCause::Fault { .. } => {
+            "Deploy a fix or higher limits, which resumes at that input. To reject the input \
+             instead, run `tailfold resume APP KEY --skip-input`."
+        }
+        PauseCause::Migration { .. } => {
+            "Deploy a module that can import this state. `--canary-key KEY` limits it to this workload."
+        }
+        PauseCause::Module { .. } => "Deploy a valid module, or run `tailfold rollback APP`.",
+    };
+    Some(Problem::new(format!("The workload is paused at input offset {offset}: {cause}."), action))
+}
