@@ -255,15 +255,6 @@ impl History {
         let offset = self.range.start;
         let snapshot =
             self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
-        self.start_replay_from(snapshot).await
-    }
-
-    /// Like [`Self::start_replay`], given the latest snapshot at or before `range.start`.
-    pub async fn start_replay_from(
-        &self,
-        snapshot: Option<SnapshotRecord>,
-    ) -> Result<Replay, AuditError> {
-        let offset = self.range.start;
         let start = snapshot
             .as_ref()
             .map(|found| found.manifest.position.next_input_offset)

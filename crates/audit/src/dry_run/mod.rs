@@ -18,12 +18,9 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, DeploymentId, Error, InputOffset,
-    deployment::Deployment,
-    shard::{WorkloadInfo, WorkloadQuery},
+    AppId, DeploymentId, Error, InputOffset, deployment::Deployment, shard::WorkloadInfo,
 };
-use tailfold_runtime::Program;
-use tokio::sync::Semaphore;
+use tailfold_runtime::{Program, RuntimeError};
 
 pub use self::report::{
     ChangedValue, DryRunOptions, DryRunReport, FailedMigration, NewFault, OutputDifference,
@@ -32,8 +29,6 @@ use self::trial::Trial;
 use crate::{AuditError, Auditor, Period, history::History, source::WorkloadSource};
 
 const CONCURRENT_WORKLOADS: usize = 128;
-/// Bounds the snapshot chunks of the states that are in memory at once.
-const MAX_LOADED_CHUNKS: usize = 1024;
 /// How long the dry run waits for the inputs that were acknowledged before it.
 const PROCESSING_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -46,7 +41,6 @@ struct Scan<'a> {
     candidate: Program,
     deployments: Vec<Deployment>,
     input_limit: u64,
-    chunk_permits: Semaphore,
 }
 
 impl Auditor {
@@ -77,7 +71,6 @@ impl Auditor {
                 .list_deployments(client.locate_shard(app, &newest.key), app)
                 .await?,
             input_limit: options.input_limit,
-            chunk_permits: Semaphore::new(MAX_LOADED_CHUNKS),
         };
         total.total_workload_count = workloads.len() as u64;
         let sample_count = options.workload_limit.max(options.keys.len());
@@ -148,6 +141,11 @@ impl Scan<'_> {
             first_offset = info.snapshot_offset;
         }
         let end = history.range.end;
+        if end == InputOffset(0)
+            && load_valid_program(&history, info.initial_deployment).await?.is_none()
+        {
+            return Ok(DryRunReport { compared_workload_count: 1, ..DryRunReport::default() });
+        }
         // Only the inputs that the current deployment processed are comparable.
         let mut upgrades = history.boundaries.iter().map(|boundary| boundary.input_offset);
         let last_upgrade = upgrades.rfind(|&offset| offset < end).unwrap_or_default();
@@ -155,12 +153,8 @@ impl Scan<'_> {
             InputOffset(end.0.saturating_sub(self.input_limit)).max(first_offset).max(last_upgrade);
         history.range.start = offset;
 
-        let snapshot = source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
-        let chunk_count = snapshot.as_ref().map_or(0, |snapshot| snapshot.chunk_offsets.len());
-        let _permit =
-            self.chunk_permits.acquire_many(chunk_count.min(MAX_LOADED_CHUNKS) as u32).await;
         let mut reader = history.create_reader(offset..end, false);
-        let replay = history.start_replay_from(snapshot).await?;
+        let replay = history.start_replay().await?;
         let mut trial = Trial::new(source.key.clone(), replay, self.candidate.clone(), is_sampled);
         while let Some(span) = reader.read_span().await? {
             trial = history.auditor.run_job(move || trial.fold_span(&span).map(|()| trial)).await?;
@@ -169,7 +163,7 @@ impl Scan<'_> {
 
         let mut pending = Vec::new();
         for id in self.list_pending_deployments(&history) {
-            pending.push(history.load_program(id).await?.program);
+            pending.extend(load_valid_program(&history, id).await?);
         }
         history.auditor.run_job(move || trial.compare_states(&pending)).await
     }
@@ -185,5 +179,19 @@ impl Scan<'_> {
                 id > history.committed.deployment && earlier.is_none_or(|earlier| id <= earlier.id)
             })
             .collect()
+    }
+}
+
+/// Returns `None` for a module that no node can start. It holds no state, and must not prevent the
+/// deployment that replaces it.
+async fn load_valid_program(
+    history: &History,
+    id: DeploymentId,
+) -> Result<Option<Program>, AuditError> {
+    match history.load_program(id).await {
+        Err(AuditError::Runtime(RuntimeError::InvalidModule(_) | RuntimeError::StartFailed(_))) => {
+            Ok(None)
+        }
+        result => Ok(Some(result?.program)),
     }
 }
