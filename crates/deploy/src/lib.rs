@@ -101,7 +101,9 @@ pub async fn deploy_source(
     let module = auditor.prepare_module(source.clone(), limits).await?;
     // The same module keeps its memory, and higher limits cause no new fault.
     let can_change_state = find_latest_deployment(client, app).await?.is_some_and(|latest| {
-        latest.module_hash != module.module_hash || has_lower_limit(&limits, &latest.limits)
+        latest.canary.is_some()
+            || latest.module_hash != module.module_hash
+            || has_lower_limit(&limits, &latest.limits)
     });
     if can_change_state && !options.allow_state_change {
         let options = DryRunOptions { limits, ..DryRunOptions::default() };

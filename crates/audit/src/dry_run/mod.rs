@@ -18,7 +18,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, DeploymentId, Error, InputOffset, deployment::Deployment, shard::WorkloadInfo,
+    AppId, DeploymentId, Error, InputOffset, deployment::Deployment, release::Releases,
+    shard::WorkloadInfo,
 };
 use tailfold_runtime::{Program, RuntimeError};
 
@@ -40,6 +41,8 @@ struct Scan<'a> {
     auditor: &'a Auditor,
     candidate: Program,
     deployments: Vec<Deployment>,
+    /// `deployments`, and then the candidate's.
+    planned_deployments: Vec<Deployment>,
     input_limit: u64,
 }
 
@@ -64,12 +67,13 @@ impl Auditor {
         let Some(newest) = workloads.iter().max_by_key(|info| info.position.deployment) else {
             return Ok(total);
         };
+        let deployments =
+            client.list_deployments(client.locate_shard(app, &newest.key), app).await?;
         let scan = &Scan {
             auditor: self,
+            planned_deployments: plan_deployments(&deployments, &candidate),
+            deployments,
             candidate,
-            deployments: client
-                .list_deployments(client.locate_shard(app, &newest.key), app)
-                .await?,
             input_limit: options.input_limit,
         };
         total.total_workload_count = workloads.len() as u64;
@@ -115,7 +119,10 @@ async fn list_workloads(
             input_tails.extend(workloads.iter().map(|info| (info.key.clone(), info.input_tail)));
         }
         let is_behind = |info: &WorkloadInfo| {
-            input_tails.get(&info.key).is_some_and(|&tail| info.position.next_input_offset < tail)
+            info.pause.is_none()
+                && input_tails
+                    .get(&info.key)
+                    .is_some_and(|&tail| info.position.next_input_offset < tail)
         };
         if !workloads.iter().any(is_behind) || started_at.elapsed() > PROCESSING_TIMEOUT {
             return Ok(workloads);
@@ -140,6 +147,10 @@ impl Scan<'_> {
                 History::from_description(self.auditor, source, info, self.deployments.clone());
             first_offset = info.snapshot_offset;
         }
+        if history.committed.deployment.0 as usize > self.deployments.len() {
+            let message = "another deployment took effect during the dry run; retry";
+            return Err(Error::Unavailable(message.into()).into());
+        }
         let end = history.range.end;
         if end == InputOffset(0)
             && load_valid_program(&history, info.initial_deployment).await?.is_none()
@@ -162,24 +173,37 @@ impl Scan<'_> {
         history.check_committed_position(trial.get_baseline())?;
 
         let mut pending = Vec::new();
-        for id in self.list_pending_deployments(&history) {
+        let running = trial.get_baseline().workload.get_program().get_deployment().id;
+        for id in self.list_pending_deployments(&history, running) {
             pending.extend(load_valid_program(&history, id).await?);
         }
         history.auditor.run_job(move || trial.compare_states(&pending)).await
     }
 
-    /// Returns the deployments that the workload has yet to pass before the candidate. Deploying
-    /// an earlier module again withdraws those since.
-    fn list_pending_deployments(&self, history: &History) -> Vec<DeploymentId> {
-        let module_hash = self.candidate.get_deployment().module_hash;
-        let earlier =
-            self.deployments.iter().rfind(|deployment| deployment.module_hash == module_hash);
-        (self.deployments.iter().map(|deployment| deployment.id))
-            .filter(|&id| {
-                id > history.committed.deployment && earlier.is_none_or(|earlier| id <= earlier.id)
-            })
-            .collect()
+    /// Returns the deployments that the workload has yet to migrate through before the candidate.
+    fn list_pending_deployments(
+        &self,
+        history: &History,
+        running: DeploymentId,
+    ) -> Vec<DeploymentId> {
+        let ids = self.planned_deployments.iter().map(|deployment| deployment.id);
+        let later_ids = ids.filter(|&id| id > history.committed.deployment);
+        let mut path = Releases(&self.planned_deployments).select_path(
+            &history.source.key,
+            running,
+            later_ids,
+        );
+        path.pop();
+        path
     }
+}
+
+/// Returns `deployments` as they would be after a deployment of `candidate`.
+fn plan_deployments(deployments: &[Deployment], candidate: &Program) -> Vec<Deployment> {
+    let id = DeploymentId(deployments.len() as u32 + 1);
+    let mut next = Deployment { id, ..candidate.get_deployment().clone() };
+    next.withdraws = Releases(deployments).select_withdrawals(&next);
+    [deployments, &[next]].concat()
 }
 
 /// Returns `None` for a module that no node can start. It holds no state, and must not prevent the

@@ -1,6 +1,6 @@
 //! Runs one workload on its own module and on a candidate, side by side. Performs no I/O.
 
-use tailfold_protocol::records::InputRecord;
+use tailfold_protocol::{fault::FaultKind, records::InputRecord};
 use tailfold_runtime::{Program, QueryError, RuntimeError, Workload};
 
 use super::{
@@ -79,10 +79,15 @@ impl Trial {
         if is_rejected
             && !was_rejected
             && let Some(Output::Rejected { reason }) = candidate.list_outputs().pop()
-            && is_fault(&reason)
+            && FaultKind::from_reason(&reason).is_some()
         {
-            let reason = candidate.workload.get_fault_detail().map_or(reason, String::from);
-            report.add_fault(NewFault { key: key.clone(), offset: Some(input.offset), reason });
+            // A state that fills the memory reaches the limit at another input in each module.
+            let limit_bytes = self.program.get_deployment().limits.memory_bytes;
+            let was_nearly_full = 2 * baseline.workload.get_memory_bytes() as u64 > limit_bytes;
+            if !(was_nearly_full && reason.starts_with("memory limit")) {
+                let reason = candidate.workload.get_fault_detail().map_or(reason, String::from);
+                report.add_fault(NewFault { key: key.clone(), offset: Some(input.offset), reason });
+            }
             self.candidate = None;
         }
         Ok(())
@@ -129,7 +134,9 @@ fn report_losses(
         }
         // A `query` that needs an argument shows nothing without one.
         (Ok(before), Ok(after)) if !is_empty_value(&before) => Some((before, after)),
-        (Ok(_), Err(QueryError::Failed { reason })) if is_fault(&reason) => {
+        (Ok(_), Err(QueryError::Failed { reason }))
+            if FaultKind::from_reason(&reason).is_some() =>
+        {
             report.add_fault(NewFault { key, offset: None, reason });
             return Ok(());
         }
@@ -140,10 +147,4 @@ fn report_losses(
         report.changed_values.push(ChangedValue { key: key.clone(), change });
     }
     Ok(())
-}
-
-fn is_fault(reason: &str) -> bool {
-    reason.starts_with("trap: ")
-        || reason.starts_with("panicked")
-        || reason.contains(" limit exceeded: limit")
 }

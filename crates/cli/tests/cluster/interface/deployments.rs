@@ -5,6 +5,7 @@ use tailfold_example_modules::{COUNTER, FRAUD_SCORER, LEDGER};
 use tailfold_protocol::{Digest, deployment::GuestLimits};
 
 use super::fixture::Fixture;
+use crate::support::wait_until;
 
 /// Builds a module whose state is its last input, one digit. `query` emits `template` with the
 /// digit in place of `#`, and `apply` and `import_state` end with the given instructions.
@@ -89,4 +90,29 @@ async fn refuses_the_module_of_another_application_and_an_uninstrumented_one() {
         fixture.get("/v1/apps/ledger/deployments").await.parse_json().as_array().unwrap().len(),
         1
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upgrades_a_workload_that_is_paused_at_its_memory_limit() {
+    const GUEST: &[u8] = include_bytes!("../../../../runtime/tests/fixtures/test-guest.wasm");
+    const WORKLOAD: &str = "/v1/apps/totals/workloads/m1";
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/totals?memory_bytes=1048576", GUEST).await.parse_json();
+    let line = format!("{}\n", json!({"key": "m1", "text": r#"{"add_totals":500}"#}));
+    fixture.send("POST /v1/apps/totals/inputs", line.repeat(300)).await.get_text();
+    let client =
+        tailfold_client::Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("totals").await.unwrap();
+    let describe_workload = async || client.describe_workload(app, "m1").await.unwrap().unwrap();
+    wait_until("m1 is paused", async || describe_workload().await.pause.is_some()).await.unwrap();
+
+    let mut upgraded = GUEST.to_vec();
+    upgraded[GUEST.windows(10).position(|text| text == b"no message").unwrap()] = b'N';
+    fixture.send("PUT /v1/apps/totals", upgraded.clone()).await.parse_json();
+    fixture.send("PUT /v1/apps/totals?memory_bytes=8388608", upgraded).await.parse_json();
+    let is_processed = async || describe_workload().await.position.next_input_offset.0 == 300;
+    wait_until("every input is processed", is_processed).await.unwrap();
+    let report = fixture.get(&format!("{WORKLOAD}/state")).await.parse_json();
+    assert_eq!(report["state"]["totals"].as_object().unwrap().len(), 150_000);
+    assert_eq!(report["deployment"], 3);
 }
