@@ -225,6 +225,11 @@ def check_upgrade(cluster: Cluster) -> None:
         cluster.run_command(binary, "status --check")
         cluster.run_load(binary)
 
+    arguments = [str(old), "verify", "bench-digest"]
+    result = subprocess.run(arguments, cwd=cluster.directory, capture_output=True, check=False)
+    is_refused = b"upgrade the client" in result.stdout + result.stderr
+    check_fields("the old client's replay of a new deployment is refused", is_refused, True)
+
     print("starting old nodes after the activation", flush=True)
     check_old_nodes_are_refused(cluster)
 

@@ -23,6 +23,7 @@ mod replication_tests;
 mod scenarios;
 mod simulation;
 mod traffic;
+mod variant;
 mod verification;
 mod world;
 
@@ -30,6 +31,7 @@ use std::collections::BTreeMap;
 
 pub use check::{Check, Violation};
 pub use scenarios::run_old_disk_scenario;
+pub use variant::Variant;
 
 use rand::RngExt;
 
@@ -46,11 +48,17 @@ pub struct RunSummary {
 
 /// Runs the simulation that `seed` selects. Panics if production code panics.
 pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
+    run_variant(seed, Variant::Plain)
+}
+
+/// Like [`run_seed`], with the additions of `variant`.
+pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation> {
     let mut scheduler = Scheduler::new(seed);
-    let profile = match seed % 4 {
+    let mut profile = match seed % 4 {
         0 | 1 => Profile::generate(&mut scheduler),
         _ => Profile::generate_targeted(&mut scheduler),
     };
+    profile.variant = variant;
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
     for round_index in 0..simulation.profile.round_count {
@@ -65,7 +73,7 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
 fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
     simulation.start_faults();
-    simulation.run_for(simulation.profile.fault_duration)?;
+    simulation.run_upgrade(simulation.profile.fault_duration)?;
     simulation.traffic.next_operation_at = None;
     simulation.stop_faults()?;
     if simulation.profile.is_targeted && simulation.world.scheduler.random.random_bool(0.4) {
@@ -73,6 +81,9 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     }
 
     simulation.require_progress()?;
+    if simulation.profile.variant == Variant::Upgrade {
+        simulation.complete_upgrade()?;
+    }
     // A delayed append with an unknown outcome must not change a log while it is read back.
     simulation.wait_for_delayed_packets()?;
     simulation.require_progress()?;
@@ -95,6 +106,7 @@ fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunS
             "archived objects",
             world.config.archive.iter().map(|archive| archive.objects.lock().len() as u64).sum(),
         ),
+        ("divergences", history.divergence_counts.values().sum()),
         ("elections", world.monitor.count_elections() as u64),
         (
             "reads refused as trimmed",

@@ -15,7 +15,7 @@ use std::{
 };
 
 use clap::Parser;
-use tailfold_sim::{Check, RunSummary, Violation, run_seed};
+use tailfold_sim::{Check, RunSummary, Variant, Violation, run_variant};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +28,8 @@ struct Arguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    #[arg(long, value_enum, default_value_t)]
+    variant: Variant,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -59,9 +61,9 @@ fn install_panic_hook() {
     }));
 }
 
-fn run_catching_panics(seed: u64) -> Result<RunSummary, Violation> {
+fn run_catching_panics(seed: u64, variant: Variant) -> Result<RunSummary, Violation> {
     RUNNING_SEED.set(seed);
-    panic::catch_unwind(|| run_seed(seed)).unwrap_or_else(|payload| {
+    panic::catch_unwind(|| run_variant(seed, variant)).unwrap_or_else(|payload| {
         let message = payload
             .downcast_ref::<String>()
             .map(String::as_str)
@@ -91,7 +93,7 @@ fn main() -> ExitCode {
             && index < arguments.count
         {
             let seed = arguments.first_seed.wrapping_add(index);
-            let result = run_catching_panics(seed);
+            let result = run_catching_panics(seed, arguments.variant);
             let mut totals = totals.lock().expect("no thread panics while it holds the totals");
             match result {
                 Ok(summary) => {

@@ -51,6 +51,7 @@ pub struct Profile {
     pub is_targeted: bool,
     /// How often the run repeats its three phases.
     pub round_count: u32,
+    pub variant: crate::Variant,
 }
 
 impl Profile {
@@ -84,6 +85,7 @@ impl Profile {
             max_repair_delay: Duration::from_secs(6),
             is_targeted: false,
             round_count: 1,
+            variant: Default::default(),
         }
     }
 

@@ -10,6 +10,7 @@ use tailfold_protocol::{
     Error, GroupId, NodeId, Role, Timestamp,
     message::{Request, Response},
     time::select_earliest,
+    version::FormatVersion,
 };
 
 use crate::{
@@ -37,9 +38,15 @@ pub struct Simulation {
 impl Simulation {
     /// Creates the cluster, starts its nodes and deploys the first module.
     pub fn start(profile: Profile, mut scheduler: Scheduler) -> Result<Self, Violation> {
-        let config = profile.draw_process_config(&mut scheduler);
+        let mut config = profile.draw_process_config(&mut scheduler);
+        let is_upgrade = profile.variant == crate::Variant::Upgrade;
+        config.agent.defect_for_tests = profile.variant.get_agent_defect();
+        if is_upgrade {
+            std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V1;
+        }
         let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
         let mut world = World::new(scheduler, config);
+        world.network.outdated_nodes.extend(nodes.iter().filter(|_| is_upgrade));
         world.network.max_latency = profile.max_network_latency;
         for node in nodes.into_iter().filter(|node| *node != OUTDATED_NODE).chain([OBSERVER]) {
             world.start_process(node)?;

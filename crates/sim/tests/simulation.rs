@@ -1,6 +1,6 @@
 //! A fixed set of simulation seeds. `tailfold-sim` runs larger ranges.
 
-use tailfold_sim::{run_old_disk_scenario, run_seed};
+use tailfold_sim::{Variant, run_old_disk_scenario, run_seed, run_variant};
 
 #[test]
 fn keeps_every_promise_under_random_faults() {
@@ -10,6 +10,13 @@ fn keeps_every_promise_under_random_faults() {
                 "{violation}\nreplay with: cargo run -p tailfold-sim -- --first-seed {seed} --log info"
             );
         }
+    }
+}
+
+#[test]
+fn keeps_every_promise_through_an_upgrade_under_random_faults() {
+    for seed in 0..40 {
+        assert_eq!(run_variant(seed, Variant::Upgrade).err(), None, "seed={seed}");
     }
 }
 

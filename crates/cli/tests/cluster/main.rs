@@ -5,6 +5,7 @@ mod audit;
 mod clock_faults;
 mod disk_faults;
 mod end_to_end;
+mod format_versions;
 mod gateway_faults;
 mod guests;
 mod interface;

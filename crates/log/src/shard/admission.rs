@@ -1,9 +1,10 @@
 //! The checks that a leader makes before it accepts a request.
 
 use tailfold_protocol::{
-    AppId, Error, Role, Timestamp,
+    AppId, DeploymentId, Error, Role, Timestamp,
     access::{Action, Scope},
     cluster::ClusterMap,
+    codec::encode_stored_in,
     kafka::KafkaCommand,
     limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES, MAX_RECORD_BYTES},
     origin::Redrive,
@@ -74,8 +75,9 @@ pub fn check_request(
             session.authorize_workloads(map, Action::Describe, *app, "")
         }
         ShardRequest::Redrive(redrive) => check_redrive(context, state, session, redrive),
-        ShardRequest::GetModule { app, .. } => {
-            authorize_application(map, session, Action::Audit, *app)
+        ShardRequest::GetModule { app, deployment } => {
+            authorize_application(map, session, Action::Audit, *app)?;
+            check_replay_version(context, state, session, *app, *deployment)
         }
         ShardRequest::ListWorkloads { app, key_prefix, .. } => {
             session.authorize_workloads(map, Action::Describe, *app, key_prefix)
@@ -114,6 +116,24 @@ fn authorize_application(
         return Ok(());
     }
     session.authorize_action(map, action, Scope::Application(get_application_name(map, app)?))
+}
+
+/// Refuses a module to a peer whose wire version omits a part of its deployment. The peer would
+/// replay it under other rules.
+fn check_replay_version(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    app: AppId,
+    id: DeploymentId,
+) -> Result<(), Error> {
+    let version = context.network.get_wire_version(session.connection);
+    encode_stored_in(version, &state.get_deployment(app, id)).map(drop).map_err(|_| {
+        Error::InvalidRequest(format!(
+            "a later release made deployment {id}, and this client cannot replay it; upgrade the \
+             client, or use the HTTP API"
+        ))
+    })
 }
 
 fn select_action(query: &WorkloadQuery) -> Action {

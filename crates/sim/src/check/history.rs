@@ -66,6 +66,7 @@ pub struct History {
     pub has_manual_pauses: bool,
     /// The pauses that lasted until a verification, by cause.
     pub pause_counts: BTreeMap<&'static str, u64>,
+    pub divergence_counts: BTreeMap<tailfold_protocol::GroupId, u64>,
     /// How far timestamps and the horizon may trail the true time.
     pub max_time_lag: Duration,
     audit_horizon: Duration,
@@ -80,6 +81,7 @@ impl History {
             restored_snapshot_count: 0,
             has_manual_pauses: false,
             pause_counts: BTreeMap::new(),
+            divergence_counts: Default::default(),
             max_time_lag: MAX_TIME_LAG,
             audit_horizon,
         }

@@ -124,8 +124,10 @@ impl Simulation {
             if let Response::Shard(ShardResponse::Status(status)) =
                 self.require_response(shard, request.clone())?
             {
+                self.history.divergence_counts.insert(shard, status.divergence_count);
                 ensure!(
-                    status.divergence_count == 0,
+                    status.divergence_count == 0
+                        || self.profile.variant.get_agent_defect().is_some(),
                     Outputs,
                     "an agent of shard {shard} diverged: {status:?}"
                 );

@@ -112,6 +112,7 @@ impl World {
 
     /// Ends the process without letting it write or send anything more.
     pub fn kill_process(&mut self, node: NodeId) {
+        self.network.outdated_nodes.remove(&node);
         // The kernel refuses the connections that a frozen process had not accepted.
         self.resume_process(node);
         let host = self.hosts.entry(node).or_default();

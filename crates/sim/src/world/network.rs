@@ -12,7 +12,7 @@ use std::{
 use rand::RngExt;
 use tailfold_protocol::{
     ConnectionId, MonotonicTime, NodeId,
-    codec::{decode_value, encode_value},
+    codec::{decode_value, decode_value_in, encode_value},
     machine::{Event, Network, Target},
     message::Message,
     version::FormatVersion,
@@ -50,11 +50,23 @@ struct Endpoint {
     /// With arrival times, which do not decrease.
     inbox: VecDeque<(MonotonicTime, Packet)>,
     last_reachable_at: MonotonicTime,
+    wire_version: FormatVersion,
 }
 
 /// The two ends of a connection have the ids `2n` and `2n + 1`.
 fn get_peer(connection: ConnectionId) -> ConnectionId {
     ConnectionId(connection.0 ^ 1)
+}
+
+/// Returns what a peer of `version` receives for a message that was encoded in the latest version.
+fn decode_for_peer(version: FormatVersion, encoding: &[u8]) -> Message {
+    let message: Message = decode_value(encoding).expect("every encoded message decodes");
+    if version == FormatVersion::LATEST {
+        return message;
+    }
+    let mut encoding = Vec::new();
+    message.encode_for_peer(version, &mut encoding).expect("the sender checks the wire version");
+    decode_value_in(version, &encoding).expect("every encoded message decodes")
 }
 
 #[derive(Default)]
@@ -68,6 +80,8 @@ pub struct SimulatedNetwork {
     /// `(source, destination)`.
     blocked_paths: BTreeSet<(NodeId, NodeId)>,
     powered_off_nodes: BTreeSet<NodeId>,
+    /// The nodes whose process uses wire version 1.
+    pub outdated_nodes: BTreeSet<NodeId>,
     pub max_latency: Duration,
     /// The probability that a packet is delayed by up to a second.
     pub delay_probability: f64,
@@ -222,6 +236,14 @@ impl SimulatedNetwork {
         }
     }
 
+    fn negotiate_version(&mut self, connection: ConnectionId) {
+        let ends = [connection, get_peer(connection)];
+        if ends.iter().any(|end| self.outdated_nodes.contains(&self.get_node(*end))) {
+            ends.into_iter()
+                .for_each(|end| self.get_endpoint(end).wire_version = FormatVersion::V1);
+        }
+    }
+
     /// Returns the next event of `connection` that has arrived. `is_listening` is false if no
     /// process would accept a connection.
     pub fn receive_event(
@@ -245,7 +267,7 @@ impl SimulatedNetwork {
             {
                 let encoding = messages.remove(0);
                 self.trace_hash = xxh3_64_with_seed(&encoding, self.trace_hash ^ scheduler.now.0);
-                let message = decode_value(&encoding).expect("every encoded message decodes");
+                let message = decode_for_peer(endpoint.wire_version, &encoding);
                 return Some(Event::Message { connection, peer, message });
             }
             match (endpoint.state, endpoint.inbox.pop_front()?.1) {
@@ -268,6 +290,7 @@ impl SimulatedNetwork {
                     self.live_connections.insert(connection);
                     self.unflushed_connections.push(connection);
                     if is_inbound {
+                        self.negotiate_version(connection);
                         self.send_packet(scheduler, get_peer(connection), Packet::Handshake);
                     }
                     return Some(Event::Connected { connection, peer, is_inbound });
@@ -302,6 +325,7 @@ impl Network for LoopNetwork<'_> {
                 outbox,
                 inbox,
                 last_reachable_at,
+                wire_version: FormatVersion::LATEST,
             });
         }
         self.network.live_connections.insert(connection);
@@ -346,7 +370,11 @@ impl Network for LoopNetwork<'_> {
     }
 
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion {
-        if self.is_established(connection) { FormatVersion::LATEST } else { FormatVersion::V1 }
+        if self.is_established(connection) {
+            self.network.endpoints[connection.0 as usize].wire_version
+        } else {
+            FormatVersion::V1
+        }
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {

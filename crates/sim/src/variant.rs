@@ -1,0 +1,78 @@
+//! Variants of a run: a rolling upgrade, and agents with a planted defect.
+
+use std::time::Duration;
+
+use tailfold_agent::SpeculationDefect;
+use tailfold_protocol::{
+    GroupId,
+    message::{Request, Response},
+    metadata::{MetadataRequest, MetadataResponse},
+    version::FormatVersion,
+};
+
+use crate::{
+    Check, Violation,
+    simulation::{MAX_STALL, Simulation},
+};
+
+/// What a run adds to the traffic and the faults of its seed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Variant {
+    #[default]
+    Plain,
+    /// The cluster starts in format version 1, and each node uses wire version 1 until it restarts
+    Upgrade,
+    /// Agents keep an instance that folded an uncommitted input
+    KeepsInstance,
+    /// Agents keep such an instance if it is in a job
+    KeepsInstanceInJob,
+    /// Agents keep queued inputs that were not committed
+    KeepsQueuedInputs,
+}
+
+impl Variant {
+    pub(crate) fn get_agent_defect(self) -> Option<SpeculationDefect> {
+        match self {
+            Self::Plain | Self::Upgrade => None,
+            Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),
+            Self::KeepsInstanceInJob => Some(SpeculationDefect::KeepsInstanceInJob),
+            Self::KeepsQueuedInputs => Some(SpeculationDefect::KeepsQueuedInputs),
+        }
+    }
+}
+
+impl Simulation {
+    /// Runs for `duration`, and meanwhile restarts each outdated node that is not frozen.
+    pub(crate) fn run_upgrade(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.world.scheduler.now + duration;
+        let mut nodes = Vec::from_iter(self.world.network.outdated_nodes.iter().copied());
+        let interval = duration / (nodes.len() as u32 + 3);
+        while !nodes.is_empty() {
+            self.run_for(interval)?;
+            let node = self.world.scheduler.draw_item(&nodes);
+            nodes.retain(|other| *other != node);
+            let process = self.world.get_host(node).process.as_ref();
+            if process.is_some_and(|process| process.deferred_tasks.is_none()) {
+                self.world.kill_process(node);
+                self.start_node(node)?;
+            }
+        }
+        self.run_for(end.duration_since(self.world.scheduler.now))
+    }
+
+    /// Upgrades the remaining nodes, and requires the activation of the latest version.
+    pub(crate) fn complete_upgrade(&mut self) -> Result<(), Violation> {
+        self.run_upgrade(Duration::ZERO)?;
+        let request = Request::Metadata(MetadataRequest::GetClusterMap);
+        for _ in 0..100 {
+            if let Response::Metadata(MetadataResponse::ClusterMap(map)) =
+                self.require_response(GroupId::METADATA, request.clone())?
+                && map.active_version == FormatVersion::LATEST
+            {
+                return Ok(());
+            }
+            self.run_for(MAX_STALL / 100)?;
+        }
+        Err(Violation { check: Check::Liveness, detail: "the latest version is not active".into() })
+    }
+}
