@@ -35,6 +35,18 @@ impl PeerGenerations {
         let record = self.0.iter().find(|(peer, ..)| *peer == replica);
         record.map_or((0, None), |&(_, generation, nonce)| (generation, nonce))
     }
+
+    /// Evicts the oldest record of an id outside `membership` if the list is full.
+    fn insert_record(&mut self, record: (ReplicaId, u64, Option<u64>), membership: &Membership) {
+        let records = &mut self.0;
+        records.retain(|(peer, ..)| *peer != record.0);
+        if records.len() == MAX_RECORDED_PEERS {
+            records.remove(
+                records.iter().position(|(peer, ..)| !membership.has_member(*peer)).unwrap_or(0),
+            );
+        }
+        records.push(record);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -93,8 +105,15 @@ impl Generations {
         self.comparison = None;
     }
 
-    /// Also drops the floor of a completed comparison.
-    pub fn reset_comparison(&mut self) {
+    /// Takes the generation of the id `next`, and drops the comparison and the floor of `previous`.
+    ///
+    /// A new id has generation 0, which no peer records. Otherwise the ids of many restarts would
+    /// evict each other's records, and each repeated record would discard a vote of a recovery.
+    pub fn switch_id(&mut self, previous: ReplicaId, next: ReplicaId, membership: &Membership) {
+        if self.own > self.peers.get_record(previous).0 {
+            self.peers.insert_record((previous, self.own, None), membership);
+        }
+        self.own = self.peers.get_record(next).0;
         (self.comparison, self.floor, self.waiting_ticks) = (None, None, 0);
     }
 
@@ -140,15 +159,8 @@ impl RaftNode {
     }
 
     fn record_generation(&mut self, replica: ReplicaId, generation: u64, nonce: Option<u64>) {
-        let records = &mut self.generations.peers.0;
-        records.retain(|(peer, ..)| *peer != replica);
-        if records.len() == MAX_RECORDED_PEERS {
-            let membership = self.log.get_committed_membership();
-            records.remove(
-                records.iter().position(|(peer, ..)| !membership.has_member(*peer)).unwrap_or(0),
-            );
-        }
-        records.push((replica, generation, nonce));
+        let membership = self.log.get_committed_membership();
+        self.generations.peers.insert_record((replica, generation, nonce), membership);
         self.outbox.request_write();
         // The replica can have forgotten its acknowledgements and its vote, and a recovery must not
         // take its id for retired.
@@ -275,6 +287,7 @@ impl RaftNode {
         let (version, required) =
             previous.map(|known| (known.version, known.required)).unwrap_or_default();
         let (replied, highest_term, floor) = Default::default();
+        let generation = generation.max(self.generations.peers.get_record(replica).0 + 1);
         let comparison =
             Comparison { replica, generation, version, required, replied, highest_term, floor };
         self.generations.comparison = Some(comparison.into());
