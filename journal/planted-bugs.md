@@ -45,6 +45,8 @@ then appends.
 | Keep an instance that is in a job | 1 | `Outputs` | |
 | Keep the queued inputs | 3 | `Outputs` | |
 
+The [input digest](input-digest.md) has since made all three harmless.
+
 ## Real processes
 
 | Bug | Test that failed | Reported as |

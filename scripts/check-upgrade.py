@@ -225,7 +225,11 @@ def check_upgrade(cluster: Cluster) -> None:
         cluster.run_command(binary, "status --check")
         cluster.run_load(binary)
 
-    arguments = [str(old), "verify", "bench-digest"]
+    shutil.copy(Path(__file__).parents[1] / "examples/modules/counter.wasm", cluster.directory)
+    cluster.run_command(new, "deploy counter counter.wasm")
+    cluster.run_command(old, f"append counter {KEY} --data 1")
+    wait_until("the new deployment runs", lambda: cluster.run_command(old, f"read counter {KEY}"))
+    arguments = [str(old), "state", "counter", KEY]
     result = subprocess.run(arguments, cwd=cluster.directory, capture_output=True, check=False)
     is_refused = b"upgrade the client" in result.stdout + result.stderr
     check_fields("the old client's replay of a new deployment is refused", is_refused, True)

@@ -160,9 +160,20 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
         ..create_options()
     };
     let cluster = LocalCluster::start(directory.path(), options)?;
+    let status = format!("status --cluster {}", directory.path().display());
+    wait_until("the latest format version is active", async || {
+        let report = run_json_command(&status).await;
+        report.is_ok_and(|report| report["format_version"]["active"] == 2)
+    })
+    .await?;
+    let is_activation = |value: &mut Value| {
+        value["description"].as_str().is_some_and(|text| text.starts_with("activated format"))
+    };
     for Exchange { request, response } in expected.exchanges {
-        let [actual, expected] =
-            [send_request(&cluster, &request).await?, response].map(Value::from);
+        let mut actual = send_request(&cluster, &request).await?;
+        // The administration log of an older fixture has gained that record.
+        actual.pop_if(is_activation);
+        let [actual, expected] = [actual, response].map(Value::from);
         ensure!(is_compatible(&actual, &expected), "{request:?}: {actual}, expected {expected}");
     }
 
