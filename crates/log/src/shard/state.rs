@@ -89,7 +89,10 @@ impl ShardState {
     /// Returns the earliest time of an unexpired use of `key`, or `None` if there can be none.
     #[inline]
     pub fn find_earliest_key_use(&self, index: WorkloadIndex, key: &[u8]) -> Option<Timestamp> {
-        if self.unbounded_key_time >= Some(self.key_expiry) {
+        // A version 1 checkpoint does not hold `unbounded_key_time`.
+        if self.active_version == FormatVersion::V1
+            || self.unbounded_key_time >= Some(self.key_expiry)
+        {
             return Some(self.key_expiry);
         }
         let time = self.workloads[index].key_bounds.as_ref()?.find_earliest_use(key)?;
