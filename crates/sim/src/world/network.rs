@@ -14,7 +14,7 @@ use tailfold_protocol::{
     ConnectionId, MonotonicTime, NodeId,
     codec::{decode_value, decode_value_in, encode_value},
     machine::{Event, Network, Target},
-    message::Message,
+    message::{Message, UnsupportedMessage},
     version::FormatVersion,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -59,14 +59,14 @@ fn get_peer(connection: ConnectionId) -> ConnectionId {
 }
 
 /// Returns what a peer of `version` receives for a message that was encoded in the latest version.
-fn decode_for_peer(version: FormatVersion, encoding: &[u8]) -> Message {
+fn decode_for_peer(version: FormatVersion, encoding: &[u8]) -> Result<Message, UnsupportedMessage> {
     let message: Message = decode_value(encoding).expect("every encoded message decodes");
     if version == FormatVersion::LATEST {
-        return message;
+        return Ok(message);
     }
     let mut encoding = Vec::new();
-    message.encode_for_peer(version, &mut encoding).expect("the sender checks the wire version");
-    decode_value_in(version, &encoding).expect("every encoded message decodes")
+    message.encode_for_peer(version, &mut encoding)?;
+    Ok(decode_value_in(version, &encoding).expect("every encoded message decodes"))
 }
 
 #[derive(Default)]
@@ -267,7 +267,20 @@ impl SimulatedNetwork {
             {
                 let encoding = messages.remove(0);
                 self.trace_hash = xxh3_64_with_seed(&encoding, self.trace_hash ^ scheduler.now.0);
-                let message = decode_for_peer(endpoint.wire_version, &encoding);
+                let message = match decode_for_peer(endpoint.wire_version, &encoding) {
+                    Ok(message) => message,
+                    // The real transport refuses it at the sender, without a round trip.
+                    Err(UnsupportedMessage::Request { id, error }) => {
+                        endpoint
+                            .outbox
+                            .push(encode_value(&Message::Response { id, result: Err(error) }));
+                        self.flush_connection(scheduler, connection);
+                        continue;
+                    }
+                    Err(UnsupportedMessage::Other(cause)) => {
+                        panic!("{peer} sent {cause} in version 1")
+                    }
+                };
                 return Some(Event::Message { connection, peer, message });
             }
             match (endpoint.state, endpoint.inbox.pop_front()?.1) {

@@ -73,14 +73,19 @@ fn holds_a_key_until_the_entry_that_has_it_is_applied() {
     assert_eq!(shard.apply_proposed(second_entry), [true]);
 }
 
-#[test]
-fn finds_a_key_that_format_version_1_saved() {
+fn restore_version_1_key() -> TestShard {
     let mut shard = TestShard::new();
     shard.state.active_version = FormatVersion::V1;
     let entry =
         encode_stored_in(FormatVersion::V1, &(shard.clock, build_append_of(0, 0, &["id-9"])));
     shard.state.apply_entry(&entry.unwrap(), &mut shard.store, &mut ()).unwrap();
     shard.restart_from_checkpoint();
+    shard
+}
+
+#[test]
+fn finds_a_key_that_format_version_1_saved() {
+    let mut shard = restore_version_1_key();
     shard.apply_command(build_append_of(0, 1, &["id-1"]));
     shard.restart_from_checkpoint();
     let retry = shard.look_up_keys(build_append_of(0, 2, &["id-9"]));
@@ -89,12 +94,7 @@ fn finds_a_key_that_format_version_1_saved() {
 
 #[test]
 fn finds_a_key_of_a_version_1_checkpoint_for_the_activating_entry() {
-    let mut shard = TestShard::new();
-    shard.state.active_version = FormatVersion::V1;
-    let entry =
-        encode_stored_in(FormatVersion::V1, &(shard.clock, build_append_of(0, 0, &["id-9"])));
-    shard.state.apply_entry(&entry.unwrap(), &mut shard.store, &mut ()).unwrap();
-    shard.restart_from_checkpoint();
+    let mut shard = restore_version_1_key();
     let retry = shard.look_up_keys(build_append_of(0, 1, &["id-9"]));
     assert_eq!(shard.apply_proposed(vec![retry]), [true]);
 }
