@@ -68,7 +68,9 @@ impl RaftNode {
                 let status = self.follower_status;
                 self.send(from, RaftBody::HeartbeatResponse { barrier_id, status });
             }
-            RaftBody::Compacted { position } => self.handle_compaction(from, position),
+            RaftBody::Compacted { position, term_starts } => {
+                self.handle_compaction(from, position, &term_starts)
+            }
             RaftBody::TimeoutNow if self.follower_status.can_lead && self.can_campaign() => {
                 self.request_votes(VoteKind::Transfer);
             }
@@ -114,8 +116,19 @@ impl RaftNode {
         self.send(leader, RaftBody::AppendResponse { index, rejection_hint: None });
     }
 
-    fn handle_compaction(&mut self, leader: ReplicaId, position: LogPosition) {
-        if position.index <= self.get_commit_index()
+    fn handle_compaction(
+        &mut self,
+        leader: ReplicaId,
+        position: LogPosition,
+        term_starts: &[LogPosition],
+    ) {
+        let committed = self.log.get_committed_position();
+        let term_start = term_starts.iter().rfind(|start| start.index <= committed.index);
+        if committed.index < position.index
+            && term_start.is_some_and(|start| start.term != committed.term)
+        {
+            self.suspect_conflict(committed.index);
+        } else if position.index <= self.get_commit_index()
             || self.get_log().contains(position)
             || self.log.contradicts_commit(position)
         {
@@ -157,6 +170,8 @@ impl RaftNode {
             *contact_ticks += u32::from(std::mem::take(has_new_message));
             if *contact_ticks > 2 * timeouts.quorum_ticks {
                 self.conflict = Some(Conflict::Confirmed { index: *index });
+                // The lost history can have committed any of the entries, so the export includes all.
+                self.commit_through(self.log.get_last_position().index);
                 self.step_down();
                 self.outbox.request_write();
             }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tailfold_protocol::{
     LogIndex, NodeId, Term,
     codec::encode_stored,
-    replication::{EntryKind, LogEntry, Membership, RaftBody, ReplicaId},
+    replication::{EntryKind, LogEntry, Membership, MembershipVersion, RaftBody, ReplicaId},
 };
 
 use crate::{
@@ -49,7 +49,7 @@ struct Transfer {
 pub(crate) struct Leader {
     /// The first entry of this term.
     first_index: LogIndex,
-    /// The members of the active memberships on other nodes.
+    /// The members of the active memberships on other nodes, and unlisted ids during a stall.
     followers: Vec<Progress>,
     /// Defines the quorum until the entry at `first_index` commits.
     recovery: Option<Recovery>,
@@ -58,6 +58,9 @@ pub(crate) struct Leader {
     read_barriers: VecDeque<(u64, LogIndex)>,
     is_heartbeat_due: bool,
     previous_tick_commit_index: LogIndex,
+    /// The ticks for which entries have waited and none has committed.
+    stalled_ticks: u32,
+    is_stalled: bool,
     catch_up_window: usize,
 }
 
@@ -141,6 +144,25 @@ impl RaftNode {
         followers.sort_by_key(|follower| follower.replica);
     }
 
+    /// Sends entries to a voter's new id, whose committed membership is `version`, while no commit can
+    /// add it as a learner. It can hold the only intact copy of a checkpoint that the quorum waits for,
+    /// once it knows that the seal entry is committed.
+    pub(crate) fn replicate_to_unlisted_id(
+        &mut self,
+        replica: ReplicaId,
+        version: MembershipVersion,
+    ) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let membership = self.log.get_committed_membership();
+        if leader.is_stalled
+            && version.override_count == membership.version.override_count
+            && membership.voters.iter().any(|voter| voter.node_index == replica.node_index)
+            && leader.followers.iter().all(|follower| follower.replica != replica)
+        {
+            leader.followers.push(Progress::new(replica, self.log.get_commit_index()));
+        }
+    }
+
     /// Returns the highest value that a quorum has reached, given this leader's `own_value`.
     fn find_quorum_value<T: Ord + Copy + Default>(
         &self,
@@ -220,7 +242,15 @@ impl RaftNode {
         let append_count = (CATCH_UP_WINDOW_TICKS * tick_bytes / MAX_APPEND_BYTES) as usize;
         leader.catch_up_window =
             append_count.clamp(CATCH_UP_WINDOW_RANGE.0, CATCH_UP_WINDOW_RANGE.1);
-        leader.previous_tick_commit_index = self.log.get_commit_index();
+        let commit_index = self.log.get_commit_index();
+        let previous_index =
+            std::mem::replace(&mut leader.previous_tick_commit_index, commit_index);
+        let is_waiting = commit_index == previous_index && commit_index < last_index;
+        leader.stalled_ticks = if is_waiting { leader.stalled_ticks.saturating_add(1) } else { 0 };
+        let is_stalled = leader.stalled_ticks > timeouts.quorum_ticks;
+        if std::mem::replace(&mut leader.is_stalled, is_stalled) && !is_stalled {
+            self.reconcile_followers();
+        }
         if self.find_quorum_value(true, |peer| peer.silent_ticks <= timeouts.quorum_ticks) {
             self.request_heartbeats();
         } else {

@@ -13,6 +13,7 @@ use tailfold_protocol::{
 
 /// The memory that an entry occupies apart from its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
+const MAX_TERM_START_COUNT: usize = 256;
 const PAGE_SIZE_BYTES: usize = 64 << 10;
 const MAX_PACKED_ENTRY_BYTES: usize = 10 << 10;
 
@@ -23,17 +24,23 @@ pub struct LogTail {
     /// Each entry with the total size of the log through it, from an arbitrary origin.
     entries: VecDeque<(LogEntry, u64)>,
     base_offset: u64,
+    /// The first known position of each recent term up to `base`.
+    term_starts: Vec<LogPosition>,
     /// The unused remainder of the page that holds the latest small entries.
     page: BytesMut,
 }
 
 impl LogTail {
     pub fn new(base: LogPosition) -> Self {
-        Self { base, ..Self::default() }
+        Self { base, term_starts: vec![base], ..Self::default() }
     }
 
     pub fn get_base(&self) -> LogPosition {
         self.base
+    }
+
+    pub fn get_term_starts(&self) -> &[LogPosition] {
+        &self.term_starts
     }
 
     pub fn get_last_position(&self) -> LogPosition {
@@ -145,6 +152,12 @@ impl LogTail {
         let (entry, end_offset) = self.entries.pop_front().expect("the log holds an entry");
         self.base = LogPosition { term: entry.term, index: self.base.index + 1 };
         self.base_offset = end_offset;
+        if self.term_starts.last().is_none_or(|start| start.term != entry.term) {
+            if self.term_starts.len() == MAX_TERM_START_COUNT {
+                self.term_starts.remove(0);
+            }
+            self.term_starts.push(self.base);
+        }
     }
 
     /// Makes `position` the base. Keeps the entries after it, and returns true, if the log

@@ -140,7 +140,7 @@ impl RaftNode {
     }
 
     /// Handles a message from the authenticated node `peer`. Ignores those that concern the
-    /// placement or checkpoints, except that it tells the sender of a `Join` if its id was replaced.
+    /// placement or checkpoints; the caller decides whether the sender of a `Join` becomes a learner.
     pub fn handle_message(&mut self, peer: NodeId, message: GroupMessage) {
         match message {
             GroupMessage::Restart(message) => self.handle_restart_message(peer, message),
@@ -151,7 +151,10 @@ impl RaftNode {
                     self.handle_raft_message(message);
                 }
             }
-            GroupMessage::Join { replica, version } => self.send_id_verdict(replica, version),
+            GroupMessage::Join { replica, version } if replica.get_node() == peer => {
+                self.send_id_verdict(replica, version);
+                self.replicate_to_unlisted_id(replica, version);
+            }
             message => self.handle_version_1_message(peer, message),
         }
     }

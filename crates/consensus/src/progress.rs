@@ -140,7 +140,10 @@ impl Progress {
         }
         let Some(previous) = tail.get_position(self.sent_index) else {
             self.probe_after(self.sent_index);
-            return Some(RaftBody::Compacted { position: tail.get_base() });
+            return Some(RaftBody::Compacted {
+                position: tail.get_base(),
+                term_starts: tail.get_term_starts().to_vec(),
+            });
         };
         let entries = if has_room {
             tail.read_entries_after(previous.index, MAX_APPEND_BYTES)

@@ -18,10 +18,12 @@ mod request;
 mod server;
 pub mod service;
 pub mod shard;
+mod stored_inputs;
 
 pub use lane::Lane;
 pub use node::{
     HostMonitor, LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY,
-    get_group_directory, list_stored_groups, write_bootstrap_marker,
+    get_group_directory, list_stored_groups, read_stored_map, write_bootstrap_marker,
 };
-pub use server::{open_lanes, prepare_data_directory, run_node};
+pub use server::{lock_directory, open_lanes, prepare_data_directory, run_node};
+pub use stored_inputs::visit_stored_inputs;

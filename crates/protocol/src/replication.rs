@@ -199,6 +199,9 @@ pub enum RaftBody {
     /// must fetch a checkpoint.
     Compacted {
         position: LogPosition,
+        /// The first known position of each recent term up to `position`.
+        #[serde(default, with = "since_v2")]
+        term_starts: Vec<LogPosition>,
     },
     TimeoutNow,
 }
@@ -332,7 +335,8 @@ pub struct ReplicaStatus {
     /// The voters that have had entries to accept or to apply for seconds, and have not advanced.
     #[serde(default, with = "since_v2")]
     pub stalled_voters: Vec<NodeId>,
-    /// An index at which the leader's history differs from this replica's committed one.
+    /// An index at which the leader's history differs from this replica's committed one. It is set once
+    /// the replica's records can be exported.
     #[serde(default, with = "since_v2")]
     pub conflict_index: Option<LogIndex>,
 }

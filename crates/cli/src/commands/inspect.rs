@@ -18,6 +18,7 @@ use tailfold_storage::{
     wal::{WalFileSummary, inspect_wal},
 };
 
+use super::inspect_inputs::InputArguments;
 use crate::{
     output::{OutputArguments, format_table},
     progress::create_byte_bar,
@@ -33,6 +34,8 @@ pub struct Arguments {
     /// Read every file and compare it with its hash
     #[arg(long)]
     verify: bool,
+    #[command(flatten)]
+    export: InputArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -58,6 +61,13 @@ struct GroupReport {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let data_directory = &arguments.data_directory;
     let groups = select_groups(data_directory, arguments.group.as_deref())?;
+    if let Some(app_name) = &arguments.export.inputs {
+        return arguments.export.print_inputs(
+            data_directory,
+            app_name,
+            groups.into_iter().map(|(group, _)| group),
+        );
+    }
     let mut report = Report::default();
     let wal = inspect_wal(&data_directory.join(WAL_DIRECTORY), &OsFileSystem).and_then(|wal| {
         report.wal_files = wal.files;

@@ -14,6 +14,7 @@ mod export;
 mod faults;
 mod init;
 mod inspect;
+mod inspect_inputs;
 mod new;
 mod node;
 mod node_overrides;

@@ -1,6 +1,10 @@
 //! Helpers for every test module.
 
-use std::{path::Path, sync::LazyLock, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::LazyLock,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use tailfold_bench::{
@@ -9,6 +13,7 @@ use tailfold_bench::{
 };
 use tailfold_client::Client;
 use tailfold_protocol::{AppId, Error, InputOffset, shard::WorkloadQuery};
+use tailfold_transport::NodeConfig;
 use tokio::{
     process::Command,
     sync::{Semaphore, SemaphorePermit},
@@ -68,11 +73,15 @@ pub async fn wait_until(
 }
 
 /// Deletes the marks of a stopped log node, as a reboot of its host does.
-pub fn delete_marks(config: &tailfold_transport::NodeConfig) -> anyhow::Result<()> {
+pub fn delete_marks(config: &NodeConfig) -> anyhow::Result<()> {
+    Ok(std::fs::remove_dir_all(find_mark_directory(config)?)?)
+}
+
+pub fn find_mark_directory(config: &NodeConfig) -> anyhow::Result<PathBuf> {
     let user_id = std::os::unix::fs::MetadataExt::uid(&config.directory.metadata()?);
     let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let name = format!("{}-{}-{}", config.cluster_id, config.id, boot_id.trim());
-    Ok(std::fs::remove_dir_all(format!("/dev/shm/tailfold-{user_id}/{name}"))?)
+    Ok(format!("/dev/shm/tailfold-{user_id}/{name}").into())
 }
 
 /// Returns whether the input at `from` is deleted, and not only before the horizon.

@@ -81,7 +81,7 @@ fn format_body(body: &RaftBody) -> String {
                 format!(" {:?}", response.disk)
             }
         ),
-        RaftBody::Compacted { position } => format!("Compacted {}", format_position(*position)),
+        RaftBody::Compacted { position, .. } => format!("Compacted {}", format_position(*position)),
         RaftBody::TimeoutNow => "TimeoutNow".into(),
     }
 }

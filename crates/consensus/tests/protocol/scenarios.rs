@@ -7,7 +7,7 @@
 //! | Command | Effect |
 //! |---|---|
 //! | `group voters=N [nodes=N]` | Starts a new group |
-//! | `campaign NODE`, `propose NODE`, `heartbeat NODE`, `compare NODE` | Calls the method of that name |
+//! | `campaign NODE`, `propose NODE`, `heartbeat NODE`, `compact NODE`, `compare NODE` | Calls the method of that name |
 //! | `read NODE id=N`, `transfer LEADER NODE` | Requests a read barrier or a leadership transfer |
 //! | `change LEADER NODE role=learner\|voter\|removed` | Proposes a membership |
 //! | `send FROM TO` | Delivers the queued messages of one link |
@@ -52,6 +52,7 @@ fn find_method(name: &str) -> Option<fn(&mut RaftNode)> {
         "campaign" => RaftNode::campaign,
         "heartbeat" => RaftNode::request_heartbeats,
         "compare" => RaftNode::compare_with_peers,
+        "compact" => |raft| raft.compact_log(raft.get_applied_index(), 0, 0),
         "stop" => RaftNode::begin_stop,
         "issue_token" => RaftNode::issue_stop_token,
         "force_confirm" => RaftNode::force_confirmation,

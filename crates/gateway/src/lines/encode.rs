@@ -44,7 +44,18 @@ impl LineEncoder {
     }
 
     pub fn write_input(&mut self, record: &InputRecord<'_>, origin: Option<&InputOrigin>) {
-        self.write_integer(r#"{"offset":"#, record.offset.0);
+        self.write_raw("{");
+        self.write_input_fields(record, origin);
+    }
+
+    pub fn write_keyed_input(&mut self, key: &str, record: &InputRecord<'_>) {
+        self.write_value(r#"{"key":"#, key);
+        self.write_raw(",");
+        self.write_input_fields(record, None);
+    }
+
+    fn write_input_fields(&mut self, record: &InputRecord<'_>, origin: Option<&InputOrigin>) {
+        self.write_integer(r#""offset":"#, record.offset.0);
         self.write_timestamp(record.timestamp);
         self.write_payload(record.data);
         if let Some(origin) = origin {

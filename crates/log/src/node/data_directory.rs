@@ -54,6 +54,14 @@ pub fn list_stored_groups(
     Ok(names.iter().filter_map(parse_name).collect())
 }
 
+/// Returns the newest cluster map that the node of `data_directory` has stored.
+pub fn read_stored_map(
+    file_system: &dyn FileSystem,
+    data_directory: &Path,
+) -> Result<Option<Arc<ClusterMap>>, NodeError> {
+    read_checksummed(file_system, &data_directory.join(MAP_FILE))
+}
+
 fn sync_directory(file_system: &dyn FileSystem, path: &Path) -> Result<(), NodeError> {
     file_system
         .sync_directory(path)
@@ -139,7 +147,7 @@ impl DataDirectory {
     }
 
     pub fn read_map(&self) -> Result<Option<Arc<ClusterMap>>, NodeError> {
-        read_checksummed(&*self.file_system, &self.path.join(MAP_FILE))
+        read_stored_map(&*self.file_system, &self.path)
     }
 
     pub fn write_map(&self, map: &ClusterMap) -> Result<(), NodeError> {

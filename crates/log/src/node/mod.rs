@@ -9,7 +9,8 @@ mod state;
 pub use self::{
     config::{HostMonitor, LogConfig, ReplicationConfig, Resources},
     data_directory::{
-        WAL_DIRECTORY, get_group_directory, list_stored_groups, write_bootstrap_marker,
+        WAL_DIRECTORY, get_group_directory, list_stored_groups, read_stored_map,
+        write_bootstrap_marker,
     },
     error::NodeError,
 };

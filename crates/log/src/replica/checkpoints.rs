@@ -125,11 +125,23 @@ impl Replica {
 
     /// Seals a group with little traffic, so that its store trims and archives.
     pub(super) fn tick_checkpoints(&mut self, lane: &LaneState) {
+        if let Some(conflict_index) = self.raft.get_conflict_index() {
+            return self.seal_conflicting_history(lane, conflict_index);
+        }
         let age = lane.now.monotonic.duration_since(self.checkpoints.sealed_at);
         if age >= lane.get_config().seal_interval
             && self.raft.get_applied_index() > self.checkpoints.sealed_index
         {
             self.propose_seal(self.checkpoints.sealed_index + 1);
+        }
+    }
+
+    /// Moves every record into the store, from which `tailfold inspect --inputs` exports it.
+    fn seal_conflicting_history(&mut self, lane: &LaneState, conflict_index: LogIndex) {
+        let LogPosition { term, index } = self.raft.get_log().get_last_position();
+        if self.raft.get_applied_index() == index && self.checkpoints.sealed_index < index {
+            tracing::error!(group = %self.group, %conflict_index, "the leader lacks committed entries of this replica, which keeps them and stops replicating");
+            self.seal_checkpoint(lane.now.monotonic, index, term);
         }
     }
 
@@ -194,6 +206,9 @@ impl Replica {
         lane: &mut LaneState,
         min_index: LogIndex,
     ) -> Option<CheckpointExport> {
+        if self.raft.get_conflict_index().is_some() {
+            return None;
+        }
         let export = self.get_service().get_store().export_checkpoint();
         let export = export.filter(|export| export.get_checkpoint().index >= min_index);
         if export.is_none() {

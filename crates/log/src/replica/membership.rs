@@ -66,7 +66,10 @@ fn plan_membership(
             next.voters.iter_mut().find(|voter| voter.node_index == replica.node_index)
         {
             // A node runs one id at a time, so the one that answered last is the current one.
-            if find_follower(*predecessor)?.silent_ticks < learner.silent_ticks {
+            let predecessor_ticks = find_follower(*predecessor)?.silent_ticks;
+            if learner.silent_ticks > predecessor_ticks + TICKS_PER_SECOND as u32 {
+                return Some(next);
+            } else if learner.silent_ticks > predecessor_ticks {
                 continue;
             } else if active_version < FormatVersion::V2 {
                 return remove_voter(*predecessor);

@@ -42,6 +42,8 @@ impl Replica {
             !placement.contains(node) || learners.iter().all(|learner| learner.get_node() != *node)
         };
         let (voters, rejoining_voters) = self.list_electorate_nodes().partition(has_vote);
+        let is_exportable =
+            self.get_service().get_store().get_durable_index() >= self.raft.get_commit_index();
         ReplicaStatus {
             group: self.group,
             term: self.raft.get_term(),
@@ -54,7 +56,7 @@ impl Replica {
             decode_failure: self.checkpoints.decode_failure.clone(),
             rejoining_voters,
             stalled_voters: self.list_stalled_voters(),
-            conflict_index: self.raft.get_conflict_index(),
+            conflict_index: self.raft.get_conflict_index().filter(|_| is_exportable),
         }
     }
 

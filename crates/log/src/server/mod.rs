@@ -6,6 +6,7 @@ mod run;
 mod vm_generation;
 
 pub use self::{
+    host::lock_directory,
     open::open_lanes,
     run::{prepare_data_directory, run_node},
 };

@@ -332,6 +332,41 @@ fn every_damaged_file_of_a_node_is_repaired_from_its_peers() {
 }
 
 #[test]
+fn a_rebooted_replica_supplies_the_checkpoint_that_is_damaged_on_its_leader() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [leader, lagging, rebooted] = [nodes[0], nodes[1], nodes[2]];
+        simulation.world.kill_process(lagging);
+        simulation.measure_append_latency(2 * SECOND)?;
+        // The follower holds the seal entry, and never learns of its commit.
+        simulation.world.config.replication.seal_interval = SECOND;
+        for node in [leader, rebooted] {
+            simulation.world.kill_process(node);
+            simulation.start_node(node)?;
+        }
+        simulation.wait_for_message(rebooted, |body| {
+            matches!(body, RaftBody::Append { entries, .. } if entries.iter().any(|entry| entry.kind == EntryKind::Seal))
+        })?;
+        simulation.block_paths(&[leader], &[rebooted], true);
+        simulation.run_for(SECOND / 2)?;
+        simulation.world.cut_power(rebooted);
+        simulation.world.kill_process(leader);
+        let disk = simulation.world.get_host(leader).disk.clone();
+        for (path, size_bytes) in disk.list_files() {
+            if path.starts_with("/data/groups/0")
+                && path.extension().is_some_and(|name| name == "segment")
+            {
+                disk.flip_bit(&path, 4 * size_bytes);
+            }
+        }
+        simulation.heal_network();
+        [leader, lagging].into_iter().try_for_each(|node| simulation.start_node(node))?;
+        simulation.run_for(SECOND)?;
+        simulation.start_node(rebooted)?;
+        simulation.require_convergence()
+    });
+}
+
+#[test]
 fn an_operator_recovers_a_lost_majority_from_the_last_replica() {
     run_scenario(3, 3, |simulation, nodes| {
         let refusal = simulation.send_to_replica(SHARD, nodes[1], Request::ForceSoleVoter)?;

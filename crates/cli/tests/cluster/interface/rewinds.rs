@@ -10,7 +10,7 @@ use tailfold_protocol::{
 use tokio::process::Command;
 
 use super::fixture::{ECHO_MODULE, Fixture};
-use crate::support::wait_until;
+use crate::support::{find_mark_directory, wait_until};
 
 const OUTPUTS: &str = "/v1/apps/echo/outputs?encoding=text";
 
@@ -250,4 +250,48 @@ async fn shards_return_the_deployments_that_the_metadata_group_lost() {
         let reply = fixture.get(&format!("/v1/apps/{app}/workloads/m1/state")).await;
         assert_eq!(reply.parse_json()["state"], expected);
     }
+}
+
+#[tokio::test]
+async fn intact_replica_reports_and_exports_what_a_restored_mark_lost() {
+    let mut fixture = Fixture::start().await;
+    append_payloads(&fixture, "a").await;
+    let (_, intact_cursor) = read_outputs(&fixture, "").await;
+    let nodes = list_log_nodes(&fixture);
+    let [(intact, intact_directory), (restored, restored_directory), (lagging, _)] = nodes.clone();
+    kill_caught_up_nodes(&mut fixture, &nodes[1..]).await;
+    let marks = find_mark_directory(fixture.cluster.get_config(restored).unwrap()).unwrap();
+    let snapshot = [restored_directory, marks].map(|path| (path.with_extension("copy"), path));
+    for (copy, path) in &snapshot {
+        assert!(Command::new("cp").arg("-a").args([path, copy]).status().await.unwrap().success());
+    }
+    fixture.cluster.start_node(restored, &[]).unwrap();
+    append_payloads(&fixture, "b").await;
+    let (_, lost_cursor) = read_outputs(&fixture, "").await;
+
+    [intact, restored].into_iter().for_each(|node| fixture.cluster.kill_node(node).unwrap());
+    for (copy, path) in &snapshot {
+        fs::remove_dir_all(path).unwrap();
+        fs::rename(copy, path).unwrap();
+    }
+    [restored, lagging].into_iter().for_each(|node| fixture.cluster.start_node(node, &[]).unwrap());
+    append_payloads(&fixture, "cd").await;
+    check_cursors(&fixture, &intact_cursor, &lost_cursor).await;
+
+    fixture.cluster.start_node(intact, &[]).unwrap();
+    let is_reported =
+        async || fixture.run_command("status --check", "").await.text.contains("has forked");
+    wait_until("the status reports the fork", is_reported).await.unwrap();
+    let export = format!("inspect {} --inputs echo", intact_directory.display());
+    fixture.run_command(&export, "").await.assert_command_failure("in use");
+    fixture.cluster.stop_node(intact).unwrap();
+    let lines = fixture.run_command(&export, "").await.parse_lines();
+    let inputs: Vec<_> =
+        lines.iter().map(|line| json!([line["key"], line["offset"], line["text"]])).collect();
+    assert_eq!(inputs, [json!(["m1", 0, "a"]), json!(["m1", 1, "b"])]);
+
+    fs::remove_dir_all(intact_directory).unwrap();
+    fixture.cluster.start_node(intact, &[]).unwrap();
+    let is_healthy = async || fixture.run_command("status --check", "").await.status == 0;
+    wait_until("the emptied node has rejoined", is_healthy).await.unwrap();
 }
