@@ -4,7 +4,10 @@ use std::{
     cmp::Reverse,
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use serde::Serialize;
@@ -20,6 +23,9 @@ use super::{
 use crate::fs::{BLOCK_SIZE_BYTES, FileSystem, WriteMode};
 
 const FILE_EXTENSION: &str = ".wal";
+/// A scan uses one thread for this many bytes, up to `MAX_SCAN_THREAD_COUNT`.
+const SCAN_BYTES_PER_THREAD: u64 = 16 << 20;
+const MAX_SCAN_THREAD_COUNT: u64 = 8;
 
 /// A file's number is only a name. Its first frame determines its position in the log.
 pub(super) fn get_file_path(directory: &Path, file_number: u64) -> PathBuf {
@@ -40,7 +46,7 @@ pub(super) fn list_wal_files(
 struct ScannedFile {
     file: WalFile,
     first_header: Option<Header>,
-    /// The valid frames at the start of the file. Not read for a retired file.
+    /// The valid frames at the start of the file. Empty for a retired file.
     frames: Vec<Frame>,
 }
 
@@ -69,6 +75,37 @@ fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedF
     }
 }
 
+struct FileContent {
+    frames: Vec<Frame>,
+    /// The header of each block that starts with one.
+    headers: Vec<Header>,
+}
+
+/// Reads and decodes `files` in parallel, which is most of the time that a node needs to start.
+fn read_files(files: &[ScannedFile]) -> Vec<Result<FileContent, WalError>> {
+    let results: Vec<_> = files.iter().map(|_| OnceLock::new()).collect();
+    let next_index = AtomicUsize::new(0);
+    let read_remaining_files = || {
+        while let index = next_index.fetch_add(1, Ordering::Relaxed)
+            && let Some(ScannedFile { file, .. }) = files.get(index)
+        {
+            results[index].get_or_init(|| {
+                let content = file.read_prefix(file.size_bytes)?;
+                let headers = content.chunks(BLOCK_SIZE_BYTES).filter_map(Header::decode).collect();
+                Ok(FileContent { frames: decode_frames(&content).collect(), headers })
+            });
+        }
+    };
+    let size_bytes: u64 = files.iter().map(|scanned| scanned.file.size_bytes).sum();
+    std::thread::scope(|scope| {
+        for _ in 1..(size_bytes / SCAN_BYTES_PER_THREAD).min(MAX_SCAN_THREAD_COUNT) {
+            scope.spawn(read_remaining_files);
+        }
+        read_remaining_files();
+    });
+    results.into_iter().map(|result| result.into_inner().expect("every file was read")).collect()
+}
+
 fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan, WalError> {
     let paths = list_wal_files(directory, file_system)?.into_iter();
     let mut files =
@@ -76,7 +113,8 @@ fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan
     files.sort_by_key(|file| Reverse(file.first_header.map(|header| header.sequence)));
     let salt = files.first().and_then(|file| Some(file.first_header?.salt));
     let (mut last_valid_header, mut highest_sequence) = (None::<Header>, None);
-    for ScannedFile { file, first_header, frames } in &mut files {
+    let contents = read_files(&files);
+    for (ScannedFile { file, first_header, frames }, content) in files.iter_mut().zip(contents) {
         if let Some(first) = first_header {
             if Some(first.salt) != salt {
                 let detail = "the file belongs to another WAL".to_owned();
@@ -86,10 +124,10 @@ fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan
                 continue;
             }
         }
-        let content = file.read_prefix(file.size_bytes)?;
-        frames.extend(decode_frames(&content));
+        let content = content?;
+        *frames = content.frames;
         last_valid_header = last_valid_header.or(frames.last().map(|frame| frame.header));
-        let headers = content.chunks(BLOCK_SIZE_BYTES).filter_map(Header::decode);
+        let headers = content.headers.iter();
         let own_headers = headers.filter(|header| salt.is_none_or(|salt| header.salt == salt));
         let sequence = own_headers.map(|header| header.sequence).max();
         highest_sequence =
