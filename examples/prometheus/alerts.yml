@@ -65,6 +65,19 @@ groups:
         annotations:
           summary: "Replicas on {{ $labels.instance }} do not vote. `tailfold status` says why."
 
+      - alert: TailfoldHistoryForked
+        expr: sum by (instance) (tailfold_forked_replicas) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} holds acknowledged records that its peers have lost. Keep its disk."
+
+      - alert: TailfoldVoterStalled
+        expr: sum(tailfold_groups_with_stalled_voter) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A replica has stopped advancing. `tailfold status` names it."
+
       - alert: TailfoldClockSkew
         expr: tailfold_clock_skew_seconds > 1
         for: 5m

@@ -172,7 +172,7 @@ impl RaftNode {
                 self.conflict = Some(Conflict::Confirmed { index: *index });
                 // The lost history can have committed any of the entries, so the export includes all.
                 self.commit_through(self.log.get_last_position().index);
-                self.step_down();
+                self.become_follower(self.voting.term, None);
                 self.outbox.request_write();
             }
         }

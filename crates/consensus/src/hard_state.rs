@@ -73,4 +73,8 @@ pub struct Mark {
     pub(crate) generation: u64,
     pub write_sequence: u64,
     pub last_position: LogPosition,
+    /// The stored commit index lags by one write. This one lets a restarted process detect a conflict
+    /// with the last entries that it acknowledged to a client.
+    #[serde(default, with = "since_v2")]
+    pub committed: LogPosition,
 }

@@ -34,7 +34,6 @@ pub struct Write {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct WriteReceipt {
     pub(crate) term: Term,
-    pub(crate) commit_index: LogIndex,
     pub(crate) mark: Mark,
 }
 
@@ -80,7 +79,7 @@ impl RaftNode {
         let receipt = self.build_receipt(write_sequence);
         let state = HardState {
             voting: self.voting,
-            commit_index: receipt.commit_index,
+            commit_index: receipt.mark.committed.index,
             last_index: receipt.mark.last_position.index,
             generation: receipt.mark.generation,
             write_sequence,
@@ -100,8 +99,9 @@ impl RaftNode {
             generation: self.generations.get_own_generation(),
             write_sequence,
             last_position: self.log.get_last_position(),
+            committed: self.log.get_committed_position(),
         };
-        WriteReceipt { term: self.voting.term, commit_index: self.get_commit_index(), mark }
+        WriteReceipt { term: self.voting.term, mark }
     }
 
     /// Treats the state at startup as the durable write `write_sequence`.
@@ -132,6 +132,14 @@ impl RaftNode {
     pub(crate) fn get_durable_write(&self) -> Option<WriteReceipt> {
         let identity = (self.voting.replica, self.generations.get_own_generation());
         self.outbox.durable.filter(|write| (write.mark.replica, write.mark.generation) == identity)
+    }
+
+    /// Makes the next output write the commit index, if it has advanced since the last write.
+    pub fn store_commit_index(&mut self) {
+        let is_stale = |write: WriteReceipt| write.mark.committed.index < self.get_commit_index();
+        if !self.has_pending_write() && self.get_durable_write().is_some_and(is_stale) {
+            self.outbox.request_write();
+        }
     }
 
     /// Makes the next output write the entries after `index` again.

@@ -179,6 +179,9 @@ impl RaftNode {
         } else {
             node.retire_id();
         }
+        if let Some(mark) = mark.filter(|mark| node.get_log().contains(mark.committed)) {
+            node.commit_through(mark.committed.index);
+        }
         node
     }
 
@@ -303,7 +306,9 @@ impl RaftNode {
     /// if [`Self::has_stop_token`].
     pub fn get_mark(&self) -> Option<Mark> {
         let is_proven = !self.has_stop_token() && !self.generations.is_below_floor();
-        self.get_durable_write().filter(|_| is_proven).map(|write| write.mark)
+        self.get_durable_write()
+            .filter(|_| is_proven)
+            .map(|write| Mark { committed: self.log.get_committed_position(), ..write.mark })
     }
 
     /// Returns `None` if, as far as it knows, this replica counts toward every quorum.
@@ -333,7 +338,9 @@ impl RaftNode {
             UnconfirmedReason::Unverified
         } else if self.generations.is_below_floor() {
             UnconfirmedReason::BelowFloor
-        } else if self.get_durable_write().is_none_or(|write| write.commit_index < membership_index)
+        } else if self
+            .get_durable_write()
+            .is_none_or(|write| write.mark.committed.index < membership_index)
         {
             UnconfirmedReason::WritingMembership
         } else {

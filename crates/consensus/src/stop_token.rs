@@ -81,6 +81,7 @@ impl RaftNode {
                 self.send_after_sync(node, message);
             }
         }
+        self.store_commit_index();
         self.role = Role::Follower { leader: None };
         self.clean_stop.recorders.get_or_insert_default();
     }

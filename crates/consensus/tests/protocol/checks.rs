@@ -36,19 +36,36 @@ fn explore_states(model: GroupModel) -> impl Checker<GroupModel> {
     checker
 }
 
+fn assert_correct(budget: Budget) {
+    explore_states(GroupModel { budget, ..THREE_REPLICAS }).assert_properties();
+}
+
 #[test]
-fn holds_for_a_return_to_an_earlier_host() {
-    explore_states(GroupModel {
-        budget: Budget { elections: 1, proposals: 1, ..BUDGET },
-        ..THREE_REPLICAS
-    })
-    .assert_properties();
+fn holds_for_a_recovery_and_a_return_to_an_earlier_host() {
+    assert_correct(Budget { images: 0, ..BUDGET });
 }
 
 #[test]
 fn holds_for_a_clean_stop() {
-    let budget = Budget { elections: 1, clean_stops: 1, ..BUDGET };
-    explore_states(GroupModel { budget, ..THREE_REPLICAS }).assert_properties();
+    assert_correct(Budget { elections: 1, proposals: 1, images: 0, clean_stops: 1, ..BUDGET });
+}
+
+#[test]
+fn resumes_from_every_state() {
+    let budget = Budget { elections: 1, ..BUDGET };
+    explore_states(GroupModel { budget, checks_liveness: true, ..THREE_REPLICAS })
+        .assert_properties();
+}
+
+#[test]
+#[ignore = "explores 68 million states"]
+fn holds_within_larger_bounds() {
+    assert_correct(Budget { proposals: 1, ..BUDGET });
+    let budget = Budget { elections: 1, proposals: 1, delays: 1, ..BUDGET };
+    explore_states(GroupModel { restarting_count: 3, budget, ..THREE_REPLICAS })
+        .assert_properties();
+    let budget = Budget { elections: 1, membership_changes: 2, restarts: 1, ..BUDGET };
+    explore_states(GroupModel { spare_count: 1, budget, ..THREE_REPLICAS }).assert_properties();
 }
 
 #[test]

@@ -21,7 +21,7 @@ use tailfold_protocol::replication::{
 
 use crate::{
     group::{Group, MemberRole},
-    host::{DiskSource, MarkSource, get_node_id},
+    host::{DiskSource, Host, MarkSource, get_node_id},
 };
 
 /// A violation of the core's assumptions, for which the checker must find a counterexample.
@@ -39,6 +39,7 @@ pub struct Budget {
     pub proposals: u8,
     pub membership_changes: u8,
     pub restarts: u8,
+    /// With none from the start, the image is of the initial state or of the last clean stop.
     pub images: u8,
     pub clean_stops: u8,
     pub delays: u8,
@@ -235,6 +236,10 @@ impl Model for GroupModel {
             let mut group = Group::new(self.voter_count, self.voter_count + self.spare_count);
             group.update_raft(leader, |raft| raft.campaign());
             group.deliver_all(&Vec::from_iter(0..self.voter_count));
+            if self.budget.images == 0 {
+                (0..self.unreliable_count)
+                    .for_each(|node| group.update_host(node, Host::capture_image));
+            }
             let mut state = State { group, budget: self.budget, delayed_reply: None };
             state.close_connections();
             state
@@ -298,6 +303,9 @@ impl Model for GroupModel {
                 group.update_raft(node, |raft| raft.issue_stop_token());
                 group.links.retain(|(_, recipient), _| *recipient != node);
                 group.get_raft(node).has_stop_token().then_some(())?;
+                if self.budget.images == 0 {
+                    group.update_host(node, Host::capture_image);
+                }
                 if self.defect == Some(Defect::KeepMarkWithToken) {
                     Arc::make_mut(&mut group.hosts[node]).marks = marks;
                 }

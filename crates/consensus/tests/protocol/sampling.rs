@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use stateright::{Expectation, Model};
 
 use crate::{
@@ -64,19 +64,33 @@ pub fn sample_paths(model: GroupModel, seeds: Range<u64>) {
     for seed in seeds {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let progress_weight = *[4, 12, 36].choose(&mut random).unwrap();
-        let get_weight = |action: &Action| match action {
+        // Each path favors other faults, and each of its periods has another lagging node.
+        let [restart_weight, stop_weight, image_weight] =
+            [(); 3].map(|()| *[1, 2, 8].choose(&mut random).unwrap());
+        let get_weight = |action: &Action, lagging_node: usize| match action {
+            Action::Exchange { recipient, .. } if *recipient == lagging_node => 1,
             Action::Exchange { delays_reply: false, .. } => 3 * progress_weight,
             Action::Exchange { .. } | Action::ChangeMembership { .. } | Action::Propose(_) => {
                 progress_weight
             }
-            Action::Restart { .. } | Action::StopCleanly { .. } => 1,
+            Action::Restart { .. } => restart_weight,
+            Action::StopCleanly { .. } => stop_weight,
+            Action::CaptureImage(_) => image_weight,
             _ => 5,
         };
         let initial_state = initial_states.choose(&mut random).unwrap();
         let (mut state, mut path) = (initial_state.clone(), Vec::new());
+        let mut lagging_node = 0;
         for _ in 0..STEP_COUNT {
+            if random.random_ratio(1, 8) {
+                lagging_node = random.random_range(0..=model.voter_count);
+            }
             let actions = list_actions(&model, &state);
-            let Ok(&action) = actions.choose_weighted(&mut random, get_weight) else { break };
+            let Ok(&action) =
+                actions.choose_weighted(&mut random, |action| get_weight(action, lagging_node))
+            else {
+                break;
+            };
             let Some(next_state) = model.next_state(&state, action) else { continue };
             state = next_state;
             path.push(action);

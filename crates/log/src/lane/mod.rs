@@ -32,6 +32,7 @@ use tailfold_protocol::{
     memory::MemoryCharge,
     replication::NodeHealth,
     time::select_earliest,
+    version::FormatVersion,
 };
 
 use self::{
@@ -142,7 +143,10 @@ impl Lane {
 
     fn store_marks(&mut self) -> Result<(), NodeError> {
         for (group, replica) in &self.replicas {
-            if let Some(mark) = replica.get_raft().get_mark() {
+            if let Some(mut mark) = replica.get_raft().get_mark() {
+                if self.state.map.active_version < FormatVersion::V2 {
+                    mark.committed = Default::default();
+                }
                 self.marks.set_mark(*group, mark);
             } else if replica.get_raft().has_stop_token() {
                 self.marks.remove_mark(*group);
@@ -186,6 +190,12 @@ impl Lane {
             metrics::gauge!(name, "lane" => self.state.id.to_string()).set(count as f64);
         };
         set_gauge("tailfold_led_groups", |replica| replica.get_raft().is_leader());
+        set_gauge("tailfold_forked_replicas", |replica| {
+            replica.get_raft().get_conflict_index().is_some()
+        });
+        set_gauge("tailfold_groups_with_stalled_voter", |replica| {
+            !replica.list_stalled_voters().is_empty()
+        });
         set_gauge("tailfold_unconfirmed_replicas", |replica| {
             replica.get_raft().find_unconfirmed_reason().is_some()
         });

@@ -37,6 +37,9 @@ use crate::{
 /// A follower with more unapplied bytes than this would stall clients if it became the leader.
 const MAX_UNAPPLIED_BYTES_TO_LEAD: u64 = 4 << 20;
 
+/// The longest time for which the stored commit index of an idle group lags.
+const COMMIT_WRITE_INTERVAL_TICKS: u64 = TICKS_PER_SECOND / 2;
+
 /// How long one sign of lag counts. Leaders send one at least every tick.
 const CATCH_UP_MEMORY: Duration = Duration::from_millis(200);
 
@@ -117,6 +120,9 @@ impl Replica {
         self.tick_count += 1;
         if self.is_backlogged(lane) {
             lane.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
+        }
+        if self.tick_count.is_multiple_of(COMMIT_WRITE_INTERVAL_TICKS) {
+            self.raft.store_commit_index();
         }
         self.apply_stall.tick(&self.raft);
         self.tick_membership(lane);
