@@ -42,7 +42,7 @@ def wait_until(description: str, condition: Callable[[], object]) -> None:
         time.sleep(0.2)
 
 
-def check_fields(description: str, actual: Any, expected: Any) -> None:
+def check_fields(description: str, actual: object, expected: object) -> None:
     """Requires `actual` to equal `expected`, apart from additional fields."""
     if isinstance(expected, dict) and isinstance(actual, dict):
         for name, value in expected.items():
@@ -117,8 +117,8 @@ class Cluster:
             text = text[end:]
         return values
 
-    def fetch_status(self) -> Any:
-        return self.run_command(self.new, "status")[0]
+    def fetch_status(self) -> dict[str, Any]:
+        return dict(self.run_command(self.new, "status")[0])
 
     def wait_until_healthy(self) -> None:
         wait_until("the cluster is healthy", lambda: self.fetch_status()["is_healthy"])
@@ -224,6 +224,9 @@ def check_upgrade(cluster: Cluster) -> None:
         cluster.run_command(binary, f"verify {APP}")
         cluster.run_command(binary, "status --check")
         cluster.run_load(binary)
+
+    deployments = json.dumps(cluster.run_command(old, f"deployments {APP}"))
+    check_fields("deployments of an unchanged module", deployments.count("module_hash"), 1)
 
     shutil.copy(Path(__file__).parents[1] / "examples/modules/counter.wasm", cluster.directory)
     cluster.run_command(new, "deploy counter counter.wasm")

@@ -42,8 +42,7 @@ async fn write_frames<W: Write + Send + 'static>(
     mut writer: FrameWriter<W>,
     frames: Vec<Frame>,
 ) -> io::Result<FrameWriter<W>> {
-    let write =
-        move || frames.iter().try_for_each(|frame| writer.write_frame(frame)).map(|()| writer);
+    let write = move || writer.write_frames(&frames).map(|()| writer);
     tokio::task::spawn_blocking(write).await?
 }
 
@@ -93,7 +92,7 @@ impl Auditor {
         for id in deployment_ids {
             let loaded = history.load_program(id).await?;
             frames.push(Frame::Module {
-                deployment: history.get_deployment(id)?.clone(),
+                deployment: history.get_deployment(id)?.clone_for_replay(),
                 module: loaded.module,
             });
         }

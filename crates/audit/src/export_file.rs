@@ -10,16 +10,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Digest,
-    codec::{decode_stored, encode_stored},
+    codec::{decode_stored, encode_oldest_into, encode_stored},
     deployment::{Boundary, Deployment},
     pause::Skip,
     step::{Position, SnapshotManifest},
+    version::FormatVersion,
 };
 
 use crate::{AuditError, span::Span};
 
 const MAGIC: &[u8; 15] = b"tailfold export";
-const FORMAT_VERSION: u8 = 1;
 const MAX_FRAME_BYTES: usize = 32 << 20;
 const COMPRESSION_LEVEL: i32 = 3;
 
@@ -65,12 +65,18 @@ impl<W: Write> FrameWriter<W> {
         self.writer.write_all(bytes)
     }
 
+    /// The first call must include the header and the modules, which decide the file's version.
     /// Flushes after `Frame::End`.
-    pub fn write_frame(&mut self, frame: &Frame) -> io::Result<()> {
+    pub fn write_frames(&mut self, frames: &[Frame]) -> io::Result<()> {
         if self.hasher.count() == 0 {
+            let versions = frames.iter().map(|frame| encode_oldest_into(frame, &mut Vec::new()));
             self.write_bytes(MAGIC)?;
-            self.write_bytes(&[FORMAT_VERSION])?;
+            self.write_bytes(&[versions.max().unwrap_or_default().into()])?;
         }
+        frames.iter().try_for_each(|frame| self.write_frame(frame))
+    }
+
+    fn write_frame(&mut self, frame: &Frame) -> io::Result<()> {
         let compressed = zstd::bulk::compress(&encode_stored(frame), COMPRESSION_LEVEL)?;
         self.write_bytes(&(compressed.len() as u32).to_le_bytes())?;
         self.write_bytes(&compressed)?;
@@ -93,9 +99,10 @@ impl<R: Read> FrameReader<R> {
             ));
         }
         match reader.read_bytes(1)?[0] {
-            FORMAT_VERSION => Ok(reader),
+            version if FormatVersion::try_from(version).is_ok() => Ok(reader),
             version => Err(AuditError::InvalidExport(format!(
-                "version={version}, supported_version={FORMAT_VERSION}"
+                "version={version}, supported_version={}",
+                FormatVersion::LATEST
             ))),
         }
     }

@@ -84,6 +84,12 @@ impl Deployment {
         Digest::from_content(&encode_stored(&DigestPreimage { id, module_hash, limits }))
     }
 
+    /// Returns the deployment without `fault_policy`, which no replay depends on, so that an older
+    /// release can replay it if nothing else is new.
+    pub fn clone_for_replay(&self) -> Self {
+        Self { fault_policy: None, ..self.clone() }
+    }
+
     #[inline]
     pub fn includes_key(&self, key: &str) -> bool {
         self.canary.as_ref().is_none_or(|canary| canary.includes_key(key))

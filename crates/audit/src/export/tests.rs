@@ -59,7 +59,7 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
         Frame::Span(span),
         end,
     ] {
-        writer.write_frame(&frame).unwrap();
+        writer.write_frames(&[frame]).unwrap();
     }
     file
 }

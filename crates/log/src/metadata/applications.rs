@@ -83,7 +83,13 @@ impl Applications {
             }
         };
         let releases = self.get_releases(app);
-        if map.active_version >= FormatVersion::V2 {
+        // Repeating a version 1 deployment, as a client of release 0.1 can, keeps its policy.
+        let repeats_v1 = *options == ReleaseOptions::default()
+            && releases.0.last().is_some_and(|last| {
+                (last.module_hash, last.limits, last.fault_policy)
+                    == (deployment.module_hash, deployment.limits, None)
+            });
+        if map.active_version >= FormatVersion::V2 && !repeats_v1 {
             let earlier = releases.0.last().and_then(|last| last.fault_policy).unwrap_or_default();
             deployment.fault_policy = Some(options.fault_policy.inherit_from(earlier));
             deployment.canary = options.canary.clone();

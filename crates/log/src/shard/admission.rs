@@ -128,7 +128,8 @@ fn check_replay_version(
     id: DeploymentId,
 ) -> Result<(), Error> {
     let version = context.network.get_wire_version(session.connection);
-    encode_stored_in(version, &state.get_deployment(app, id)).map(drop).map_err(|_| {
+    let deployment = state.get_deployment(app, id).map(|deployment| deployment.clone_for_replay());
+    encode_stored_in(version, &deployment).map(drop).map_err(|_| {
         Error::InvalidRequest(format!(
             "a later release made deployment {id}, and this client cannot replay it; upgrade the \
              client, or use the HTTP API"
