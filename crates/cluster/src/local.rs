@@ -219,8 +219,8 @@ impl LocalCluster {
     ) -> Result<(), ClusterError> {
         let saves_memory =
             node.role == Role::Agent && self.options.agent_count > MAX_AGENTS_WITH_HUGE_PAGES;
-        // The agents share half of the machine, and each other role a quarter.
-        let role_divisor = if node.role == Role::Agent { 2 } else { 4 };
+        // The gateways share a quarter of the default budget, and each other role half of it.
+        let role_divisor = if node.role == Role::Gateway { 4 } else { 2 };
         let divisor = (role_divisor * self.list_nodes(node.role).len()).to_string();
         let divisor = (tailfold_transport::RESOURCE_DIVISOR_VARIABLE, divisor.as_str());
         let added = environment

@@ -19,6 +19,7 @@ use tokio::{
 use super::{
     checker::Findings,
     kafka::KafkaDestination,
+    options::KeyOrder,
     verifier::{SentInput, Verifier},
 };
 use crate::{
@@ -40,6 +41,7 @@ pub enum Destination {
         producer: Producer,
         app: AppId,
         shard: GroupId,
+        key_order: Option<KeyOrder>,
     },
     Kafka(KafkaDestination),
     HttpLines(GatewayClient),
@@ -137,8 +139,10 @@ impl Appender {
             );
         }
         self.inputs.push(input);
-        if let Destination::Shard { app, .. } = self.destination {
-            return self.body.push(&AppendRecord { app, key, idempotency_key: b"", data });
+        if let Destination::Shard { app, key_order, .. } = self.destination {
+            let idempotency_key = key_order.map(|order| order.create_key(offset));
+            let idempotency_key = idempotency_key.as_slice().as_flattened();
+            return self.body.push(&AppendRecord { app, key, idempotency_key, data });
         }
         if let Destination::Kafka(_) = self.destination {
             self.offsets.push(InputOffset(offset));

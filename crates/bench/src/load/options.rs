@@ -35,6 +35,24 @@ impl Distribution {
     }
 }
 
+/// The values of `--idempotency-keys`.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum KeyOrder {
+    /// Time-ordered ids, a quarter of which arrive after a greater one
+    Ordered,
+    Random,
+}
+
+impl KeyOrder {
+    pub fn create_key(self, offset: u64) -> [u8; 16] {
+        match self {
+            Self::Ordered => u128::from(offset ^ u64::from(offset % 4 < 2)),
+            Self::Random => xxhash_rust::xxh3::xxh3_128(&offset.to_le_bytes()),
+        }
+        .to_be_bytes()
+    }
+}
+
 /// The values of `--protocol`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -114,6 +132,9 @@ pub struct LoadOptions {
     /// How inputs are appended
     #[arg(long, value_enum, default_value_t = AppendProtocol::Native)]
     pub protocol: AppendProtocol,
+    /// Give each input of the native protocol an idempotency key
+    #[arg(long, value_enum, value_name = "ORDER")]
+    pub idempotency_keys: Option<KeyOrder>,
     /// The number of Kafka producers or HTTP connections, each with one request in flight
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = value_parser!(u32).range(1..=10_000))]
     pub connections: u32,

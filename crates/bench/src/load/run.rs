@@ -114,6 +114,7 @@ fn create_sources(
                 producer: client.create_producer(),
                 app: *app,
                 shard: GroupId(partition),
+                key_order: options.idempotency_keys,
             },
             AppendProtocol::Kafka | AppendProtocol::Librdkafka => {
                 Destination::Kafka(kafka.create_destination()?)

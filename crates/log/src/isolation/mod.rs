@@ -16,7 +16,7 @@ use tailfold_protocol::{memory::MemoryBudget, text::deserialize_duration};
 pub use work::{Tenant, WorkClass, WorkSize};
 
 /// New workloads are refused once the workload tables take this part of the memory budget.
-pub const WORKLOAD_MEMORY_PERCENT: usize = 50;
+const WORKLOAD_MEMORY_PERCENT: usize = 60;
 
 /// The table `[tuning.isolation]` of a node's configuration file.
 #[derive(Clone, Copy, Debug, Deserialize)]

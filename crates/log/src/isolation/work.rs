@@ -63,8 +63,8 @@ pub struct WorkSize {
 impl WorkSize {
     /// What an input adds if it creates its workload.
     pub const NEW_WORKLOAD_COST: u64 = 512;
-    /// What an input adds if its idempotency key is found in a file.
-    pub const STORED_KEY_COST: u64 = 128;
+    /// What an input adds if its idempotency key is searched in files.
+    pub const KEY_SEARCH_COST: u64 = 128;
 
     /// For records that are written to every replica.
     pub fn new(size_bytes: usize, record_count: usize) -> Self {

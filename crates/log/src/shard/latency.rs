@@ -30,6 +30,10 @@ impl Default for LatencyRecorder {
 }
 
 impl LatencyRecorder {
+    pub fn get_size_bytes(&self) -> usize {
+        self.samples.get_size_bytes()
+    }
+
     #[inline]
     pub fn record_input(&mut self, workload: WorkloadIndex, input: &InputRecord<'_>) {
         self.samples.get_or_default(workload).input.get_or_insert((input.offset, input.timestamp));

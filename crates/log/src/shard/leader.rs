@@ -315,9 +315,12 @@ impl Leader {
         deadlines.into_iter().fold(None, select_earliest)
     }
 
-    /// Returns the size of the commands and outputs that wait.
+    /// Returns the size of the commands and outputs that wait, and of the tables by workload.
     pub fn get_size_bytes(&self) -> usize {
-        self.proposals.get_queued_bytes() + self.subscriptions.get_size_bytes()
+        self.proposals.get_queued_bytes()
+            + self.subscriptions.get_size_bytes()
+            + self.dispatcher.get_size_bytes()
+            + self.latency.get_size_bytes()
     }
 
     fn create_describer<'a, 'b>(

@@ -83,10 +83,10 @@ impl WorkloadTable {
         self.len == 0
     }
 
-    /// Returns the memory that the workloads take in this table, in the store and on a leader.
+    /// Returns the memory that the workloads take in this table and in the store.
     pub fn get_size_bytes(&self) -> usize {
-        /// The index by key, the store's tails, and a leader's route and latency sample.
-        const EXTERNAL_BYTES: usize = 160;
+        /// The index by key and the store's tails.
+        const EXTERNAL_BYTES: usize = 80;
         self.len * (size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES)
             + self.key_bytes
     }

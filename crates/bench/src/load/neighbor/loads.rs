@@ -54,6 +54,8 @@ pub enum NeighborLoad {
     AbandonedQueries,
     /// 4 producers repeat 400,000 records with their idempotency keys
     KeyRetries,
+    /// A producer appends 10 million records with random idempotency keys
+    RandomKeys,
 }
 
 fn scale_count(count: u64, scale: f64) -> u64 {
@@ -70,7 +72,11 @@ fn list_keys(indexes: impl Iterator<Item = u64>) -> impl Iterator<Item = (String
 }
 
 fn list_stored_records(scale: f64) -> impl Iterator<Item = (String, String)> {
-    (0..scale_count(STORED_RECORD_COUNT, scale.min(1.0))).map(|index| {
+    list_keyed_records(scale_count(STORED_RECORD_COUNT, scale.min(1.0)))
+}
+
+fn list_keyed_records(record_count: u64) -> impl Iterator<Item = (String, String)> {
+    (0..record_count).map(|index| {
         let hash = xxhash_rust::xxh3::xxh3_128(&index.to_le_bytes());
         (format_key(index % STORED_KEY_COUNT), format!("{hash:032x}"))
     })
@@ -159,6 +165,10 @@ impl NeighborLoad {
             }
             Self::AbandonedQueries => {
                 workers(4).query_states(1, "?argument=loop", Duration::from_secs(1)).await
+            }
+            Self::RandomKeys => {
+                let records = list_keyed_records(scale_count(10_000_000, scale));
+                clients.append_records(records, &SMALL_OUTPUT.encode_input()).await
             }
             Self::KeyRetries => {
                 let retry_records = move |clients: Arc<NeighborClients>, _| async move {

@@ -340,6 +340,10 @@ impl Dispatcher {
         self.router.backlogs.get_admission(app)
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        self.router.routes.get_size_bytes()
+    }
+
     pub fn has_backpressure(&self) -> bool {
         self.router.backlogs.has_backpressure()
     }

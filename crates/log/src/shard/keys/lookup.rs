@@ -34,6 +34,12 @@ pub struct FileSearch {
     searches: Vec<(u32, KeySearch)>,
 }
 
+impl FileSearch {
+    pub fn count_keys(&self) -> usize {
+        self.searches.len()
+    }
+}
+
 impl KeyLookup {
     /// Returns `None` if `found` now covers every applied entry. Otherwise extend `found` with the
     /// result of the search and call this again. `keys` has the application, the workload key and

@@ -114,7 +114,8 @@ pub struct AppendQueue {
     released: VecDeque<QueuedAppend>,
     /// The size of each tenant's appends in `held` and `released`.
     held_bytes: BTreeMap<Tenant, usize>,
-    key_reader: KeyReader<ProducerId>,
+    /// Each search is tagged with its producer and its number of keys.
+    key_reader: KeyReader<(ProducerId, usize)>,
     /// The fingerprints of the keys in each unapplied entry, and in the entry that is being built.
     unapplied_keys: VecDeque<HashSet<u64>>,
     entry_keys: HashSet<u64>,
@@ -205,7 +206,8 @@ impl AppendQueue {
             if self.unapplied_keys.iter().any(has_key) {
                 self.waiting_for_entry.push(producer);
             } else if let Some(search) = append.lookup.search_memory(state, store, list_keys()) {
-                self.key_reader.start_search(executor, search, producer);
+                let key_count = search.count_keys();
+                self.key_reader.start_search(executor, search, (producer, key_count));
             } else {
                 self.entry_keys.extend(fingerprints);
                 return Some(append);
@@ -235,18 +237,15 @@ impl AppendQueue {
         mut refuse_append: impl FnMut(Requester, Error),
     ) -> bool {
         let released_count = self.released.len();
-        while let Some((producer, result)) = self.key_reader.take_result() {
+        while let Some(((producer, key_count), result)) = self.key_reader.take_result() {
             self.release_appends(producer);
+            shares.reserve_work(
+                now,
+                self.released[0].tenant,
+                key_count as u64 * WorkSize::KEY_SEARCH_COST,
+            );
             match result {
-                Ok(found) => {
-                    let append = &mut self.released[0];
-                    shares.reserve_work(
-                        now,
-                        append.tenant,
-                        found.len() as u64 * WorkSize::STORED_KEY_COST,
-                    );
-                    append.lookup.found.extend(found);
-                }
+                Ok(found) => self.released[0].lookup.found.extend(found),
                 Err(error) => {
                     let append = self.released.pop_front().expect("a search has its append");
                     self.subtract_held_bytes(&append);
