@@ -84,15 +84,18 @@ impl Inbox {
 
     fn push_result(&self, generation: u64, result: Result<OutputChunk, Error>) {
         let mut state = self.lock_state();
+        let is_current = generation == state.generation;
         match result {
-            _ if generation != state.generation => return,
-            Ok(_)
-                if state.start_positions.len() == self.share.shard_count
-                    && self.share.is_exceeded(state.charge.get_size_bytes()) =>
-            {
-                state.generation += 1;
+            Ok(chunk) => {
+                state.record_start_position(&chunk);
+                let size_bytes = state.charge.get_size_bytes();
+                if is_current && !chunk.outputs.is_empty() && self.share.is_exceeded(size_bytes) {
+                    state.generation += 1;
+                } else if is_current {
+                    state.push_chunk(chunk);
+                }
             }
-            Ok(chunk) => state.push_chunk(chunk),
+            Err(_) if !is_current && state.start_positions.len() == self.share.shard_count => {}
             Err(Error::PositionLost { shard, resume, .. }) => {
                 state.start_positions.entry(shard).or_insert(resume);
                 state.resume_positions.insert(shard, resume);
@@ -142,11 +145,14 @@ impl InboxState {
         Some(Error::HistoryLost { shards, resume_cursor: cursor.to_string() })
     }
 
-    fn push_chunk(&mut self, chunk: OutputChunk) {
+    fn record_start_position(&mut self, chunk: &OutputChunk) {
         self.start_positions.entry(chunk.shard).or_insert_with(|| {
             let first = chunk.outputs.iter().next().and_then(Result::ok);
             chunk.get_position(first.map_or(chunk.next_sequence, |output| output.sequence))
         });
+    }
+
+    fn push_chunk(&mut self, chunk: OutputChunk) {
         // An empty chunk uses no credit, so it must use no memory either.
         if chunk.outputs.is_empty()
             && let Some(previous) = self.chunks.iter_mut().rfind(|other| other.shard == chunk.shard)

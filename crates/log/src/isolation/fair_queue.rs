@@ -29,14 +29,14 @@ impl<T> Flow<T> {
         tenant: Tenant,
     ) -> MonotonicTime {
         if self.reserved_count == 0 {
-            let mut cost = 0;
-            while cost < TURN_COST
+            let mut turn = WorkSize::default();
+            while turn.cost < TURN_COST
                 && let Some((_, size)) = self.items.get(self.reserved_count)
             {
-                cost += size.cost;
+                turn += *size;
                 self.reserved_count += 1;
             }
-            self.ready_at = shares.reserve_work(now, tenant, cost);
+            self.ready_at = shares.reserve_work(now, tenant, turn);
         }
         self.ready_at
     }
@@ -97,8 +97,7 @@ impl<T> FairQueue<T> {
             Flow { items, total, reserved_count, ready_at }
         });
         flow.items.push_back((item, size));
-        flow.total.size_bytes += size.size_bytes;
-        flow.total.cost += size.cost;
+        flow.total += size;
         self.size_bytes += size.size_bytes;
     }
 
@@ -177,7 +176,7 @@ mod tests {
     fn serves_small_items_while_large_ones_wait_for_their_share() {
         let (shares, mut queue) = (Shares::new(&IsolationConfig::default()), FairQueue::default());
         let (heavy, light) = (create_tenant(0, 0), create_tenant(1, 0));
-        shares.reserve_work(NOW, light, 0);
+        shares.reserve_work(NOW, light, WorkSize::default());
         (0..4).for_each(|item| queue.push(heavy, item, WorkSize::new(1 << 20, 1)));
         (10..13).for_each(|item| queue.push(light, item, WorkSize::new(100, 1)));
         let drain_items = |queue: &mut FairQueue<_>, now| {

@@ -37,7 +37,7 @@ impl Default for IsolationConfig {
     fn default() -> Self {
         Self {
             min_share_cost_per_second: const { NonZeroU64::new(8 << 20).unwrap() },
-            target_commit_delay: Duration::from_millis(4),
+            target_commit_delay: Duration::from_millis(3),
             max_workloads_per_application: 100_000_000,
             max_subscriptions_per_application: 4096,
         }

@@ -15,7 +15,7 @@ use super::{IsolationConfig, Tenant, WorkClass, WorkSize};
 /// The interval at which the rate limit changes.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 /// The rate limit halves if more than one of this many commits is slow.
-const COMMITS_PER_SLOW_COMMIT: u32 = 50;
+const COMMITS_PER_SLOW_COMMIT: u32 = 100;
 /// Otherwise it grows by its value divided by a quarter of the commits, within this range, so
 /// that it probes carefully while many commits are at risk.
 const RATE_GROWTH_DIVISORS: (u32, u32) = (4, 32);
@@ -23,12 +23,12 @@ const RATE_GROWTH_DIVISORS: (u32, u32) = (4, 32);
 const BASELINE_DURATION: Duration = Duration::from_secs(10);
 /// A tenant competes for this long after its last work.
 const ACTIVITY_DURATION: Duration = Duration::from_secs(10);
+/// Reads fill no queue of a disk or a peer, so they have a limit only while appends are this recent.
+const READ_COMPETITION_DURATION: Duration = Duration::from_millis(200);
 /// A tenant can be ahead of its rate by this much.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// The same for a replay, and for live traffic of small records, which catches up after a pause.
 const LONG_BURST_DURATION: Duration = Duration::from_secs(1);
-/// A turn with a higher cost has large records.
-const MAX_SMALL_TURN_COST: u64 = 64 << 10;
 /// Shorter delays are not reported.
 const MIN_REPORTED_DELAY: Duration = Duration::from_millis(5);
 const MAX_REPORTED_THROTTLES: usize = 32;
@@ -39,6 +39,8 @@ struct TenantState {
     busy_until: MonotonicTime,
     /// The number of parts of the rate limit, of which the tenant has one. 0 without a limit.
     part_count: u64,
+    /// Halves in each interval.
+    recent_size: WorkSize,
     reported_until: MonotonicTime,
 }
 
@@ -77,7 +79,12 @@ impl Shares {
     }
 
     /// Reserves `cost` after the tenant's earlier work, and returns when the work may start.
-    pub fn reserve_work(&self, now: MonotonicTime, tenant: Tenant, cost: u64) -> MonotonicTime {
+    pub fn reserve_work(
+        &self,
+        now: MonotonicTime,
+        tenant: Tenant,
+        size: WorkSize,
+    ) -> MonotonicTime {
         if tenant.app.is_none() {
             return now;
         }
@@ -87,19 +94,22 @@ impl Shares {
         }
         // A new tenant has a limit until the next interval shows whether it competes.
         let part_count = u64::from(!state.tenants.is_empty());
-        let burst = match tenant.class {
+        let class = tenant.class;
+        let entry = state.tenants.entry(tenant);
+        let tenant = entry.or_insert(TenantState { part_count, ..TenantState::default() });
+        tenant.recent_size += size;
+        // Only large records and new workloads cost more than their size.
+        let is_ordinary = tenant.recent_size.cost <= tenant.recent_size.size_bytes as u64;
+        let burst = match class {
             WorkClass::Queries => LONG_BURST_DURATION,
-            WorkClass::Appends | WorkClass::Steps | WorkClass::LiveOutputs
-                if cost <= MAX_SMALL_TURN_COST =>
-            {
+            WorkClass::Appends | WorkClass::Steps | WorkClass::LiveOutputs if is_ordinary => {
                 LONG_BURST_DURATION
             }
             _ => BURST_DURATION,
         };
-        let entry = state.tenants.entry(tenant);
-        let tenant = entry.or_insert(TenantState { part_count, ..TenantState::default() });
         let delay = tenant.busy_until.duration_since(now).saturating_sub(burst);
-        let duration_us = (cost * tenant.part_count * 1_000_000).div_ceil(state.cost_per_second);
+        let duration_us =
+            (size.cost * tenant.part_count * 1_000_000).div_ceil(state.cost_per_second);
         tenant.busy_until = tenant.busy_until.max(now) + Duration::from_micros(duration_us);
         state.interval.has_delayed_work |= !delay.is_zero();
         if delay >= MIN_REPORTED_DELAY {
@@ -117,11 +127,7 @@ impl Shares {
         size_bytes: usize,
     ) {
         if size_bytes > reserved.size_bytes {
-            self.reserve_work(
-                now,
-                tenant,
-                WorkSize::from_read(size_bytes - reserved.size_bytes).cost,
-            );
+            self.reserve_work(now, tenant, WorkSize::from_read(size_bytes - reserved.size_bytes));
         }
     }
 
@@ -175,6 +181,9 @@ impl State {
         let mut producers = self.tenants.keys().filter(|tenant| tenant.class == WorkClass::Appends);
         // They are sorted, so if any two differ in their application or token, then these do.
         let producers = [producers.next().copied(), producers.next_back().copied()];
+        let has_recent_appends = self.tenants.iter().any(|(tenant, state)| {
+            tenant.class == WorkClass::Appends && now < state.busy_until + READ_COMPETITION_DURATION
+        });
         let mut busy_counts = BTreeMap::<_, u64>::new();
         for (tenant, _) in
             self.tenants.iter().filter(|(_, state)| state.busy_until > now + BURST_DURATION)
@@ -184,9 +193,14 @@ impl State {
         for (tenant, state) in &mut self.tenants {
             let is_competing = producers.iter().flatten().any(|producer| match tenant.class {
                 WorkClass::Steps | WorkClass::Snapshots => producer.app != tenant.app,
-                _ => producer != tenant,
+                WorkClass::Appends | WorkClass::KeySearches => {
+                    (producer.app, producer.token_hash) != (tenant.app, tenant.token_hash)
+                }
+                _ => has_recent_appends,
             });
             let busy_count = busy_counts.get(&(tenant.class, tenant.app)).copied().unwrap_or(1);
+            let WorkSize { size_bytes, cost } = state.recent_size;
+            state.recent_size = WorkSize { size_bytes: size_bytes / 2, cost: cost / 2 };
             state.part_count = if is_competing { busy_count } else { 0 };
         }
     }
@@ -198,7 +212,7 @@ pub(super) mod tests {
 
     use super::*;
 
-    const TURN_COST: u64 = 512 << 10;
+    const TURN_SIZE: WorkSize = WorkSize { size_bytes: 256 << 10, cost: 512 << 10 };
 
     pub fn create_tenant(app: u32, token: u8) -> Tenant {
         Tenant {
@@ -219,10 +233,14 @@ pub(super) mod tests {
         for time_ms in 0..second_count * 1000 {
             let now = MonotonicTime(time_ms * 1000);
             shares.record_commit(Duration::from_millis(get_latency_ms(time_ms)));
-            assert!(light.is_none_or(|light| shares.reserve_work(now, light, 100) == now));
+            assert!(light.is_none_or(|light| shares.reserve_work(
+                now,
+                light,
+                WorkSize::new(128, 1)
+            ) == now));
             for (tenant, (ready_at, count)) in heavy.iter().zip(&mut flows) {
                 if *ready_at <= now {
-                    *ready_at = shares.reserve_work(now, *tenant, TURN_COST);
+                    *ready_at = shares.reserve_work(now, *tenant, TURN_SIZE);
                     *count += u64::from(time_ms / 1000 + 1 == second_count);
                 }
             }

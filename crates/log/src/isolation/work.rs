@@ -15,6 +15,8 @@ const COST_PER_LARGE_BYTE: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WorkClass {
     Appends,
+    /// For appends whose idempotency keys can be in files.
+    KeySearches,
     Steps,
     Snapshots,
     /// Deliveries to subscribers at the tail.
@@ -38,7 +40,7 @@ pub struct Tenant {
 impl Tenant {
     pub fn describe_throttle(self, node: NodeId, map: &ClusterMap) -> Throttle {
         let resource = match self.class {
-            WorkClass::Appends => ThrottledResource::Appends,
+            WorkClass::Appends | WorkClass::KeySearches => ThrottledResource::Appends,
             WorkClass::Steps => ThrottledResource::Steps,
             WorkClass::Snapshots => ThrottledResource::Snapshots,
             WorkClass::LiveOutputs => ThrottledResource::Subscriptions,
@@ -63,7 +65,7 @@ pub struct WorkSize {
 impl WorkSize {
     /// What an input adds if it creates its workload.
     pub const NEW_WORKLOAD_COST: u64 = 512;
-    /// What an input adds if its idempotency key is searched in files.
+    /// For each idempotency key that is searched in files.
     pub const KEY_SEARCH_COST: u64 = 128;
 
     /// For records that are written to every replica.
@@ -77,5 +79,12 @@ impl WorkSize {
 
     pub fn from_read(size_bytes: usize) -> Self {
         Self { size_bytes, cost: size_bytes.div_ceil(SMALL_BYTES_PER_COST) as u64 }
+    }
+}
+
+impl std::ops::AddAssign for WorkSize {
+    fn add_assign(&mut self, other: Self) {
+        self.size_bytes += other.size_bytes;
+        self.cost += other.cost;
     }
 }

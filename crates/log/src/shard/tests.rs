@@ -165,11 +165,12 @@ impl TestShard {
 
     fn take_appends(&self, queue: &mut AppendQueue) -> Vec<Command> {
         let (shares, mut commands) = (Isolation::default().shares, Vec::new());
-        queue.collect_searches(MonotonicTime(0), &shares, |_, error| panic!("{error}"));
+        queue.collect_searches(|_, error| panic!("{error}"));
         while let Some(append) = queue.pop(MonotonicTime(0), &shares, |_| true) {
-            let checked = queue.check_keys(&self.state, &self.store, &*self.executor, append);
+            let checked = queue.check_keys(&self.state, &self.store, append);
             commands.extend(checked.map(QueuedAppend::into_command));
         }
+        queue.start_searches(MonotonicTime(0), &shares, &*self.executor);
         commands
     }
 

@@ -14,7 +14,7 @@ mod lookup;
 mod queries;
 
 pub use bounds::KeyBounds;
-pub(super) use lookup::{FoundKeys, KeyLookup, KeyReader};
+pub(super) use lookup::{FileSearch, FoundKeys, KeyLookup, KeyReader};
 pub(super) use queries::KeyQueries;
 use tailfold_protocol::{AppId, WorkloadIndex, records::AppendRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -19,7 +19,7 @@ use crate::{
     request::Requester,
     shard::{
         command::Command,
-        keys::{KeyLookup, KeyReader, fingerprint_key, fingerprint_workload},
+        keys::{FileSearch, KeyLookup, KeyReader, fingerprint_key, fingerprint_workload},
         state::ShardState,
     },
 };
@@ -114,8 +114,8 @@ pub struct AppendQueue {
     released: VecDeque<QueuedAppend>,
     /// The size of each tenant's appends in `held` and `released`.
     held_bytes: BTreeMap<Tenant, usize>,
-    /// Each search is tagged with its producer and its number of keys.
-    key_reader: KeyReader<(ProducerId, usize)>,
+    searches: FairQueue<(ProducerId, FileSearch)>,
+    key_reader: KeyReader<ProducerId>,
     /// The fingerprints of the keys in each unapplied entry, and in the entry that is being built.
     unapplied_keys: VecDeque<HashSet<u64>>,
     entry_keys: HashSet<u64>,
@@ -129,7 +129,7 @@ impl AppendQueue {
 
     /// Returns whether every append, if there is any, waits for a job or for an entry.
     pub fn is_idle(&self) -> bool {
-        self.queue.is_empty() && self.released.is_empty()
+        self.queue.is_empty() && self.released.is_empty() && self.searches.is_empty()
     }
 
     /// Returns the earlier transmission that `append` replaces, if that is still queued.
@@ -189,7 +189,6 @@ impl AppendQueue {
         &mut self,
         state: &ShardState,
         store: &GroupStore,
-        executor: &dyn Executor,
         mut append: QueuedAppend,
     ) -> Option<QueuedAppend> {
         let Command::Append(batch) = &append.command else { return Some(append) };
@@ -206,8 +205,9 @@ impl AppendQueue {
             if self.unapplied_keys.iter().any(has_key) {
                 self.waiting_for_entry.push(producer);
             } else if let Some(search) = append.lookup.search_memory(state, store, list_keys()) {
-                let key_count = search.count_keys();
-                self.key_reader.start_search(executor, search, (producer, key_count));
+                let cost = search.count_keys() as u64 * WorkSize::KEY_SEARCH_COST;
+                let tenant = Tenant { class: WorkClass::KeySearches, ..append.tenant };
+                self.searches.push(tenant, (producer, search), WorkSize { size_bytes: 0, cost });
             } else {
                 self.entry_keys.extend(fingerprints);
                 return Some(append);
@@ -229,21 +229,17 @@ impl AppendQueue {
         }
     }
 
+    pub fn start_searches(&mut self, now: MonotonicTime, shares: &Shares, executor: &dyn Executor) {
+        while let Some((_, (producer, search), _)) = self.searches.pop(now, shares, |_, _| true) {
+            self.key_reader.start_search(executor, search, producer);
+        }
+    }
+
     /// Releases the appends whose file search has finished. Returns whether there were any.
-    pub fn collect_searches(
-        &mut self,
-        now: MonotonicTime,
-        shares: &Shares,
-        mut refuse_append: impl FnMut(Requester, Error),
-    ) -> bool {
+    pub fn collect_searches(&mut self, mut refuse_append: impl FnMut(Requester, Error)) -> bool {
         let released_count = self.released.len();
-        while let Some(((producer, key_count), result)) = self.key_reader.take_result() {
+        while let Some((producer, result)) = self.key_reader.take_result() {
             self.release_appends(producer);
-            shares.reserve_work(
-                now,
-                self.released[0].tenant,
-                key_count as u64 * WorkSize::KEY_SEARCH_COST,
-            );
             match result {
                 Ok(found) => self.released[0].lookup.found.extend(found),
                 Err(error) => {

@@ -215,9 +215,7 @@ impl Proposals {
         let interval = context.consensus.get_proposal_interval();
         // An append that waited for a file search was due when the search started.
         let has_overdue_append =
-            self.appends.collect_searches(now, &self.isolation.shares, |requester, error| {
-                requester.send_error(context, error)
-            });
+            self.appends.collect_searches(|requester, error| requester.send_error(context, error));
         let shares = &self.isolation.shares;
         self.appends.refuse_overdue_appends(now, shares, |requester, error| {
             requester.send_error(context, error)
@@ -234,6 +232,7 @@ impl Proposals {
             content.is_full |=
                 self.agent_queue.take_commands(now, state, shares, &mut content.commands);
             self.take_appends(context, (state, store), get_admission, &mut content);
+            self.appends.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {
                 let entry = self.encode_entry(state, time, content.commands);
                 let (size_bytes, has_serial_append) =
@@ -289,8 +288,7 @@ impl Proposals {
                 return;
             };
             examined_bytes += append.size.size_bytes;
-            if let Some(append) = self.appends.check_keys(state, store, &**context.executor, append)
-            {
+            if let Some(append) = self.appends.check_keys(state, store, append) {
                 if get_admission(append.tenant.app) == Admission::Serial {
                     content.serial_append_bytes += append.size.size_bytes;
                 }
