@@ -100,10 +100,23 @@ groups:
           summary: "Guests reject {{ $value | humanizePercentage }} of the inputs."
 
       - alert: TailfoldMigrationFailed
-        expr: sum(max by (shard) (increase(tailfold_shard_failed_migrations_total[1h]))) > 0
+        expr: max by (app) (tailfold_app_unmigrated_workloads) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "Workloads stayed on an old module. `tailfold status APP` lists them."
+          summary: "Workloads stayed on an old module. `tailfold status {{ $labels.app }}` lists them."
+
+      - alert: TailfoldWorkloadsPaused
+        expr: max by (app) (tailfold_app_paused_inputs) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} inputs of {{ $labels.app }} wait in paused workloads. Run `tailfold status`."
+
+      - alert: TailfoldOpenFaults
+        expr: max by (app) (tailfold_app_open_faults) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Faults rejected {{ $value }} inputs. `tailfold rejections {{ $labels.app }}` lists them."
 
       - alert: TailfoldSnapshotsLagging
         expr: max(tailfold_shard_snapshot_lag_inputs) > 10000000

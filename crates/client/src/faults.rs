@@ -23,7 +23,7 @@ use tailfold_protocol::{
 
 use crate::Client;
 
-const CONCURRENT_WORKLOAD_COUNT: usize = 64;
+const CONCURRENT_WORKLOAD_COUNT: usize = 256;
 /// A redrive request is sent once it has this size, so one more record stays within its limit.
 const REDRIVE_BATCH_BYTES: usize = 128 << 10;
 /// Inputs that are further apart are read separately.

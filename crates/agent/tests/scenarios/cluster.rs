@@ -211,6 +211,19 @@ impl Cluster {
         self.propose_deployment(APP, self.deployment, multiplier, 2_000_000);
     }
 
+    /// Installs an empty module, as version 1 of the metadata group permitted.
+    pub fn deploy_uninstrumented_module(&mut self) {
+        self.deployment = self.deployment + 1;
+        let module = b"\0asm\x01\0\0\0".as_slice();
+        let module_hash = tailfold_protocol::Digest::from_content(module);
+        let deployment = Deployment { id: self.deployment, module_hash, ..Deployment::default() };
+        self.log.propose_command(
+            self.now,
+            &Command::Deploy { app: APP, deployment, module: module.into() },
+        );
+        self.run_idle(1);
+    }
+
     /// Its gas limit is above the allowance of a short job.
     pub fn deploy_neighbor(&mut self) {
         self.propose_deployment(NEIGHBOR_APP, DeploymentId(1), self.model.multiplier, 60_000_000);

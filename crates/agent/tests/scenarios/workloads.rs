@@ -167,7 +167,7 @@ fn a_dormant_workload_migrates_across_more_deployments_than_the_program_cache_ho
     let mut cluster = start_with_agents(1, AgentConfig::default());
     cluster.append_inputs([("dormant".into(), InputKind::Plain)]);
     cluster.finish_outputs();
-    (0..80).for_each(|_| cluster.deploy_guest(37));
+    (0..80).for_each(|index| cluster.deploy_guest(37 + index));
     cluster.run_idle(3000);
 
     // Each compilation takes 100 ms, so the 80 span several maintenance intervals.
@@ -283,4 +283,23 @@ fn a_saturated_agent_delays_appends_unless_one_workload_is_the_cause() {
         assert_eq!(status.hedge_count, 0);
         cluster.finish_outputs();
     }
+}
+
+#[test]
+fn workloads_pause_on_an_uninstrumented_module_and_continue_on_the_next() {
+    let mut cluster = start_with_agents(2, AgentConfig::default());
+    cluster.append_inputs([("old".into(), InputKind::Plain)]);
+    cluster.finish_outputs();
+    cluster.deploy_uninstrumented_module();
+    cluster.model.multiplier = 37;
+    cluster.append_inputs(["old", "new", "old"].map(|key| (key.into(), InputKind::Plain)));
+    cluster.run_idle(5000);
+    for (key, offset) in [("old", 1), ("new", 0)] {
+        let pause = cluster.describe_workload(key).pause.unwrap();
+        assert_eq!((pause.offset.0, pause.cause.get_name()), (offset, "module"));
+    }
+    let status = cluster.get_status();
+    assert_eq!((status.hedge_count, status.lagging_workloads.len()), (0, 0));
+    cluster.deploy_guest(37);
+    cluster.finish_outputs();
 }

@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Exit with status 1 if there is a problem
     #[arg(long)]
     check: bool,
+    /// Let --check ignore pauses, faults and failed migrations, as a rolling restart should
+    #[arg(long, requires = "check", conflicts_with = "app")]
+    nodes_only: bool,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -34,7 +37,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         (None, _) => {
             let report = fetch_cluster_report(&client).await?;
             output.print_result(&report, format_cluster)?;
-            report.problems.len()
+            if arguments.nodes_only && report.are_nodes_healthy { 0 } else { report.problems.len() }
         }
         (Some(app), None) => {
             let reports = list_workload_reports(&client, app).await?;

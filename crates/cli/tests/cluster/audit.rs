@@ -341,3 +341,34 @@ async fn replays_large_records_and_inputs_without_outputs() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trimming_keeps_the_inputs_of_a_paused_workload() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let tuning = "--tuning store.seal_size_bytes=4096 --tuning store.final_segment_size_bytes=8192";
+    let mut merchant = Merchant::start(&format!("--audit-horizon 2s {tuning}")).await?;
+    merchant.append_payments(20).await?;
+    merchant.client.pause_workloads(APP, Some(KEY), None).await?;
+    merchant.append_payments(100).await?;
+    let (client, app) = (merchant.client.clone(), merchant.app);
+    let is_neighbor = |key: &String| client.locate_shard(app, key) == client.locate_shard(app, KEY);
+    let key = &(0..).map(|index| format!("neighbor-{index}")).find(is_neighbor).unwrap();
+    wait_until("later inputs of the shard are trimmed", async || {
+        client
+            .append(&AppendRecord {
+                app,
+                key,
+                idempotency_key: b"",
+                data: &rand::random::<[u8; 1024]>(),
+            })
+            .await
+            .unwrap();
+        is_trimmed(&client, app, key, InputOffset(20)).await
+    })
+    .await?;
+    merchant.append_payments(50).await?;
+    client.resume_workloads(APP, Some(KEY), None).await?;
+    merchant.wait_for_processing().await?;
+    assert_eq!(merchant.check_state(StatePoint::Latest).await?, 170);
+    Ok(())
+}

@@ -27,6 +27,8 @@ pub struct ClusterReport {
     /// When the report was requested, by the reporter's clock.
     pub time: String,
     pub is_healthy: bool,
+    /// Whether there is no problem apart from applications' pauses, faults and failed migrations.
+    pub are_nodes_healthy: bool,
     pub problems: Vec<Problem>,
     /// Throttling protects other work, and does not make the cluster unhealthy.
     pub throttles: Vec<ThrottleReport>,
@@ -155,14 +157,16 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
     problems.extend(diagnose_agents(&status, &agents));
     problems.extend(gateways.iter().filter_map(diagnose_gateway));
     let applications = describe_applications(&status);
-    problems.extend(applications.iter().flat_map(diagnose_application));
     let paused_workloads = fetch_paused_workloads(client, &status).await;
     let format_version = VersionReport::new(&status);
     problems.extend(format_version.diagnose_refusals());
+    let are_nodes_healthy = problems.is_empty();
+    problems.extend(applications.iter().flat_map(diagnose_application));
     let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
     Ok(ClusterReport {
         time: time.to_string(),
         is_healthy: problems.is_empty(),
+        are_nodes_healthy,
         problems,
         format_version,
         throttles: describe_throttles(map, answered_shards().flat_map(|shard| &shard.throttles)),

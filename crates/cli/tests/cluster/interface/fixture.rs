@@ -80,7 +80,7 @@ impl Fixture {
     pub async fn wait_until_processed(&self) {
         let is_idle = async || {
             let status = self.get("/v1/status").await.parse_json();
-            status["is_healthy"] == true && status["totals"]["waiting_input_count"] == 0
+            status["are_nodes_healthy"] == true && status["totals"]["waiting_input_count"] == 0
         };
         wait_until("every input is processed", is_idle).await.unwrap();
     }

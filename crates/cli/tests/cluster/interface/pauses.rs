@@ -62,6 +62,11 @@ impl Fixture {
         json!([pause["offset"], pause["cause"]])
     }
 
+    pub async fn wait_until_healthy(&self) {
+        let is_healthy = async || self.run_command("status --check", "").await.status == 0;
+        wait_until("the check succeeds", is_healthy).await.unwrap();
+    }
+
     /// Requires `status --check` to fail with `problem`, and the metrics to have `sample`.
     pub async fn assert_problem(&self, problem: &str, sample: &str) {
         let reply = self.run_command("status --check", "").await;
@@ -69,6 +74,9 @@ impl Fixture {
         let has_sample =
             async || self.get("/metrics").await.get_text().lines().any(|line| line == sample);
         wait_until(sample, has_sample).await.unwrap();
+        let are_nodes_healthy =
+            async || self.run_command("status --check --nodes-only", "").await.status == 0;
+        wait_until("the nodes are healthy", are_nodes_healthy).await.unwrap();
     }
 }
 
@@ -108,7 +116,7 @@ async fn a_limit_pauses_until_higher_limits_resume_with_nothing_rejected() {
     fixture.run_checked("deploy bank account.wat --gas-per-input 100000000").await;
     assert_eq!(fixture.fetch_balance("a").await, 10);
     assert_eq!(fixture.run_checked("read bank a").await, "1001\n1003\n1006\n1010\n");
-    fixture.wait_until_processed().await;
+    fixture.wait_until_healthy().await;
     fixture.run_checked("verify bank").await;
 }
 
@@ -169,7 +177,7 @@ async fn pausing_an_application_holds_present_and_future_keys() {
         .await;
     fixture.run_checked("resume bank").await;
     assert_eq!([fixture.fetch_balance("a").await, fixture.fetch_balance("new").await], [6, 5]);
-    fixture.wait_until_processed().await;
+    fixture.wait_until_healthy().await;
 }
 
 #[tokio::test]
@@ -211,5 +219,5 @@ async fn concurrent_redrives_append_each_faulted_input_once() {
     assert_eq!(Value::from_iter(originals), json!([null, 1, 3]));
     assert!(fixture.run_checked("explain bank a --from 6").await.contains("a redrive of input 3"));
     assert_eq!(fixture.run_checked("rejections bank").await, "");
-    fixture.wait_until_processed().await;
+    fixture.wait_until_healthy().await;
 }

@@ -35,7 +35,7 @@ async fn a_workload_that_cannot_leave_a_withdrawn_deployment_pauses() {
         )
         .await;
     fixture.run_checked("rollback bank").await;
-    fixture.wait_until_processed().await;
+    fixture.wait_until_healthy().await;
     fixture.run_checked("status bank --check").await;
 
     fixture.send("POST /v1/apps/bank/rollback", "").await.parse_json();
