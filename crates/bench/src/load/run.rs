@@ -84,10 +84,13 @@ pub async fn run_load(
         }
         std::future::pending().await
     };
-    tokio::select! {
+    let result = tokio::select! {
         result = run.run_phases(sources, cursors) => result,
         result = first_failure => result,
-    }
+    };
+    // A librdkafka consumer commits when it closes, so it must close before the cluster stops.
+    tasks.shutdown().await;
+    result
 }
 
 /// Returns one source for each shard or HTTP connection that has a workload.

@@ -3,5 +3,6 @@
 mod access;
 mod consumers;
 mod groups;
+mod partial_batches;
 mod producers;
 mod support;

@@ -1,0 +1,53 @@
+//! A batch that one shard saves and another refuses.
+
+use kafka_protocol::ResponseError::RequestTimedOut;
+use tailfold_bench::{
+    cluster::{CLIENT_TIMEOUT, deploy_module},
+    kafka_client::KafkaConnection,
+};
+use tailfold_kafka::records::BatchWriter;
+use tailfold_protocol::GroupId;
+
+use super::support::{KEY_COUNT, Peer};
+use crate::{
+    interface::fixture::ECHO_MODULE,
+    support::{acquire_cluster_permit, start_cluster},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_partly_saved_batch_is_neither_acknowledged_repeated_nor_passed() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster =
+        start_cluster("--shards 2 --tuning isolation.max_workloads_per_application=2").await?;
+    let access = cluster.get_access();
+    let client = access.connect_client(1, CLIENT_TIMEOUT).await?;
+    let app = deploy_module(&client, "echo", ECHO_MODULE.as_bytes(), Default::default()).await?;
+    let [first, second, refused] = [(0, 0), (1, 0), (1, 1)].map(|(shard, index)| {
+        let keys = (0..).map(|number| format!("m{number}"));
+        keys.filter(|key| client.locate_shard(app, key) == GroupId(shard)).nth(index).unwrap()
+    });
+    let connection =
+        KafkaConnection::connect(access.gateway_urls[0].trim_start_matches("http://")).await?;
+    let mut peer = Peer(connection.authenticate(&access.client_config.token.unwrap().0).await?);
+    let get_sequence = peer.create_producer().await;
+    let mut produce_batch = async |epoch, index, keys: &[&String]| {
+        let mut batch = BatchWriter::new(0, 0);
+        for (offset, key) in (0..KEY_COUNT as i64).zip(keys.iter().cycle()) {
+            batch.push_record(offset, key.as_bytes(), None, &[]);
+        }
+        peer.produce_batch("echo", batch.finish_batch(get_sequence(epoch, index))).await
+    };
+
+    assert_eq!(produce_batch(0, 0, &[&first, &second]).await, Ok(()));
+    for _ in 0..2 {
+        assert_eq!(produce_batch(0, 1, &[&first, &refused]).await, Err(RequestTimedOut));
+    }
+    assert!(produce_batch(0, 2, &[&first]).await.is_err());
+    // A producer whose delivery timeout has ended continues in its next epoch.
+    assert_eq!(produce_batch(1, 0, &[&first, &second]).await, Ok(()));
+    for (key, expected) in [(&first, 3 * KEY_COUNT / 2), (&second, KEY_COUNT), (&refused, 0)] {
+        let info = client.describe_workload(app, key).await?;
+        assert_eq!(info.map_or(0, |info| info.input_tail.0 as usize), expected, "{key}");
+    }
+    Ok(())
+}
