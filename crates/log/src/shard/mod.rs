@@ -16,6 +16,7 @@ mod control;
 pub mod dispatch;
 pub mod history;
 pub mod input_digests;
+mod job_results;
 mod kafka;
 mod keys;
 mod latency;

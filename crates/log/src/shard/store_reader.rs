@@ -2,12 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak, mpsc},
+    sync::{Arc, Weak},
 };
 
 use tailfold_protocol::{Error, machine::JobClass};
 use tailfold_storage::{GroupStore, Query, ReadPlan, ReadResult};
 
+use super::job_results::JobResults;
 use crate::{
     isolation::{Tenant, WorkClass},
     service::Context,
@@ -16,16 +17,11 @@ use crate::{
 type Completion<T> = (T, Result<ReadResult, Error>);
 
 /// Pairs each result with the tag of its query.
-pub struct StoreReader<T> {
-    sender: mpsc::Sender<Completion<T>>,
-    receiver: mpsc::Receiver<Completion<T>>,
-    running_count: usize,
-}
+pub struct StoreReader<T>(JobResults<Completion<T>>);
 
 impl<T> Default for StoreReader<T> {
     fn default() -> Self {
-        let (sender, receiver) = mpsc::channel();
-        Self { sender, receiver, running_count: 0 }
+        Self(JobResults::default())
     }
 }
 
@@ -36,11 +32,8 @@ impl<T: Send + 'static> StoreReader<T> {
     }
 
     fn start_plan(&mut self, context: &Context<'_>, plan: ReadPlan, class: JobClass, tag: T) {
-        let sender = self.sender.clone();
-        // The receiver is gone after a change of leadership, which has answered the request.
-        let complete =
-            move |result: Result<_, _>| drop(sender.send((tag, result.map_err(Error::from))));
-        self.running_count += 1;
+        let send_result = self.0.add_job();
+        let complete = move |result: Result<_, _>| send_result((tag, result.map_err(Error::from)));
         if plan.is_in_memory() {
             complete(plan.execute());
         } else {
@@ -49,14 +42,11 @@ impl<T: Send + 'static> StoreReader<T> {
     }
 
     pub fn take_result(&mut self) -> Option<Completion<T>> {
-        if self.running_count == 0 {
-            return None;
-        }
-        self.receiver.try_recv().ok().inspect(|_| self.running_count -= 1)
+        self.0.take_result()
     }
 
     pub fn get_running_count(&self) -> usize {
-        self.running_count
+        self.0.get_running_count()
     }
 }
 

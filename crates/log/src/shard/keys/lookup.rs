@@ -1,6 +1,6 @@
 //! Looks up the idempotency keys of one request: in memory on the lane, and in files in a job.
 
-use std::{collections::BTreeMap, sync::mpsc};
+use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     AppId, LogIndex,
@@ -9,7 +9,7 @@ use tailfold_protocol::{
 use tailfold_storage::{GroupStore, KeyFiles, KeyRecord, KeySearch, StorageError};
 
 use super::hash_idempotency_key;
-use crate::shard::state::ShardState;
+use crate::shard::{job_results::JobResults, state::ShardState};
 
 /// The lane consults the filters for this many keys of a request, and leaves the others to the job.
 const MAX_FILTERED_KEY_COUNT: usize = 512;
@@ -76,41 +76,21 @@ impl KeyLookup {
     }
 }
 
-type Completion<T> = (T, Result<FoundKeys, StorageError>);
-
-/// Runs file searches, and pairs each result with the tag of its search.
-pub struct KeyReader<T> {
-    sender: mpsc::Sender<Completion<T>>,
-    receiver: mpsc::Receiver<Completion<T>>,
-    running_count: usize,
-}
-
-impl<T> Default for KeyReader<T> {
-    fn default() -> Self {
-        let (sender, receiver) = mpsc::channel();
-        Self { sender, receiver, running_count: 0 }
-    }
-}
+/// Pairs the result of each file search with the tag of that search.
+pub type KeyReader<T> = JobResults<(T, Result<FoundKeys, StorageError>)>;
 
 impl<T: Send + 'static> KeyReader<T> {
     pub fn start_search(&mut self, executor: &dyn Executor, search: FileSearch, tag: T) {
-        let (FileSearch { files, searches }, sender) = (search, self.sender.clone());
-        self.running_count += 1;
+        let (FileSearch { files, searches }, send_result) = (search, self.add_job());
         let is_small = searches.len() <= MAX_FOREGROUND_KEY_COUNT
-            && self.running_count <= MAX_FOREGROUND_JOB_COUNT;
+            && self.get_running_count() <= MAX_FOREGROUND_JOB_COUNT;
         let job = move || {
             let results = searches.into_iter().filter_map(|(index, search)| {
                 Some(files.find_key(search).transpose()?.map(|record| (index, record)))
             });
-            // The receiver is gone after a change of leadership, which has answered the request.
-            drop(sender.send((tag, results.collect())));
+            send_result((tag, results.collect()));
         };
         executor
             .spawn(if is_small { JobClass::Foreground } else { JobClass::History }, Box::new(job));
-    }
-
-    pub fn take_result(&mut self) -> Option<Completion<T>> {
-        (self.running_count > 0).then_some(())?;
-        self.receiver.try_recv().ok().inspect(|_| self.running_count -= 1)
     }
 }
