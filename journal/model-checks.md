@@ -5,6 +5,34 @@
 Fencing and the restart rule fail only in long, specific schedules. The simulation samples such schedules; a model
 enumerates all of them within small bounds.
 
+## The production consensus type
+
+The restart model under [Results](#results) was a rewrite of 0.1's rule, and is deleted. `RaftNode` is now checked itself, at about
+170,000 states/s on 8 cores. Elections are counted after the first.
+
+| Replicas | Bounds | States |
+|---|---|---|
+| 3 | 2 elections, 1 proposal, 2 restarts, an image at any time | 26,195,320 |
+| 3, all of which can reboot | 1 election, 1 proposal, 2 restarts, an image, a delayed reply | 14,597,868 |
+| 3 | 1 election, 1 proposal, 3 restarts, an image, a clean stop | 8,274,089 |
+| 3 and a spare | 1 election, 2 membership changes, 1 restart, an image | 27,363,100 |
+| 3 | 1 election, 2 restarts, an image; the group must resume from each state | 71,909 |
+| 5, two of them unreliable | 1 election, 2 restarts | Unfinished after 330 s |
+
+Five replicas, two bad disks and losses in sequence are therefore covered by random paths of 150 steps only. After the last
+correction, 750,000 paths with comparisons (3 replicas) and 240,000 with the liveness check (3 to 5 replicas) passed.
+
+| Planted bug | Smallest bounds tried that refute it | States until then |
+|---|---|---|
+| A candidate ignores a pending membership | 2 elections, 1 proposal, 2 restarts | 1,198,453 |
+| A recovery commits without its surviving voters | 2 elections, 2 restarts | 107,871 |
+| A new id forgets its node's vote | The same, with two nodes that restart | 437,782 |
+| Either peer redeems a token | 1 election, 1 proposal, 2 restarts, a clean stop | 447,603 |
+| A token is redeemed twice | The same | 175,524 |
+
+An image at any time multiplies the states by five and was needed for none of these, so the default bounds spend that on a second
+election. They refute the second, fourth and fifth bug. The scenario files fail on all of them.
+
 ## Results
 
 `cargo test -p tailfold-sim --test models -- --include-ignored --nocapture`

@@ -1,90 +1,74 @@
-# The restart rule
+# New ids, recoveries and stop tokens
 
 ## Problem
 
-Raft assumes that a disk never forgets. An old image, an emptied directory or a discarded WAL breaks
-that silently: the replica votes again, forms a majority with a lagging peer, and acknowledged inputs
-disappear. The design named three proofs (a mark on tmpfs, a comparison with all peers, a new replica
-id) and left their details open.
+[The rule of 0.1](restart-rule-0.1.md) let a replica keep its id after a start that it could not prove, which took
+generations, floors, comparisons and announcements. Its code was spread over the replica, assigned fields of the `raft`
+crate, and was checked only through a rewritten model. A frozen node plus a planned reboot stalled three replicas for 23 s,
+and a disk that was lost during a rejoin stalled them for good.
 
 ## Decisions
 
-**A vote floor instead of "catch up, then vote".** Taken literally, the design deadlocks after a
-power loss of the whole cluster: the most up-to-date replica confirms, but the others can catch up
-only from a leader, and electing one needs their votes. The options were a second, leaderless
-catch-up protocol, or a floor. With a floor, a replica that has compared votes only for logs that
-reach the highest position that any peer reported. For an election this is the same as having caught
-up, and it needs no new messages. Only the floor was built.
+**Our own core.** `raft::RawNode` can be neither cloned nor hashed, so no model checker can run it, and it has no election
+by other ids. The new crate speaks 0.1's messages and reads its hard state.
 
-**Generations.** A mark cannot cover a directory that ran on another host and came back as the image
-that the first host's mark describes; locally that is a process crash. So every comparison proposes
-a new generation, which all peers store before they answer, and peers refuse earlier generations.
-With that check disabled, `an_image_that_matches_the_mark_of_an_earlier_host_is_fenced` fails on its
-first seed with "group 0 committed index 628 in terms 2 and 3". A new generation also tells the leader
-to forget the replica's matched index, which the `raft` crate never lowers by itself.
+**The simpler rule, with three corrections.** As proposed: without a proof, take a new id; a candidate also wins with the
+votes of every node; its first entry names the new ids and commits when all have synced it. Checked on the production type:
 
-**An old disk keeps its data and its id.** The design rejoins it as a learner. That needs a majority
-of the others, which a whole-cluster restart may not have, and copies data for nothing. An old disk
-is compared like any other. Even a rejoin keeps the log and only changes the id: any follower's state
-is a valid state for a learner that has promised nothing.
+| Finding | Schedule | Correction |
+|---|---|---|
+| A lost entry, after 1.2 million states | A moves to another host and a recovery commits. B holds that entry and never learns of its commit. A and C commit more. A returns to its first host with the image that matches the mark there, and elects B under the earlier membership. | A quorum is a majority of the committed membership and of every later one in the log |
+| A stall, on random path 3,463 | A learner holds an entry that only a lost disk shared, and its promotion is pending in another log. It refuses every candidate and cannot campaign. | A node without a vote in its own log compares only its committed position |
+| A lost entry, on random path 30,168 | B votes in a recovery under a new id, and then returns to its earlier id through 0.1's comparison. | A vote cancels a comparison, and a comparison discards its node's vote |
 
-**The replica draws its new id.** If the leader assigned it, a node that was wiped twice could accept
-a delayed message for its previous id.
+The first was suspected while designing, and confirmed by removing the correction. It also lets a rejoin replace an id in one
+change, so five voters never shrink to three. The first entry need not wait for all nodes: a node that voted under a new id has
+retired its earlier one, so one that lags by hours delays nothing.
 
-**Initial replicas compare too.** An image taken before the first start contains the bootstrap marker,
-so the marker proves nothing. The cost is that a new cluster waits for all its initial nodes.
+**The comparison stays, for mixed clusters only.** A 0.1 node cannot run a recovery. If it held the longest log after a power loss
+during an upgrade, nobody could be elected. Letting 0.1 nodes vote in a recovery does not help that case, and they lack
+the first correction. The announcement did not survive: every vote response carries the committed position.
 
-**A deleted replica leaves a tombstone** with the membership that removed it. Otherwise an old image
-could complete its comparison with former peers that answer "no data".
-
-**Followers announce their generation and committed position to each other.** Three of 200,000
-simulation seeds stalled because a fact was known to one follower only, and followers exchanged
-nothing before an election. In two, a follower fenced a forgotten generation only after the leader
-had died. In the third, only a replica below its floor knew that its promotion had committed.
+**Tokens only where they gain.** A token must replace the mark, because the id can continue elsewhere while the mark stays;
+the model loses an entry otherwise. So a process restart with a token needs the holder, which it did not before.
 
 | Option | Verdict |
 |---|---|
-| Send each peer the generation that is recorded for it | A replica that is comparing takes its own proposal for a fence, and starts over each time |
-| Add the committed position to the comparison's reply | Fixes only the third seed, and changes the wire format |
-| A new message with both facts | Needs wire version 2, which rules out a rolling upgrade |
-| A vote response with term 0 | Chosen. It already carries both facts, and version 0.1.0 checks its generation and then ignores it. |
+| Always issue a token | A restart stalls if the holder fails meanwhile, in half of all cases |
+| Resume by mark, and retire the token later | The stopped image passes with a holder that was down throughout |
+| Either peer redeems | Loses an entry after 448,000 states |
+| The token expires | The wait would have to exceed a reboot, and so the 15 s of promise 3 |
+| Issue one if the host or container stops, or if the peers could not perform a rejoin | Chosen |
 
-Two scripted scenarios reproduce the stalls and fail on their first seed without the announcement.
-The restart model includes it.
+The remaining cost: B stops while C is down, C returns, the holder A fails, and B starts. B then waits for A, and 0.1 did not.
 
-**Among three nodes, a replica with a readable disk rejoins only if a peer was replaced.** A comparison that took over 2 s
-used to become a rejoin. With three nodes that happens only while both peers run and one is
-unreachable from this replica. It gave up a good id, and in one of 175,000 seeds a single corrupt disk
-then left the group without a majority for good. Waiting ends by itself when the partition does. The
-cost is that the group tolerates no failure meanwhile, which `status` reports. Keeping both ids until
-the promotion would avoid that cost, and was not built.
+**All disks behind their marks is a restore.** A majority of known losses waits for an operator, but 0.1 resumed from a copy
+of all disks, and only an operator puts one back.
 
 ## Wrong guesses
 
-The model check, the simulator and a review found these; the scripted tests found none of them.
+- *An empty node can vote under its new id at once.* It needs a checkpoint, whose seal entry then needs that node. 4 of the
+  first 3,000 seeds stalled. A recovery now keeps its earlier id, and it rejoins.
+- *Replicating only to members is enough.* In seed 30026188 (1 of 126,000) the leader's checkpoint was corrupt, the other voter
+  needed it, and the only other source had a new id and did not know that the seal entry was committed.
+- *The stored commit index shows a fork.* It lags by one write, and with early dispatch an input and its step are both written
+  before either commits. The process test lost its one input without a report. The mark now holds the commit position.
+- *The first bounds of the model were enough.* Their safety invariants caught one of six planted bugs; the scenario files caught all
+  six. See [model-checks.md](model-checks.md).
 
-- *A write sequence at or past the mark proves the disk current.* An unconfirmed replica also writes,
-  for example when it records a peer's generation. After one such write and a crash, an old image
-  passed the mark. The hard state now records that it was written while unconfirmed.
-- *A floor is always reachable.* It can be an uncommitted entry whose only holder then loses its
-  disk, and the group waited forever. A replica now repeats its comparison while there is no leader.
-  That repetition first proposed the same generation again. A peer with an old image had relearned
-  the generation without its nonce and refused it forever, so a repetition now proposes none.
-- *An image that matches an earlier host's mark is harmless until it is fenced.* It sends nothing
-  that counts, but it still receives. A heartbeat commits up to the index that the replica had matched
-  on the other host, and so made it apply entries that the leader had replaced. A follower now takes
-  a heartbeat's commit index only if its log ends in the leader's term. A review found this; the
-  model replicates whole logs, and no random seed had reached it.
-- *A peer that has recorded a generation keeps it.* It loses the record with its own disk. After its
-  rejoin or comparison it was a healthy voter that accepted the moved replica's old image, and two
-  scenarios lost committed entries that way. The leader now sends its records ahead of each membership,
-  and a reply to a comparison carries the sender's generation.
-- *Any single-voter change is safe with one old disk.* The model found two leaders when a group
-  shrinks from three voters to two while the removed voter keeps running. A move therefore adds
-  before it removes. A rejoin does remove first, but the id that it removes no longer runs.
+## Results
 
-## Result
+At 100,000 inputs/s over 40,000 workloads, with one log node frozen. A stall includes the whole restart of the process.
 
-In the simulator (five seeds, up to 1 ms of network and 3 ms of disk latency), killing the leader and
-a follower and restarting only the follower delayed an append by 28 to 179 ms, with no help from the
-dead node.
+| Case | Where | Longest stall |
+|---|---|---|
+| Five replicas, a power loss with cleared marks, three times in one run | Separate 8-core machines | 0.59 s |
+| Three replicas, a clean stop with cleared marks, 3 runs | The same | 2.42, 2.45 and 2.02 s |
+| The same, 1 run | One loaded machine | 3.62 s, of which 1.67 s read the WAL |
+| The same with the WAL's files read in parallel, 1 run | One loaded machine | 1.36 s, of which 0.31 s read the WAL |
+
+On the separate machines the stop took 0.2 s and the start 0.7 to 1.5 s. A real reboot adds its own duration, because two of three
+replicas are down meanwhile.
+
+With one, two and three of three log nodes upgraded from the released binary, six runs of 28 s killed random subsets, cleared their
+marks and sometimes emptied a disk. No promise was broken, and the longest stall was 2.5 s.

@@ -42,7 +42,7 @@ are stalls unless marked:
 | 1 in 45,000 | **Not a stall.** A new shard with two of five replicas down and one clock a year behind stamped that year. When the others returned, its time jumped a year, which expired its idempotency keys and trimmed its inputs. | A group without a committed time waits for clocks that agree |
 | 1 in 45,000 | A candidate learned each generation from a peer before the comparison reached it, and fenced every attempt | A repeated comparison asks all known voters at once |
 | 1 in 200,000 | **Not a stall.** A time query in the entry that set the horizon was checked against the previous horizon, and answered | The new horizon applies at once |
-| 2 in 200,000 | A replica proposed a generation to one follower only, and returned with an old image that matched its mark. It was fenced only in the next election, and then waited for the dead leader. | Followers announce their generations; see [restart-rule.md](restart-rule.md) |
+| 2 in 200,000 | A replica proposed a generation to one follower only, and returned with an old image that matched its mark. It was fenced only in the next election, and then waited for the dead leader. | Followers announce their generations; see [restart-rule-0.1.md](restart-rule-0.1.md) |
 | 1 in 200,000 | Only a replica below its floor knew that its promotion was committed | Followers announce their committed positions |
 
 ## Targeted seeds
@@ -66,7 +66,7 @@ kept their meaning.
 | 52009378 on ae1224a | Every node lost power just after a deployment, before storing the new map. While the metadata group waited for a dead peer, a shard that had the application refused its appends. | A leader installs an application only after its node has stored the map |
 | 10664361 on 1e62dfa, untargeted | An image from before a rejoin was added as a learner, while every status still showed three confirmed voters. One more stopped node stalled the shard. | The status omits a voter whose node has a learner |
 | 21005684 on 8af6b92, and 8 of 25,000 on 3fee9f1 | **Not a stall.** Timestamps lagged by 10 to 21 s with one node down, a clock behind and a restarted leader. This was a documented limit, which the bound of 10 s had hidden until the previous fix lengthened some idle waits. | Each replica keeps its time reference beside its marks |
-| 23133391 on 1b042d6 | A rebooted replica with a good disk could not reach one peer, and rejoined under a new id. While the group had two voters, one of them restarted, found earlier bit flips and discarded its state. The group had no majority, although two nodes held the log. | Among three nodes the replica keeps its id; see [restart-rule.md](restart-rule.md) |
+| 23133391 on 1b042d6 | A rebooted replica with a good disk could not reach one peer, and rejoined under a new id. While the group had two voters, one of them restarted, found earlier bit flips and discarded its state. The group had no majority, although two nodes held the log. | Among three nodes the replica keeps its id; see [restart-rule-0.1.md](restart-rule-0.1.md) |
 
 **No seed found the worst fault; reading did.** An image that matches its former host's mark is confirmed until a peer
 fences it. If the leader's heartbeat came first, it committed the image's replaced entries, because the leader remembered
@@ -74,7 +74,9 @@ the index that the replica had matched on the other host. Five versions of the s
 usually wins that race, before `an_image_that_matches_an_earlier_mark_commits_none_of_its_replaced_entries` failed. The
 `ReplicaAgreement` check now also compares the committed positions in votes and announcements.
 
-## A stall that is not fixed
+## A stall of release 0.1
+
+Its peers now tell such an image that it was replaced, and the exemption for moved replicas is gone.
 
 In seed 24012938 on 7474987, a node is rejoining after an emptied disk. It then returns to its earlier host with the image
 from before the rejoin, which has the previous replica id and matches that host's mark. The leader promotes the new id,
@@ -94,7 +96,7 @@ would also fix the remaining case.
 ## Limits that the simulation showed
 
 - A replica that rejoins under a new id has no vote until its promotion. With five replicas, a rejoin and two emptied
-  disks at once left a group without a majority. The fault schedule now counts a rejoin as a failure.
+  disks at once left a group without a majority. The fault schedule then counted a rejoin as a failure, until [recoveries](restart-rule.md) made that unnecessary.
 - With one of three nodes unreachable and another's clock behind, shard time stood still. This was first accepted as a
   limit, and the check exempted such runs. It was a fault; see [promise-check.md](promise-check.md). After the fix and
   without any exemption, 3 of 20,000 seeds failed, each on an input sent in the first half second. In the one that was
@@ -146,3 +148,4 @@ Each of these first looked like a product fault.
 | 24,000,000 to 24,199,999 | Commit 7474987 | 1 stall (24012938), no other violation |
 | From 25,000,000, unfinished | Commit 920f511 | 1 stall (25011471), no other violation |
 | 26,000,000 to 26,099,999 | Commit 85ef703 | No violation |
+| 30,000,000 to 30,125,999 | The new consensus core, without exemptions, with planned reboots and with damage during rejoins | 1 stall (30026188), no other violation |
