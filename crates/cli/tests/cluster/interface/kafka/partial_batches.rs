@@ -17,8 +17,7 @@ use crate::{
 #[tokio::test(flavor = "multi_thread")]
 async fn a_partly_saved_batch_is_neither_acknowledged_repeated_nor_passed() -> anyhow::Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let cluster =
-        start_cluster("--shards 2 --tuning isolation.max_workloads_per_application=2").await?;
+    let cluster = start_cluster("--tuning isolation.max_workloads_per_application=1").await?;
     let access = cluster.get_access();
     let client = access.connect_client(1, CLIENT_TIMEOUT).await?;
     let app = deploy_module(&client, "echo", ECHO_MODULE.as_bytes(), Default::default()).await?;
