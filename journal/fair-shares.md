@@ -43,6 +43,11 @@ column's host was noisier. It also includes agents that limit each application's
   from 2% to 1%. These three changes are not in the table.
 - At 4 MB/s only 52 records of an expected 120 were saved. A turn took 2.1 s, and the 2 s queue timeout refused records
   that had already reserved one. The timeout now starts with the turn, and a retry replaces its queued copy.
+- A limit of 4 ms on reading client connections is wall time. On an oversubscribed machine it ends after one batch, so the
+  first 64 reads are now exempt. Offered 2 million inputs/s, two runs went from 1.07 and 0.89 to 2.03 and 1.44 million
+  (0.1.0: 2.00 and 1.40). That build also gave subscribers twice their application's append rate.
+- With a budget of 286 MiB and a flood of keys, new keys were refused as intended, but the process reached 566 MiB. The node
+  now also charges its resident memory that nothing else accounts for.
 
 ## Open
 

@@ -38,6 +38,8 @@ const MAX_DEFERRED_ROUNDS: usize = 8;
 /// Bounds the time for which deferrable connections keep the loop from log nodes and from `poll`. It
 /// is checked after each batch, and epoll returns the ready connections in rotation.
 const MAX_DEFERRED_READ_DURATION: Duration = Duration::from_millis(4);
+/// Are read regardless of that time, so that a loop which is often preempted keeps its throughput.
+const MIN_DEFERRED_EVENT_COUNT: usize = 64;
 const DEFERRED_EVENTS_PER_BATCH: usize = 16;
 const MAX_EVENTS_PER_ITERATION: usize = 256;
 /// The period of the checks for connection timeouts and changed certificates.
@@ -178,11 +180,15 @@ impl EventLoop {
     ) -> Result<(), TransportError> {
         let (deadline, mut round_count) =
             (Clock::read_monotonic_time() + MAX_DEFERRED_READ_DURATION, 0);
-        while round_count < max_round_count && Clock::read_monotonic_time() < deadline {
+        let mut event_count = 0;
+        while round_count < max_round_count
+            && (event_count < MIN_DEFERRED_EVENT_COUNT || Clock::read_monotonic_time() < deadline)
+        {
             wait_for_events(&self.connections.deferrable_epoll, ready_events, Duration::ZERO)?;
             if ready_events.is_empty() {
                 break;
             }
+            event_count += ready_events.len();
             round_count += usize::from(ready_events.len() < DEFERRED_EVENTS_PER_BATCH);
             for event in ready_events.drain(..) {
                 self.handle_readiness(event, now, machine);

@@ -115,6 +115,9 @@ pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
         }
     }
     exposition.start_family("throttled_nodes", "gauge", "Nodes that delay or refuse the work.");
+    if report.throttles.is_empty() {
+        exposition.write_sample("", "", 0);
+    }
     for ThrottleReport { resource, app, token, nodes, .. } in &report.throttles {
         let [app, token] = [app, token].map(|name| name.as_deref().unwrap_or_default());
         let resource = serde_json::json!(resource);

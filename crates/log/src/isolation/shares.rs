@@ -27,7 +27,7 @@ const ACTIVITY_DURATION: Duration = Duration::from_secs(10);
 const READ_COMPETITION_DURATION: Duration = Duration::from_millis(200);
 /// A tenant can be ahead of its rate by this much.
 const BURST_DURATION: Duration = Duration::from_millis(10);
-/// The same for a replay, and for live traffic of small records, which catches up after a pause.
+/// The same for a replay, for snapshots, and for live traffic of small records, which catches up after a pause.
 const LONG_BURST_DURATION: Duration = Duration::from_secs(1);
 /// Shorter delays are not reported.
 const MIN_REPORTED_DELAY: Duration = Duration::from_millis(5);
@@ -39,6 +39,8 @@ struct TenantState {
     busy_until: MonotonicTime,
     /// The number of parts of the rate limit, of which the tenant has one. 0 without a limit.
     part_count: u64,
+    /// Added to the rate limit, so that subscribers keep up with their own application.
+    extra_cost_per_second: u64,
     /// Halves in each interval.
     recent_size: WorkSize,
     reported_until: MonotonicTime,
@@ -101,15 +103,15 @@ impl Shares {
         // Only large records and new workloads cost more than their size.
         let is_ordinary = tenant.recent_size.cost <= tenant.recent_size.size_bytes as u64;
         let burst = match class {
-            WorkClass::Queries => LONG_BURST_DURATION,
+            WorkClass::Queries | WorkClass::Snapshots => LONG_BURST_DURATION,
             WorkClass::Appends | WorkClass::Steps | WorkClass::LiveOutputs if is_ordinary => {
                 LONG_BURST_DURATION
             }
             _ => BURST_DURATION,
         };
         let delay = tenant.busy_until.duration_since(now).saturating_sub(burst);
-        let duration_us =
-            (size.cost * tenant.part_count * 1_000_000).div_ceil(state.cost_per_second);
+        let duration_us = (size.cost * tenant.part_count * 1_000_000)
+            .div_ceil(state.cost_per_second + tenant.extra_cost_per_second);
         tenant.busy_until = tenant.busy_until.max(now) + Duration::from_micros(duration_us);
         state.interval.has_delayed_work |= !delay.is_zero();
         if delay >= MIN_REPORTED_DELAY {
@@ -184,6 +186,12 @@ impl State {
         let has_recent_appends = self.tenants.iter().any(|(tenant, state)| {
             tenant.class == WorkClass::Appends && now < state.busy_until + READ_COMPETITION_DURATION
         });
+        let mut append_costs = BTreeMap::<_, u64>::new();
+        for (tenant, state) in
+            self.tenants.iter().filter(|(tenant, _)| tenant.class == WorkClass::Appends)
+        {
+            *append_costs.entry(tenant.app).or_default() += state.recent_size.cost;
+        }
         let mut busy_counts = BTreeMap::<_, u64>::new();
         for (tenant, _) in
             self.tenants.iter().filter(|(_, state)| state.busy_until > now + BURST_DURATION)
@@ -201,6 +209,14 @@ impl State {
             let busy_count = busy_counts.get(&(tenant.class, tenant.app)).copied().unwrap_or(1);
             let WorkSize { size_bytes, cost } = state.recent_size;
             state.recent_size = WorkSize { size_bytes: size_bytes / 2, cost: cost / 2 };
+            if matches!(
+                tenant.class,
+                WorkClass::LiveOutputs | WorkClass::RecentOutputs | WorkClass::OldOutputs
+            ) {
+                // The recent cost is that of two intervals, so this is twice the rate of the appends.
+                let cost = append_costs.get(&tenant.app).copied().unwrap_or(0);
+                state.extra_cost_per_second = cost * 1000 / CONTROL_INTERVAL.as_millis() as u64;
+            }
             state.part_count = if is_competing { busy_count } else { 0 };
         }
     }

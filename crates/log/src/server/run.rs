@@ -1,6 +1,6 @@
 //! Runs a log node on real disks and sockets, with one thread per lane.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tailfold_protocol::{Role, machine::JobClass, memory::MemoryBudget};
 use tailfold_storage::{
@@ -10,7 +10,7 @@ use tailfold_storage::{
 };
 use tailfold_transport::{
     Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError,
-    files::create_private_directory, stop_on_signal,
+    files::create_private_directory, read_private_memory_bytes, stop_on_signal,
 };
 
 use super::{
@@ -80,6 +80,10 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let handles: Vec<_> = event_loops.iter().map(EventLoop::get_handle).collect();
     stop_on_signal(handles.clone())?;
     let memory = config.create_memory_budget()?;
+    let sampled_memory = memory.clone();
+    (std::thread::Builder::new().name("memory".into()))
+        .spawn(move || charge_untracked_memory(&sampled_memory))
+        .map_err(TransportError::map_system("starting the memory thread"))?;
     let connection_memory = memory.create_share(CONNECTION_MEMORY_PERCENT);
     event_loops
         .iter_mut()
@@ -121,6 +125,17 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
             .map_err(TransportError::map_system("starting a lane's thread"))?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("a lane's panic aborts"))
     })
+}
+
+/// Charges the resident memory that nothing else does, such as that of jobs and of the allocator.
+fn charge_untracked_memory(memory: &MemoryBudget) {
+    const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+    let mut charge = memory.charge(0);
+    while let Some(resident_bytes) = read_private_memory_bytes(std::process::id()) {
+        let tracked_bytes = memory.get_used_bytes() - charge.get_size_bytes();
+        charge.resize((resident_bytes as usize).saturating_sub(tracked_bytes));
+        std::thread::sleep(SAMPLE_INTERVAL);
+    }
 }
 
 /// Runs one lane, and stops the others when it ends for any reason.

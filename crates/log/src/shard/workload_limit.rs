@@ -32,6 +32,8 @@ impl WorkloadLimit {
             return Some(WorkloadRefusal::Quota(self.quota));
         }
         // An application with a small part of the table did not fill the memory.
-        self.full_node.filter(|_| count >= table.len() as u64 / 16).map(WorkloadRefusal::Memory)
+        self.full_node
+            .filter(|_| count >= table.get_largest_application_count() / 4)
+            .map(WorkloadRefusal::Memory)
     }
 }

@@ -85,10 +85,14 @@ impl WorkloadTable {
 
     /// Returns the memory that the workloads take in this table and in the store.
     pub fn get_size_bytes(&self) -> usize {
-        /// The index by key and the store's tails.
-        const EXTERNAL_BYTES: usize = 80;
+        /// The index by key, the store's tails, and their copies during a merge.
+        const EXTERNAL_BYTES: usize = 176;
         self.len * (size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES)
             + self.key_bytes
+    }
+
+    pub fn get_largest_application_count(&self) -> u64 {
+        self.application_counts.iter().copied().max().unwrap_or(0)
     }
 
     pub fn count_workloads(&self, app: AppId) -> u64 {
