@@ -19,6 +19,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A flow is throttled while its first workload has waited for longer.
 const THROTTLE_DELAY: Duration = Duration::from_millis(250);
 
+/// With this many workloads waiting for a long job, a flow would occupy its cores for minutes.
+const IDLE_CLASS_WAITER_COUNT: usize = 32;
+
 /// A class of jobs by their longest duration, so that short jobs never wait for long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
@@ -28,16 +31,6 @@ pub enum Tier {
     Short,
     /// One input with the deployment's full gas limit.
     Long,
-}
-
-impl Tier {
-    pub fn get_job_class(self) -> JobClass {
-        match self {
-            Self::Restore => JobClass::Foreground,
-            Self::Short => JobClass::Guest,
-            Self::Long => JobClass::LongGuest,
-        }
-    }
 }
 
 /// The unit of fairness.
@@ -85,6 +78,20 @@ impl GuestPool {
     pub fn can_start_job(&self, key: FlowKey, address: WorkloadAddress) -> bool {
         let is_open = |flow: &Flow| flow.waiting.is_empty() && self.has_capacity(key.tier, flow);
         self.grant == Some((key.tier, address)) || self.flows.get(&key).is_none_or(is_open)
+    }
+
+    /// A thread that wakes up waits for one with a higher nice value, but not for one of the idle
+    /// class. That class can starve on a saturated machine, so only a large backlog gets it.
+    pub fn select_job_class(&self, key: FlowKey) -> JobClass {
+        let long_flow = self.flows.get(&FlowKey { tier: Tier::Long, ..key });
+        match key.tier {
+            Tier::Restore => JobClass::Foreground,
+            _ if long_flow.is_some_and(|flow| flow.waiting.len() >= IDLE_CLASS_WAITER_COUNT) => {
+                JobClass::IdleGuest
+            }
+            Tier::Short => JobClass::Guest,
+            Tier::Long => JobClass::LongGuest,
+        }
     }
 
     pub fn add_waiter(&mut self, now: MonotonicTime, key: FlowKey, address: WorkloadAddress) {
@@ -155,6 +162,15 @@ mod tests {
             }
         }
         pool.flows[&to_key(app)].running_count
+    }
+
+    #[test]
+    fn only_a_large_backlog_runs_in_the_idle_class() {
+        let mut pool = GuestPool::new(2);
+        request_jobs(&mut pool, 0, 1000);
+        request_jobs(&mut pool, 1, 10);
+        let classes = [0, 1].map(|app| pool.select_job_class(to_key(app)));
+        assert_eq!(classes, [JobClass::IdleGuest, JobClass::LongGuest]);
     }
 
     #[test]

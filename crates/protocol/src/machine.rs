@@ -98,6 +98,8 @@ pub enum JobClass {
     Guest,
     /// Guest calls that can take seconds.
     LongGuest,
+    /// Guest calls that use only CPU time that no other thread needs.
+    IdleGuest,
 }
 
 /// Blocking work for an [`Executor`].

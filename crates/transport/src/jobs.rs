@@ -14,6 +14,9 @@ use tailfold_protocol::machine::{Executor, Job, JobClass};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Above the range of nice values. It selects the scheduling policy `SCHED_IDLE`.
+const IDLE_NICE_INCREMENT: i32 = 20;
+
 /// The pools of one process. Clones share the threads.
 #[derive(Clone)]
 pub struct JobPools {
@@ -25,6 +28,7 @@ pub struct JobPools {
     archive: Arc<Pool>,
     guest: Arc<Pool>,
     long_guest: Arc<Pool>,
+    idle_guest: Arc<Pool>,
 }
 
 impl Default for JobPools {
@@ -46,6 +50,7 @@ impl JobPools {
             // The agent limits these jobs, to at least one for each application.
             guest: Pool::new("guest", 256, 5),
             long_guest: Pool::new("long-guest", 256, 10),
+            idle_guest: Pool::new("idle-guest", 256, IDLE_NICE_INCREMENT),
         }
     }
 
@@ -64,8 +69,22 @@ impl JobPools {
             JobClass::Archive => &self.archive,
             JobClass::Guest => &self.guest,
             JobClass::LongGuest => &self.long_guest,
+            JobClass::IdleGuest => &self.idle_guest,
         };
         pool.submit_job(job, waker);
+    }
+}
+
+fn lower_thread_priority(nice_increment: i32) -> std::io::Result<()> {
+    if nice_increment < IDLE_NICE_INCREMENT {
+        return Ok(rustix::process::nice(nice_increment).map(drop)?);
+    }
+    // SAFETY: All zeros is a valid `sched_param`, and the call only reads it.
+    match unsafe {
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed())
+    } {
+        0 => Ok(()),
+        code => Err(std::io::Error::from_raw_os_error(code)),
     }
 }
 
@@ -129,7 +148,7 @@ impl Pool {
     }
 
     fn run_jobs(&self) {
-        if let Err(error) = rustix::process::nice(self.nice_increment) {
+        if let Err(error) = lower_thread_priority(self.nice_increment) {
             tracing::debug!(%error, pool = self.name, "cannot lower the thread's priority");
         }
         let mut state = self.lock_state();

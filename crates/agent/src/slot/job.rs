@@ -43,7 +43,7 @@ impl Slot {
             InstanceState::InJob { job_id, end, committed_at_start: self.committed_offset };
         self.account_bytes(scope);
         scope.host.guest_pool.record_start(scope.now, flow);
-        scope.host.spawn_job(tier.get_job_class(), move || {
+        scope.host.spawn_job(scope.host.guest_pool.select_job_class(flow), move || {
             let result = JobResult::Returned { job_id, flow, result: job() };
             Completion::Workload { shard, workload, result }
         });
