@@ -53,6 +53,8 @@ of all disks, and only an operator puts one back.
   needed it, and the only other source had a new id and did not know that the seal entry was committed.
 - *The stored commit index shows a fork.* It lags by one write, and with early dispatch an input and its step are both written
   before either commits. The process test lost its one input without a report. The mark now holds the commit position.
+- *A rejoin is harmless before the activation.* There it removes the earlier id first. In about 1 of 10,000 upgrade seeds, reboots shrank
+  a group to the voters whose disks were then lost. Such a replica now compares, as 0.1 does, and one id is removed at a time.
 - *The first bounds of the model were enough.* Their safety invariants caught one of six planted bugs; the scenario files caught all
   six. See [model-checks.md](model-checks.md).
 

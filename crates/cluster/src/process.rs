@@ -10,8 +10,12 @@ use std::{
     sync::{LazyLock, mpsc},
 };
 
-use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
+use rustix::{
+    io::retry_on_intr,
+    process::{
+        Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process,
+        set_parent_process_death_signal, waitid,
+    },
 };
 use tailfold_transport::{NodeConfig, TransportError, files::map_file_error};
 
@@ -104,8 +108,15 @@ impl NodeProcess {
 
     pub(crate) fn send_signal(&self, signal: Signal) -> Result<(), ClusterError> {
         let child = self.child.as_ref().ok_or(ClusterError::NotRunning(self.config.id))?;
-        Ok(kill_process(Pid::from_child(child), signal)
-            .map_err(TransportError::map_system("kill"))?)
+        let pid = Pid::from_child(child);
+        kill_process(pid, signal).map_err(TransportError::map_system("kill"))?;
+        if signal == Signal::STOP {
+            // The other threads run until the one that receives the signal is scheduled.
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            retry_on_intr(|| waitid(WaitId::Pid(pid), options))
+                .map_err(TransportError::map_system("waitid"))?;
+        }
+        Ok(())
     }
 
     /// Returns the exit status, once, if the process has exited.

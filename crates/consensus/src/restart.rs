@@ -202,6 +202,7 @@ impl RaftNode {
         (self.voting.replica, self.restart.id_status) = (id, IdStatus::Verified);
         (self.role, self.timer) = (Role::Follower { leader: None }, Default::default());
         self.clean_stop = CleanStop::default();
+        self.outbox.messages.retain(|(_, message)| !matches!(message, GroupMessage::Join { .. }));
         self.outbox.request_write();
     }
 

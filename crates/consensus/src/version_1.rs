@@ -6,8 +6,8 @@
 //! of the id, which every peer records. Peers refuse earlier generations, so a mark that is left on
 //! another host cannot resume the id.
 //!
-//! This release answers comparisons and checks generations. It compares only while a version 1 peer,
-//! which takes no part in a recovery, leaves the group without a leader.
+//! This release answers comparisons and checks generations. It compares when its caller asks, and
+//! while a version 1 peer, which takes no part in a recovery, leaves the group without a leader.
 
 use std::collections::BTreeSet;
 
@@ -242,7 +242,8 @@ impl RaftNode {
         }
     }
 
-    fn find_comparable_id(&self) -> Option<ReplicaId> {
+    /// Returns the id that a comparison would return to, if this replica has another one and its data.
+    pub fn find_comparable_id(&self) -> Option<ReplicaId> {
         self.find_own_voter().filter(|_| !self.is_voter() && self.restart.get_data_loss().is_none())
     }
 

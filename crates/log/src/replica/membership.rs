@@ -23,6 +23,7 @@ use crate::lane_state::{LaneState, TICKS_PER_SECOND};
 
 const JOIN_INTERVAL_TICKS: u64 = 4;
 const JOIN_AFTER_LEADERLESS_TICKS: u32 = 12;
+const COMPARISON_TIMEOUT_TICKS: u64 = 2 * TICKS_PER_SECOND;
 const LEARNER_TIMEOUT_TICKS: u32 = 10 * TICKS_PER_SECOND as u32;
 /// A removed replica keeps its data until the remaining voters have had this long to learn of the
 /// removal. Until they do, they may need its vote.
@@ -72,6 +73,10 @@ fn plan_membership(
             } else if learner.silent_ticks > predecessor_ticks {
                 continue;
             } else if active_version < FormatVersion::V2 {
+                // Three voters of five would commit on two disks, and two can be lost.
+                if current.voters.len() < placement.len() {
+                    continue;
+                }
                 return remove_voter(*predecessor);
             }
             *predecessor = replica;
@@ -108,6 +113,19 @@ impl Replica {
         }
     }
 
+    /// Returns whether this replica regains its vote by a comparison and not by a rejoin.
+    ///
+    /// In version 1 a rejoin among three nodes needs the same peers, and passes through two voters, of
+    /// which one lost disk leaves no majority.
+    pub(super) fn awaits_comparison(&self, lane: &LaneState) -> bool {
+        let placement = lane.get_placement(self.group);
+        lane.map.active_version < FormatVersion::V2
+            && (placement.len() <= 3 || self.tick_count < COMPARISON_TIMEOUT_TICKS)
+            && self.raft.find_comparable_id().is_some()
+            && self.is_leaderless()
+            && self.raft.list_electorate().iter().all(|voter| placement.contains(&voter.get_node()))
+    }
+
     pub(super) fn tick_membership(&mut self, lane: &mut LaneState) {
         self.advance_membership(lane);
         if !self.raft.is_leader() {
@@ -116,7 +134,9 @@ impl Replica {
         // The first requests can be lost while the links open.
         let is_due = self.tick_count < JOIN_INTERVAL_TICKS
             || self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS);
-        if is_due && self.is_leaderless() {
+        if self.awaits_comparison(lane) {
+            self.raft.compare_with_peers();
+        } else if is_due && self.is_leaderless() {
             self.request_join(lane);
         }
         for member in self.raft.get_membership().list_members() {

@@ -157,7 +157,9 @@ impl Replica {
             self.queue_write(lane, write);
         }
         for (peer, message) in output.messages {
-            lane.peers.queue_message(peer, self.group, message);
+            if !(matches!(message, GroupMessage::Join { .. }) && self.awaits_comparison(lane)) {
+                lane.peers.queue_message(peer, self.group, message);
+            }
         }
         for (peer, message) in output.messages_after_sync {
             lane.writes.defer_message(peer, self.group, message);

@@ -1,6 +1,8 @@
 //! One wrong clock changes no timestamp. The history check compares each with the true time.
 
-use super::{FormatVersion, SECOND, run_scenario, run_scenario_in};
+use tailfold_protocol::cluster::GroupPlacement;
+
+use super::{Change, SECOND, SHARD, run_scenario};
 use crate::check::CLOCK_TOLERANCE;
 
 const MINUTE_US: i64 = 60_000_000;
@@ -33,32 +35,23 @@ fn timestamps_advance_while_one_node_is_down_and_another_clock_is_wrong() {
 }
 
 #[test]
-fn two_wrong_clocks_of_five_have_no_effect_while_two_other_replicas_rejoin() {
-    // In version 1 a rejoin removes the previous id first, which leaves three voters.
-    run_scenario_in(FormatVersion::V1, 5, 5, |simulation, nodes| {
+fn two_wrong_clocks_of_five_have_no_effect_while_two_other_replicas_join() {
+    run_scenario(5, 3, |simulation, voters| {
         simulation.history.max_time_lag = CLOCK_TOLERANCE;
-        for node in &nodes[1..3] {
-            let host = simulation.world.get_host(*node);
-            (host.clock_offset_us, host.added_write_latency) = (YEAR_US, SECOND / 100);
+        let mut joining = simulation.list_log_nodes();
+        joining.retain(|node| !voters.contains(node));
+        simulation.block_paths(&joining, &voters[..1], false);
+        simulation.apply_change(Change::SetReplicaCount(5))?;
+        let replicas = [voters, &joining].concat();
+        simulation
+            .apply_change(Change::SetPlacements(vec![(SHARD, GroupPlacement { replicas })]))?;
+        simulation.run_for(5 * SECOND)?;
+        for node in &voters[1..] {
+            simulation.world.get_host(*node).clock_offset_us = YEAR_US;
         }
-        for node in &nodes[3..] {
-            simulation.world.kill_process(*node);
-            simulation.world.get_host(*node).disk.restore_image(&Default::default());
-            simulation.start_node(*node)?;
-            // It is silent by the time the removal of its previous id commits, and so is not promoted.
-            simulation.wait_for_membership(nodes[1], |membership| {
-                membership.voters.iter().all(|voter| voter.get_node() != *node)
-            })?;
-            [nodes[1], nodes[2], *node]
-                .into_iter()
-                .for_each(|node| simulation.world.freeze_process(node));
-            simulation.run_for(SECOND / 4)?;
-            nodes[1..3].iter().for_each(|node| simulation.world.resume_process(*node));
-            simulation.run_for(SECOND)?;
-        }
-        assert_eq!(simulation.fetch_status(nodes[0])?.unwrap().voters.len(), 3);
-        simulation.measure_append_latency(SECOND)?;
-        nodes[3..].iter().for_each(|node| simulation.world.resume_process(*node));
+        simulation.measure_append_latency(3 * SECOND)?;
+        assert_eq!(simulation.fetch_status(voters[0])?.unwrap().voters.len(), 3);
+        simulation.heal_network();
         simulation.require_convergence()
     });
 }

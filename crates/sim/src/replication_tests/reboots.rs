@@ -113,3 +113,22 @@ fn the_image_of_a_clean_stop_forms_no_majority_with_a_lagging_peer() {
         });
     }
 }
+
+#[test]
+fn a_rebooted_replica_keeps_its_id_before_the_activation() {
+    for replica_count in [3, 5] {
+        run_scenario_in(
+            FormatVersion::V1,
+            replica_count.into(),
+            replica_count,
+            |simulation, nodes| {
+                let id = simulation.world.monitor.find_leader(SHARD);
+                simulation.world.cut_power(nodes[0]);
+                simulation.start_node(nodes[0])?;
+                simulation.measure_append_latency(8 * SECOND)?;
+                assert_eq!(simulation.world.monitor.find_leader(SHARD), id);
+                Ok(())
+            },
+        );
+    }
+}
