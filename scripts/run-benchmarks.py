@@ -102,6 +102,8 @@ CASES = {
         for load in NEIGHBOR_LOADS
         if (scale, load) != (10, "idle-workloads")
     },
+    "mixed/peak": f"{PEAK} --profile mixed --duration 60s",
+    "soak/mixed": f"{PEAK} --profile mixed --duration 30m --audit-horizon 2m",
     "soak/30-minutes": "--rate 250000 --agents 300 --duration 30m --audit-horizon 2m",
 }
 

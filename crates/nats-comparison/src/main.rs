@@ -17,10 +17,10 @@ use tailfold_bench::{
     clock::{RunClock, to_us},
     load::{
         options::{BenchOptions, LoadOptions},
+        profile::create_workloads,
         run_benchmark,
         schedule::RateProfile,
         statistics::{Latencies, Percentiles},
-        verifier::create_workloads,
     },
 };
 

@@ -15,9 +15,9 @@ use tailfold_bench::{
     clock::RunClock,
     guests::ReferenceFold,
     load::{
+        profile::WorkloadSpec,
         schedule::{RateProfile, Schedule},
         statistics::Latencies,
-        verifier::WorkloadSpec,
     },
 };
 use tailfold_protocol::{

@@ -4,6 +4,7 @@ pub mod digest;
 
 use std::io::Write;
 
+use serde_json::Value;
 use tailfold_fraud_scorer::FraudScorer;
 use tailfold_guest::{Input, Outputs, Workload};
 use tailfold_ledger::{Ledger, Payment, generate_record};
@@ -14,13 +15,33 @@ use self::digest::{DigestFold, Operation};
 
 const COUNTRIES: [&str; 8] = ["DE", "DE", "DE", "DE", "DE", "FR", "NL", "US"];
 const CARDS_PER_MERCHANT: u64 = 1000;
+const INPUTS_PER_GROWTH: u64 = 4096;
 
 /// One workload's state outside the sandbox.
 pub trait ReferenceFold: Send + Sync {
     fn apply(&mut self, input: &InputRecord<'_>, emit: &mut dyn FnMut(OutputBody<'_>));
 
     /// Returns the JSON that the guest's `query` emits.
-    fn query_state(&self) -> serde_json::Value;
+    fn query_state(&self) -> Value;
+}
+
+/// Hashes the result of a query, with its floating-point numbers in single precision: the host's
+/// logarithm can differ from a guest's in the last bit.
+pub fn hash_state(state: &Value) -> u64 {
+    fn hash_value(seed: u64, value: &Value) -> u64 {
+        match value {
+            Value::Number(number) if number.is_f64() => {
+                let rounded = number.as_f64().unwrap_or_default() as f32;
+                xxh3_64_with_seed(&rounded.to_le_bytes(), seed)
+            }
+            Value::Array(items) => items.iter().fold(!seed, hash_value).rotate_left(1),
+            Value::Object(fields) => fields.iter().fold(!seed, |seed, (name, value)| {
+                hash_value(xxh3_64_with_seed(name.as_bytes(), seed), value)
+            }),
+            _ => xxh3_64_with_seed(value.to_string().as_bytes(), seed),
+        }
+    }
+    hash_value(0, state)
 }
 
 /// Runs the source code of a Rust guest natively.
@@ -43,7 +64,7 @@ impl<W: Workload + Send + Sync> ReferenceFold for NativeFold<W> {
         });
     }
 
-    fn query_state(&self) -> serde_json::Value {
+    fn query_state(&self) -> Value {
         let mut outputs = Outputs::default();
         self.0.query(b"", &mut outputs).expect("the examples answer an empty query");
         let json: Vec<u8> = outputs.iter().flatten().copied().collect();
@@ -98,8 +119,12 @@ pub struct Traffic {
     pub seed: u64,
     /// The size of a binary record. JSON records have their natural size.
     pub record_bytes: u32,
+    /// Adds random data to a fifth of the records: mostly up to 256 bytes, rarely up to 16 KiB.
+    pub has_memos: bool,
     /// The number of initial inputs that each extend the digest guest's state.
     pub extension_count: u32,
+    /// The number of later extensions, each after `INPUTS_PER_GROWTH` inputs.
+    pub growth_count: u32,
     /// Makes the digest guest reject every later input, half of them by exceeding the gas limit.
     pub is_poisoned: bool,
 }
@@ -111,11 +136,12 @@ impl Traffic {
         record.clear();
         let draw_random =
             |stream: u64| xxh3_64_with_seed(&offset.to_le_bytes(), self.seed ^ stream);
+        let memo_bytes = if self.has_memos { select_memo_bytes(draw_random(5)) } else { 0 };
         match self.guest {
             Guest::Ledger => record.extend_from_slice(&generate_record(self.seed, offset)),
             Guest::JsonLedger => {
                 let payment = Payment::generate(self.seed, offset);
-                return serde_json::to_writer(record, &payment).expect("a Vec accepts every write");
+                serde_json::to_writer(&mut *record, &payment).expect("a Vec accepts every write");
             }
             Guest::Fraud => {
                 // The product of two uniform values makes some cards and small amounts frequent.
@@ -125,7 +151,7 @@ impl Traffic {
                 let card = draw_skewed(0, CARDS_PER_MERCHANT);
                 let amount = 100 + draw_skewed(2, 50_000);
                 let country = COUNTRIES[draw_random(4) as usize % COUNTRIES.len()];
-                return write!(
+                write!(
                     record,
                     r#"{{"card":"tok_{card:08}","amount":{amount},"country":"{country}"}}"#
                 )
@@ -134,6 +160,11 @@ impl Traffic {
             Guest::Digest => {
                 let operation = match offset {
                     _ if offset < self.extension_count.into() => Operation::ExtendTable,
+                    _ if (offset + 1).is_multiple_of(INPUTS_PER_GROWTH)
+                        && offset / INPUTS_PER_GROWTH < self.growth_count.into() =>
+                    {
+                        Operation::ExtendTable
+                    }
                     _ if !self.is_poisoned => Operation::Mix,
                     _ if offset.is_multiple_of(2) => Operation::Trap,
                     _ => Operation::Spin,
@@ -141,10 +172,34 @@ impl Traffic {
                 record.extend_from_slice(&digest::encode_input(operation, 1, draw_random(0)));
             }
         }
-        // The padding is incompressible.
-        while record.len() < self.record_bytes as usize {
-            record.extend_from_slice(&draw_random(record.len() as u64).to_le_bytes());
+        if matches!(self.guest, Guest::Ledger | Guest::Digest) {
+            // The padding is incompressible.
+            let size_bytes = self.record_bytes as usize + memo_bytes;
+            while record.len() < size_bytes {
+                record.extend_from_slice(&draw_random(record.len() as u64).to_le_bytes());
+            }
+            record.truncate(size_bytes);
+        } else if memo_bytes > 0 {
+            record.pop();
+            record.extend_from_slice(br#","memo":""#);
+            let size_bytes = record.len() + memo_bytes;
+            while record.len() < size_bytes {
+                record.extend(
+                    draw_random(record.len() as u64).to_le_bytes().map(|byte| b'a' + byte % 16),
+                );
+            }
+            record.truncate(size_bytes);
+            record.extend_from_slice(br#""}"#);
         }
-        record.truncate(self.record_bytes as usize);
     }
+}
+
+fn select_memo_bytes(random: u64) -> usize {
+    let limit_bytes = match random % 1000 {
+        0 => 16 << 10,
+        1..50 => 2 << 10,
+        50..200 => 256,
+        _ => return 0,
+    };
+    (random >> 32) as usize % limit_bytes
 }

@@ -19,7 +19,7 @@ use tokio::{
 use super::{
     checker::Findings,
     kafka::KafkaDestination,
-    options::KeyOrder,
+    profile::WorkloadSpec,
     verifier::{SentInput, Verifier},
 };
 use crate::{
@@ -41,7 +41,6 @@ pub enum Destination {
         producer: Producer,
         app: AppId,
         shard: GroupId,
-        key_order: Option<KeyOrder>,
     },
     Kafka(KafkaDestination),
     HttpLines(GatewayClient),
@@ -131,7 +130,14 @@ impl Appender {
     }
 
     #[inline]
-    pub fn add_input(&mut self, input: SentInput, key: &str, offset: u64, data: &[u8]) {
+    pub fn add_input(
+        &mut self,
+        input: SentInput,
+        workload: &WorkloadSpec,
+        offset: u64,
+        data: &[u8],
+    ) {
+        let WorkloadSpec { key, key_order, .. } = workload;
         if self.inputs.is_empty() {
             self.inputs.reserve(INITIAL_BATCH_RECORDS);
             self.body.0.reserve(
@@ -139,7 +145,7 @@ impl Appender {
             );
         }
         self.inputs.push(input);
-        if let Destination::Shard { app, key_order, .. } = self.destination {
+        if let Destination::Shard { app, .. } = self.destination {
             let idempotency_key = key_order.map(|order| order.create_key(offset));
             let idempotency_key = idempotency_key.as_slice().as_flattened();
             return self.body.push(&AppendRecord { app, key, idempotency_key, data });
@@ -277,7 +283,7 @@ async fn complete_request(
     Ok(outputs)
 }
 
-async fn retry_request<T, F>(send_request: impl Fn() -> F) -> Result<T, HttpError>
+pub async fn retry_request<T, F>(send_request: impl Fn() -> F) -> Result<T, HttpError>
 where
     F: Future<Output = Result<T, HttpError>>,
 {

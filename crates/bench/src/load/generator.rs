@@ -59,14 +59,9 @@ pub struct Source {
 }
 
 impl Source {
-    /// Returns a source that first creates each workload and builds its initial state.
-    pub fn new(ranks: Vec<u32>, appender: Appender, verifier: &Verifier) -> Self {
-        let initial_indexes = ranks.iter().enumerate().flat_map(|(index, rank)| {
-            let extension_count = verifier.workloads[*rank as usize].traffic.extension_count;
-            std::iter::repeat_n(index, extension_count.max(1) as usize)
-        });
+    pub fn new(ranks: Vec<u32>, appender: Appender) -> Self {
         Self {
-            arrivals: Arrivals::Initial(initial_indexes.collect()),
+            arrivals: Arrivals::Initial(Vec::new()),
             workloads: ranks.into_iter().map(|rank| (rank, 0)).collect(),
             appender,
             record: Vec::new(),
@@ -75,11 +70,22 @@ impl Source {
         }
     }
 
+    /// Makes the inputs due that create each workload and build its initial state.
+    pub fn start_initial_inputs(&mut self, verifier: &Verifier) {
+        let indexes = self.workloads.iter().enumerate().flat_map(|(index, (rank, _))| {
+            let extension_count = verifier.workloads[*rank as usize].traffic.extension_count;
+            std::iter::repeat_n(index, extension_count.max(1) as usize)
+        });
+        self.arrivals = Arrivals::Initial(indexes.collect());
+    }
+
     pub fn start_schedule(&mut self, profile: RateProfile, verifier: &Verifier) {
         let get_workload = |(rank, _): &(u32, u64)| &verifier.workloads[*rank as usize];
         let weights = self.workloads.iter().map(|entry| get_workload(entry).weight).collect();
         let seed = !get_workload(&self.workloads[0]).traffic.seed;
-        self.arrivals = Arrivals::Scheduled(Schedule::new(profile, weights, seed));
+        let activities = self.workloads.iter().map(|entry| get_workload(entry).activity).collect();
+        self.arrivals =
+            Arrivals::Scheduled(Schedule::new(profile, weights, seed).with_activities(activities));
     }
 
     pub fn get_first_unsent_us(&self) -> Option<u64> {
@@ -106,7 +112,7 @@ impl Source {
                 let workload = &verifier.workloads[*rank as usize];
                 workload.traffic.generate_input(*next_offset, &mut self.record);
                 let input = SentInput { rank: *rank, scheduled_us };
-                self.appender.add_input(input, &workload.key, *next_offset, &self.record);
+                self.appender.add_input(input, workload, *next_offset, &self.record);
                 *next_offset += 1;
             }
             if self.appender.get_inputs().is_empty() {

@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::Xoshiro256PlusPlus};
-use serde_json::{Value, value::RawValue};
+use serde_json::value::RawValue;
 use tailfold_protocol::InputOffset;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{readers::Readers, statistics::Latencies};
 use crate::{
     gateway_client::{GatewayClient, LiveStateBody},
+    guests::hash_state,
     violation::Promise,
 };
 
@@ -77,7 +78,11 @@ async fn serve_connection(
     mut queries: mpsc::UnboundedReceiver<(usize, u64)>,
 ) -> anyhow::Result<Vec<Answer>> {
     let fetch_state = async |rank: usize| {
-        let path = format!("workloads/{}/query", verifier.workloads[rank].key);
+        let path = format!(
+            "../{}/workloads/{}/query",
+            verifier.workloads[rank].traffic.guest.get_app_name(),
+            verifier.workloads[rank].key
+        );
         gateway.get_json::<LiveStateBody<_>>(&path).await.context("a live query failed")
     };
     // Opens the connection before the measured time.
@@ -99,15 +104,24 @@ async fn serve_connection(
 impl QueryResults {
     /// Compares each answer with a reference fold of its workload's input log.
     pub async fn check_answers(self, readers: &Readers) -> anyhow::Result<()> {
-        let Readers { client, app, verifier, .. } = readers;
+        let Readers { client, verifier, .. } = readers;
         let checks = stream::iter(self.answers).map(async |(rank, mut answers)| {
             let spec = &verifier.workloads[rank];
             let report =
                 |description| verifier.report_violation(rank, Promise::ExactReplay, description);
             let (mut fold, mut offset) = (spec.traffic.guest.create_reference_fold(), 0);
+            if answers.remove(&0).is_some_and(|states| states != ["null".into()]) {
+                report("a live state at offset=0 is not null".into());
+            }
             while !answers.is_empty() {
-                let inputs =
-                    client.read_inputs(*app, &spec.key, InputOffset(offset), u32::MAX).await?;
+                let inputs = client
+                    .read_inputs(
+                        readers.find_app(rank).id,
+                        &spec.key,
+                        InputOffset(offset),
+                        u32::MAX,
+                    )
+                    .await?;
                 if inputs.is_empty() {
                     report(format!("live queries returned {answers:?}, input_tail={offset}"));
                     break;
@@ -117,7 +131,7 @@ impl QueryResults {
                     offset += 1;
                     for state in answers.remove(&offset).into_iter().flatten() {
                         let expected = fold.query_state();
-                        if serde_json::from_str::<Value>(&state)? != expected {
+                        if hash_state(&serde_json::from_str(&state)?) != hash_state(&expected) {
                             report(format!(
                                 "the live state at offset={offset} is {state}, expected {expected}"
                             ));

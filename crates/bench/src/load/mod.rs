@@ -7,6 +7,7 @@
 //! ```
 
 mod appender;
+mod audit_queries;
 mod checker;
 mod generator;
 mod kafka;
@@ -14,20 +15,23 @@ mod live_queries;
 mod monitor;
 mod neighbor;
 pub mod options;
+pub mod profile;
 mod readers;
 pub mod report;
 pub mod resources;
 mod run;
 pub mod schedule;
+mod second_subscribers;
+mod sources;
 pub mod statistics;
 mod summary;
-pub mod verifier;
+mod verifier;
 
 use std::{fmt, path::Path};
 
 pub use self::run::run_load;
 use self::{
-    options::BenchOptions,
+    options::{BenchOptions, Profile, Tuning},
     report::{BenchReport, Second},
 };
 use crate::cluster::ManagedCluster;
@@ -67,8 +71,15 @@ pub async fn run_benchmark(
 ) -> anyhow::Result<BenchReport> {
     options.load.validate()?;
     report_progress(Progress::Phase("starting the cluster"));
+    let mut cluster_options = options.cluster.clone();
+    if options.load.profile == Profile::Mixed {
+        let timeout_ms = profile::compute_idle_timeout(options.load.duration).as_millis() as i64;
+        let (section, name) = ("agent".into(), "idle_timeout_ms".into());
+        // A later `--tuning` replaces it.
+        cluster_options.tuning.insert(0, Tuning { section, name, value: timeout_ms.into() });
+    }
     let cluster =
-        ManagedCluster::start(binary, &options.cluster, options.load.fault.get_requirements())
+        ManagedCluster::start(binary, &cluster_options, options.load.fault.get_requirements())
             .await?;
     cluster
         .supervise_nodes(run_load(

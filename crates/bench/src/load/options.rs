@@ -14,6 +14,17 @@ use crate::{
     guests::{Guest, digest},
 };
 
+/// The values of `--profile`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Profile {
+    /// One guest and one record size, timed after every workload exists and a warm-up
+    Steady,
+    /// Three applications, varied records, growing states, new and evicted workloads, idempotency
+    /// keys, several clients and audit queries, timed from the first input
+    Mixed,
+}
+
 /// How the input rate is divided among workloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -96,6 +107,9 @@ impl BenchOptions {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Load")]
 pub struct LoadOptions {
+    /// The kind of traffic
+    #[arg(long, value_enum, default_value_t = Profile::Steady)]
+    pub profile: Profile,
     /// The number of workloads
     #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub workloads: u32,
@@ -105,8 +119,8 @@ pub struct LoadOptions {
     /// The measured time; a fault or a burst extends it to cover the recovery
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub duration: Duration,
-    /// Load before the measured time; its outputs are checked too
-    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
+    /// Load before the measured time; its outputs are checked too; 0s in the mixed profile
+    #[arg(long, value_name = "DURATION", default_value = "2s", default_value_if("profile", "mixed", "0s"), value_parser = parse_duration)]
     pub warmup: Duration,
     /// The popularity of workloads
     #[arg(long, value_enum, default_value_t = Distribution::Zipf)]
@@ -147,9 +161,10 @@ pub struct LoadOptions {
     /// Overrides a setting of librdkafka's producers and consumers; repeatable
     #[arg(long, value_name = "NAME=VALUE")]
     pub librdkafka_setting: Vec<String>,
-    /// State queries per second, at random past offsets
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=1000))]
-    pub audit_rate: u32,
+    /// State queries per second, at random past offsets [default: 20 in the mixed profile with a
+    /// gateway, otherwise 0]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=1000))]
+    pub audit_rate: Option<u32>,
     /// Live queries per second over `--connections` HTTP connections; each answer is checked
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "audit_horizon")]
     pub query_rate: u32,
@@ -191,6 +206,20 @@ pub struct LoadOptions {
 
 impl LoadOptions {
     pub fn validate(&self) -> anyhow::Result<()> {
+        if self.profile == Profile::Mixed {
+            ensure!(
+                self.guest == Guest::Ledger && self.state_size == 0 && !self.poison,
+                "--profile mixed selects its own guests; omit --guest, --state-size and --poison"
+            );
+            ensure!(
+                !self.protocol.is_kafka(),
+                "Kafka acknowledgements have no timestamps, on which outputs of --profile mixed depend"
+            );
+            ensure!(
+                self.record_size == BINARY_RECORD_BYTES as u64,
+                "--profile mixed selects its own record sizes; omit --record-size"
+            );
+        }
         ensure!(
             !self.protocol.is_kafka() || !matches!(self.guest, Guest::Digest | Guest::Fraud),
             "Kafka acknowledgements have no timestamps, on which this guest's outputs depend; use a ledger"

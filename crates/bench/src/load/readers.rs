@@ -1,50 +1,66 @@
-//! The read side of a run: subscribers, audit queries and the final read-back.
+//! The read side of a run: subscribers and the final read-back.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_client::{Client, Cursor, Start, SubscribeOptions, Subscription};
+use tailfold_client::{Client, Start, SubscribeOptions, Subscription};
 use tailfold_protocol::{AppId, InputOffset, Timestamp, records::InputRecord};
-use tokio::task::JoinSet;
 
 use super::{
     checker::{Findings, LogHash},
-    statistics::Latencies,
     verifier::Verifier,
 };
-use crate::{
-    clock::RunClock,
-    cluster::CLIENT_TIMEOUT,
-    gateway_client::{GatewayClient, HttpError, StateBody},
-    violation::Promise,
-};
+use crate::{clock::RunClock, violation::Promise};
 
 const CONCURRENT_READ_COUNT: usize = 32;
-/// The number of past states from which an audit query picks one.
-const MAX_STATE_SAMPLES: usize = 10_000;
+
+#[derive(Clone, Copy)]
+pub struct Application {
+    pub name: &'static str,
+    pub id: AppId,
+}
 
 #[derive(Clone)]
 pub struct Readers {
     pub client: Client,
-    pub app: AppId,
+    pub apps: Arc<[Application]>,
     pub verifier: Arc<Verifier>,
     pub clock: RunClock,
 }
 
 impl Readers {
-    /// Opens one subscription for each of `starts`. Together they cover every shard.
+    /// Returns the index in `apps` of a workload's application.
+    pub fn find_app_index(&self, rank: usize) -> usize {
+        let name = self.verifier.workloads[rank].traffic.guest.get_app_name();
+        self.apps.iter().position(|app| app.name == name).expect("every guest is deployed")
+    }
+
+    pub fn find_app(&self, rank: usize) -> Application {
+        self.apps[self.find_app_index(rank)]
+    }
+
+    /// Opens one subscription for each of `starts`, whose length is a multiple of the number of
+    /// applications. Together they cover every shard of every application.
     pub async fn open_subscriptions(
         &self,
         starts: Vec<Start>,
     ) -> anyhow::Result<Vec<Subscription>> {
-        let (map, count) = (self.client.get_cluster_map(), starts.len());
+        self.open_subscriptions_on(std::slice::from_ref(&self.client), starts).await
+    }
+
+    /// Like [`Self::open_subscriptions`], on each of `clients` in turn.
+    pub async fn open_subscriptions_on(
+        &self,
+        clients: &[Client],
+        starts: Vec<Start>,
+    ) -> anyhow::Result<Vec<Subscription>> {
+        let (map, count) = (self.client.get_cluster_map(), starts.len() / self.apps.len());
         let subscriptions = starts.into_iter().enumerate().map(|(index, start)| {
-            let shards = Some(map.list_shards().skip(index).step_by(count).collect());
+            let shards = Some(map.list_shards().skip(index % count).step_by(count).collect());
             let key_prefix = self.verifier.key_prefix.clone();
-            self.client.subscribe(
-                self.app,
+            clients[index % clients.len()].subscribe(
+                self.apps[index / count].id,
                 SubscribeOptions { start, key_prefix, shards, ..Default::default() },
             )
         });
@@ -61,53 +77,6 @@ impl Readers {
         }
     }
 
-    /// Reads all outputs again from `cursors` and compares them with those that were verified.
-    /// Returns outputs per second.
-    pub async fn measure_catch_up(&self, cursors: Vec<Cursor>) -> anyhow::Result<f64> {
-        let latest = self.open_subscriptions(vec![Start::Latest; cursors.len()]).await?;
-        let ends: Vec<Cursor> =
-            latest.into_iter().map(|subscription| subscription.get_cursor().clone()).collect();
-        let start_us = self.clock.read_us();
-        let subscriptions =
-            self.open_subscriptions(cursors.into_iter().map(Start::Cursor).collect()).await?;
-        let mut tasks = JoinSet::new();
-        for (mut subscription, end) in subscriptions.into_iter().zip(ends) {
-            let verifier = self.verifier.clone();
-            tasks.spawn(async move {
-                let mut hashes = vec![LogHash::default(); verifier.workloads.len()];
-                while !subscription.get_cursor().has_reached(&end) {
-                    let chunk =
-                        tokio::time::timeout(CLIENT_TIMEOUT, subscription.next_batch()).await??;
-                    for output in chunk.outputs.iter() {
-                        let output = output?;
-                        hashes[verifier.find_rank(output.key)?].add_output(&output);
-                    }
-                }
-                anyhow::Ok(hashes)
-            });
-        }
-        let results: Vec<_> = tasks
-            .join_all()
-            .await
-            .into_iter()
-            .collect::<Result<_, _>>()
-            .context("the catch-up failed")?;
-        let duration_s = (self.clock.read_us() - start_us) as f64 / 1e6;
-
-        let mut output_count = 0;
-        for rank in 0..self.verifier.workloads.len() {
-            let actual = results.iter().map(|hashes| hashes[rank]).find(|hash| hash.length > 0);
-            let actual = actual.unwrap_or_default();
-            let expected = self.verifier.lock_checker(rank).received_outputs;
-            output_count += actual.length;
-            if actual != expected {
-                let description = format!("a catch-up read {actual:?}, expected {expected:?}");
-                self.verifier.report_violation(rank, Promise::ExactOutputs, description);
-            }
-        }
-        Ok(output_count as f64 / duration_s)
-    }
-
     /// Compares every input log with its acknowledgements, and returns the number of inputs read.
     pub async fn read_back_inputs(&self, has_timestamps: bool) -> anyhow::Result<u64> {
         let reads = stream::iter(0..self.verifier.workloads.len()).map(|rank| async move {
@@ -115,7 +84,7 @@ impl Readers {
             loop {
                 let inputs = self
                     .client
-                    .read_inputs(self.app, key, InputOffset(actual.length), u32::MAX)
+                    .read_inputs(self.find_app(rank).id, key, InputOffset(actual.length), u32::MAX)
                     .await?;
                 if inputs.is_empty() {
                     break;
@@ -135,50 +104,5 @@ impl Readers {
         });
         let counts = reads.buffer_unordered(CONCURRENT_READ_COUNT);
         counts.try_fold(0, async |sum, count| Ok(sum + count)).await.context("the read-back failed")
-    }
-
-    /// Until `end_us`, samples reference states and asks the gateway for random earlier samples.
-    pub async fn query_states(
-        &self,
-        gateway: &GatewayClient,
-        queries_per_s: u32,
-        end_us: u64,
-        seed: u64,
-    ) -> anyhow::Result<Latencies> {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let mut interval = tokio::time::interval(Duration::from_secs(1) / queries_per_s);
-        let (mut samples, mut queries) = (VecDeque::new(), JoinSet::new());
-        while self.clock.read_us() < end_us {
-            let scheduled_at = interval.tick().await;
-            // A log-uniform rank selects hot workloads as often as Zipf traffic does.
-            let rank = (self.verifier.workloads.len() as f64).powf(random.random()) as usize - 1;
-            samples.truncate(MAX_STATE_SAMPLES - 1);
-            samples.push_front((rank, self.verifier.lock_checker(rank).sample_state()));
-            let (rank, (offset, expected)) = samples[random.random_range(..samples.len())].clone();
-            let (gateway, verifier) = (gateway.clone(), self.verifier.clone());
-            let offset = offset.0;
-            if !verifier.lock_checker(rank).has_outputs_before(InputOffset(offset)) {
-                continue;
-            }
-            queries.spawn(async move {
-                let path =
-                    format!("workloads/{}/state?offset={offset}", verifier.workloads[rank].key);
-                let answer = match gateway.get_json::<StateBody>(&path).await {
-                    Err(HttpError::Refused { status: 410, .. }) => return Ok(None),
-                    result => result.context("an audit query failed")?,
-                };
-                if (answer.offset, &answer.state) != (offset, &expected) {
-                    let description =
-                        format!("the state at offset={offset} is {answer:?}, expected {expected}");
-                    verifier.report_violation(rank, Promise::ExactReplay, description);
-                }
-                anyhow::Ok(Some(scheduled_at.elapsed()))
-            });
-        }
-        let mut latencies = Latencies::default();
-        for latency in queries.join_all().await {
-            latency?.into_iter().for_each(|latency| latencies.record(crate::clock::to_us(latency)));
-        }
-        Ok(latencies)
     }
 }

@@ -7,7 +7,7 @@ use tailfold_protocol::Role;
 
 use super::{
     neighbor::report::NeighborReport,
-    options::{AppendProtocol, Distribution},
+    options::{AppendProtocol, Distribution, Profile},
     statistics::Percentiles,
 };
 use crate::{faults::Fault, guests::Guest, violation::Violations};
@@ -52,6 +52,7 @@ pub struct BenchReport {
 /// The options and the cluster size that a run used.
 #[derive(Debug, Serialize)]
 pub struct Settings {
+    pub profile: Profile,
     pub workloads: u32,
     pub rate: u64,
     pub duration_s: f64,
@@ -150,12 +151,13 @@ fn write_row(formatter: &mut fmt::Formatter<'_>, name: &str, value: String) -> f
 impl fmt::Display for Settings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Settings { workloads, rate, duration_s, warmup_s, seed, .. } = self;
+        let kind = if self.profile == Profile::Mixed { "mixed " } else { "" };
         let Settings { log_nodes, agents, shards, replicas, .. } = self;
         write_row(
             formatter,
             "load",
             format!(
-                "{rate} inputs/s over {workloads} workloads, {duration_s} s after a warm-up of {warmup_s} s, seed {seed}"
+                "{rate} {kind}inputs/s over {workloads} workloads, {duration_s} s after a warm-up of {warmup_s} s, seed {seed}"
             ),
         )?;
         write_row(

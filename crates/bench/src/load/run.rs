@@ -4,25 +4,27 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, try_join_all};
 use tailfold_client::{Client, Cursor, Start};
-use tailfold_protocol::GroupId;
 use tokio::task::JoinSet;
 
 use super::{
     Progress,
-    appender::{Appender, Destination},
+    audit_queries::query_states,
     generator::{Pacing, Source, run_sources},
     kafka::KafkaClients,
     live_queries::run_queries,
     monitor::{ShardCounters, sample_processes},
     neighbor::Neighbor,
-    options::{AppendProtocol, LoadOptions},
-    readers::Readers,
+    options::{AppendProtocol, LoadOptions, Profile},
+    profile::{MIXED_GUESTS, create_workloads},
+    readers::{Application, Readers},
     report::BenchReport,
     schedule::RateProfile,
+    second_subscribers::SecondSubscribers,
+    sources::create_sources,
     summary::{Measurement, create_report, summarize_second},
-    verifier::{Verifier, create_workloads},
+    verifier::Verifier,
 };
 use crate::{
     clock::{RunClock, SECOND_US, to_us},
@@ -35,6 +37,9 @@ const RECOVERY_US: u64 = 5 * SECOND_US;
 /// An output is reported as missing after this time without any output.
 const DRAIN_TIMEOUT_US: u64 = 60 * SECOND_US;
 const INPUTS_PER_S_PER_THREAD: u64 = 400_000;
+/// The producers, and also the timed subscribers, of each application of the mixed profile.
+const MIXED_CLIENTS_PER_APP: usize = 2;
+const MIXED_AUDIT_RATE: u32 = 20;
 
 /// Runs the load against `access`. Faults and CPU figures need `cluster`.
 pub async fn run_load(
@@ -54,16 +59,35 @@ pub async fn run_load(
         Some(_) => "merchant-".to_owned(),
         None => format!("m{:08x}-", rand::random::<u32>()),
     };
-    let scaled_rate = options.rate * options.record_size.div_ceil(512);
+    let is_mixed = options.profile == Profile::Mixed;
+    let scaled_rate = options.rate * if is_mixed { 2 } else { options.record_size.div_ceil(512) };
     let thread_count = (1 + scaled_rate / INPUTS_PER_S_PER_THREAD).min(4) as usize;
     let client = access.connect_client(thread_count, CLIENT_TIMEOUT).await?;
-    let app = deploy_guest(&client, options.guest).await?;
+    let mut guests = if is_mixed { MIXED_GUESTS.to_vec() } else { vec![options.guest] };
+    guests.sort_by_key(|guest| guest.get_app_name());
+    guests.dedup_by_key(|guest| guest.get_app_name());
+    let connect_clients = async || match is_mixed {
+        true => {
+            let indexes = 0..MIXED_CLIENTS_PER_APP * guests.len();
+            try_join_all(indexes.map(|_| access.connect_client(1, CLIENT_TIMEOUT))).await
+        }
+        false => Ok(vec![client.clone()]),
+    };
+    let (producers, subscribers) = tokio::try_join!(connect_clients(), connect_clients())?;
     let workloads = create_workloads(options, &key_prefix, seed);
     let verifier = Arc::new(Verifier::new(key_prefix, workloads));
-    let readers = Readers { client, app, verifier, clock: RunClock::start() };
+    let mut apps = Vec::new();
+    for guest in guests {
+        apps.push(Application {
+            name: guest.get_app_name(),
+            id: deploy_guest(&client, guest).await?,
+        });
+    }
+    let readers = Readers { client, apps: apps.into(), verifier, clock: RunClock::start() };
 
     let mut tasks = JoinSet::new();
-    let subscriptions = readers.open_subscriptions(vec![Start::Latest; 2 * thread_count]).await?;
+    let starts = vec![Start::Latest; if is_mixed { subscribers.len() } else { 2 * thread_count }];
+    let subscriptions = readers.open_subscriptions_on(&subscribers, starts).await?;
     let cursors =
         subscriptions.iter().map(|subscription| subscription.get_cursor().clone()).collect();
     for subscription in subscriptions
@@ -76,7 +100,7 @@ pub async fn run_load(
     if options.protocol.is_kafka() {
         kafka.start_consumers(&readers, &mut tasks).await?;
     }
-    let sources = create_sources(options, access, &kafka, &readers, &mut tasks)?;
+    let sources = create_sources(options, access, (&producers, &kafka), &readers, &mut tasks)?;
     let run = Run { options, access, cluster, report_progress, readers, seed, thread_count };
     let first_failure = async {
         while let Some(result) = tasks.join_next().await {
@@ -91,48 +115,6 @@ pub async fn run_load(
     // A librdkafka consumer commits when it closes, so it must close before the cluster stops.
     tasks.shutdown().await;
     result
-}
-
-/// Returns one source for each shard or HTTP connection that has a workload.
-fn create_sources(
-    options: &LoadOptions,
-    access: &ClusterAccess,
-    kafka: &KafkaClients<'_>,
-    Readers { client, app, verifier, clock }: &Readers,
-    tasks: &mut JoinSet<anyhow::Result<()>>,
-) -> anyhow::Result<Vec<Source>> {
-    let mut ranks_by_partition = std::collections::BTreeMap::<u32, Vec<u32>>::new();
-    for (rank, workload) in (0..).zip(&verifier.workloads) {
-        let partition = match options.protocol {
-            AppendProtocol::Native => client.locate_shard(*app, &workload.key).0,
-            _ => rank % options.connections,
-        };
-        ranks_by_partition.entry(partition).or_default().push(rank);
-    }
-    let connect_gateway =
-        || access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT);
-    let create_source = |(partition, ranks)| {
-        let destination = match options.protocol {
-            AppendProtocol::Native => Destination::Shard {
-                producer: client.create_producer(),
-                app: *app,
-                shard: GroupId(partition),
-                key_order: options.idempotency_keys,
-            },
-            AppendProtocol::Kafka | AppendProtocol::Librdkafka => {
-                Destination::Kafka(kafka.create_destination()?)
-            }
-            AppendProtocol::HttpLines => Destination::HttpLines(connect_gateway()?),
-            AppendProtocol::HttpSingle => Destination::HttpSingle(connect_gateway()?, None),
-            AppendProtocol::HttpCall => {
-                Destination::HttpSingle(connect_gateway()?, Some(CLIENT_TIMEOUT / 2))
-            }
-        };
-        let (appender, task) = Appender::new(destination, verifier.clone(), *clock);
-        tasks.spawn(task);
-        Ok(Source::new(ranks, appender, verifier))
-    };
-    ranks_by_partition.into_iter().map(create_source).collect()
 }
 
 pub(super) struct Run<'a> {
@@ -162,7 +144,7 @@ impl Run<'_> {
 
     async fn run_phases(
         &self,
-        sources: Vec<Source>,
+        mut sources: Vec<Source>,
         cursors: Vec<Cursor>,
     ) -> anyhow::Result<BenchReport> {
         let Readers { clock, verifier, .. } = &self.readers;
@@ -171,7 +153,6 @@ impl Run<'_> {
             Neighbor::prepare(self.access, load, self.options.neighbor_scale)
         });
         let neighbor = OptionFuture::from(neighbor).await.transpose()?;
-        (self.report_progress)(Progress::Phase("creating the workloads"));
         let pacing = Pacing {
             clock: *clock,
             verifier: verifier.clone(),
@@ -180,15 +161,16 @@ impl Run<'_> {
             measured_from_us: u64::MAX,
             deadline_us: u64::MAX,
         };
-        let sources = run_sources(sources, self.thread_count, pacing.clone()).await?;
-        let missing_count = self.wait_for_outputs().await;
-        ensure!(
-            missing_count == 0,
-            "{missing_count} initial inputs have no output after {} s",
-            DRAIN_TIMEOUT_US / SECOND_US
-        );
+        let mut second_subscribers = None;
+        if self.options.profile == Profile::Mixed {
+            let client = self.access.connect_client(1, CLIENT_TIMEOUT).await?;
+            let readers = Readers { client, ..self.readers.clone() };
+            second_subscribers = Some(SecondSubscribers::start(readers, &cursors).await?);
+        } else {
+            sources = self.send_initial_inputs(sources, pacing.clone()).await?;
+        }
 
-        (self.report_progress)(Progress::Phase("warming up"));
+        (self.report_progress)(Progress::Phase("starting the load"));
         let mut measurement = self.measure_load(sources, pacing, neighbor).await?;
         let queries = measurement.queries.take();
         (self.report_progress)(Progress::Phase("waiting for the last outputs"));
@@ -196,6 +178,9 @@ impl Run<'_> {
         verifier.check_end(clock.read_us());
         let mut report = create_report(self, measurement);
 
+        OptionFuture::from(second_subscribers.map(SecondSubscribers::check_outputs))
+            .await
+            .transpose()?;
         if let Some(queries) = queries {
             (self.report_progress)(Progress::Phase("checking the live queries"));
             report.query_latency_ms = Some(queries.latencies.summarize());
@@ -203,7 +188,11 @@ impl Run<'_> {
         }
         if self.options.catch_up {
             (self.report_progress)(Progress::Phase("catching up from the first cursor"));
-            report.catch_up_outputs_per_s = Some(self.readers.measure_catch_up(cursors).await?);
+            let start_us = clock.read_us();
+            let subscribers = SecondSubscribers::start(self.readers.clone(), &cursors).await?;
+            let output_count = subscribers.check_outputs().await?;
+            report.catch_up_outputs_per_s =
+                Some(output_count as f64 * 1e6 / (clock.read_us() - start_us) as f64);
         }
         if self.options.read_back || self.cluster.is_none() {
             (self.report_progress)(Progress::Phase("reading every input back"));
@@ -212,6 +201,23 @@ impl Run<'_> {
         }
         report.violations.merge(std::mem::take(&mut verifier.totals.lock().violations));
         Ok(report)
+    }
+
+    async fn send_initial_inputs(
+        &self,
+        mut sources: Vec<Source>,
+        pacing: Pacing,
+    ) -> anyhow::Result<Vec<Source>> {
+        (self.report_progress)(Progress::Phase("creating the workloads"));
+        sources.iter_mut().for_each(|source| source.start_initial_inputs(&pacing.verifier));
+        let sources = run_sources(sources, self.thread_count, pacing).await?;
+        let missing_count = self.wait_for_outputs().await;
+        ensure!(
+            missing_count == 0,
+            "{missing_count} initial inputs have no output after {} s",
+            DRAIN_TIMEOUT_US / SECOND_US
+        );
+        Ok(sources)
     }
 
     async fn measure_load(
@@ -254,12 +260,12 @@ impl Run<'_> {
             let second = summarize_second(&verifier.totals.lock().statistics, start_us, time_s);
             (self.report_progress)(Progress::Second { second: &second, duration_s });
         };
-        let gateway = (options.audit_rate > 0)
-            .then(|| self.access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT))
-            .transpose()?;
-        let audit = gateway.as_ref().map(|gateway| {
-            self.readers.query_states(gateway, options.audit_rate, measured_us.end, self.seed)
-        });
+        let has_default_audits =
+            options.profile == Profile::Mixed && !self.access.gateway_urls.is_empty();
+        let audit_rate = options.audit_rate.or(has_default_audits.then_some(MIXED_AUDIT_RATE));
+        let audit = audit_rate
+            .filter(|rate| *rate > 0)
+            .map(|rate| query_states(&self.readers, self.access, rate, measured_us.end, self.seed));
         let queries = (options.query_rate > 0).then_some(async {
             let connect =
                 |_| self.access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT);
@@ -303,7 +309,7 @@ impl Run<'_> {
         &self,
         profile: &RateProfile,
     ) -> anyhow::Result<Option<DisturbanceRecord>> {
-        let Readers { client, app, verifier, clock } = &self.readers;
+        let Readers { client, apps, verifier, clock } = &self.readers;
         let interval_us = profile.burst_us.clone();
         let Some(cluster) = self.cluster.filter(|_| self.options.fault != Fault::None) else {
             let LoadOptions { neighbor, neighbor_scale, fault_duration, .. } = *self.options;
@@ -328,7 +334,8 @@ impl Run<'_> {
         // Listing the workloads loads the log, so that time is neither normal nor disturbed.
         let normal_until_us = interval_us.start.saturating_sub(SECOND_US / 2);
         clock.sleep_until(normal_until_us).await;
-        let workloads = client.list_workloads(*app, &verifier.key_prefix).await?;
+        let lists = apps.iter().map(|app| client.list_workloads(app.id, &verifier.key_prefix));
+        let workloads: Vec<_> = try_join_all(lists).await?.into_iter().flatten().collect();
         let hottest = workloads.iter().find(|workload| workload.key == verifier.workloads[0].key);
         let hottest = hottest.context("the cluster does not list the hottest workload")?;
         let plan =

@@ -9,6 +9,9 @@ use std::ops::Range;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::{Exp1, weighted::WeightedAliasIndex};
 
+/// Bounds the search in a partition whose workloads are all inactive.
+const MAX_REDRAW_COUNT: usize = 16;
+
 /// The total input rate over time.
 #[derive(Clone, Debug)]
 pub struct RateProfile {
@@ -38,12 +41,32 @@ impl RateProfile {
     }
 }
 
+/// When a workload receives inputs: from `start_us` after the start of the schedule, for the first
+/// `length_us` of every `period_us`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Activity {
+    pub start_us: u64,
+    pub period_us: u64,
+    pub length_us: u64,
+}
+
+impl Activity {
+    pub const ALWAYS: Self = Self { start_us: 0, period_us: 1, length_us: 1 };
+
+    fn is_active(&self, elapsed_us: u64) -> bool {
+        let time_us = elapsed_us.checked_sub(self.start_us);
+        time_us.is_some_and(|time_us| time_us % self.period_us < self.length_us)
+    }
+}
+
 /// The arrival times and workloads of one partition's inputs.
 pub struct Schedule {
     profile: RateProfile,
     /// This partition's fraction of the total rate.
     share: f64,
     popularity: WeightedAliasIndex<f64>,
+    /// Empty if every workload is always active.
+    activities: Vec<Activity>,
     random: Xoshiro256PlusPlus,
     /// The expected input count of all partitions at `next_time_us`.
     total_input_count: f64,
@@ -58,11 +81,20 @@ impl Schedule {
             share: weights.iter().sum(),
             popularity: WeightedAliasIndex::new(weights).expect("weights are positive"),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            activities: Vec::new(),
             total_input_count: 0.0,
             next_time_us: None,
         };
         schedule.draw_next_time();
         schedule
+    }
+
+    /// Gives the inputs of an inactive workload to the partition's active ones.
+    pub fn with_activities(mut self, activities: Vec<Activity>) -> Self {
+        if activities.iter().any(|activity| *activity != Activity::ALWAYS) {
+            self.activities = activities;
+        }
+        self
     }
 
     /// Returns `None` after the last input.
@@ -75,7 +107,15 @@ impl Schedule {
     pub fn pop_due_input(&mut self, now_us: u64) -> Option<(u64, usize)> {
         let scheduled_us = self.next_time_us.filter(|time_us| *time_us <= now_us)?;
         self.draw_next_time();
-        Some((scheduled_us, self.random.sample(&self.popularity)))
+        let elapsed_us = scheduled_us - self.profile.interval_us.start;
+        let mut index = self.random.sample(&self.popularity);
+        for _ in 0..MAX_REDRAW_COUNT {
+            if self.activities.get(index).is_none_or(|activity| activity.is_active(elapsed_us)) {
+                break;
+            }
+            index = self.random.sample(&self.popularity);
+        }
+        Some((scheduled_us, index))
     }
 
     /// Returns the expected number of inputs that were not yet popped.
@@ -96,6 +136,26 @@ impl Schedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn selects_a_workload_only_while_it_is_active() {
+        let profile = RateProfile {
+            inputs_per_s: 1000.0,
+            interval_us: 1_000_000..7_000_000,
+            burst_us: 0..0,
+            burst_factor: 1.0,
+        };
+        let activity = Activity { start_us: 1_000_000, period_us: 3_000_000, length_us: 1_000_000 };
+        let mut schedule = Schedule::new(profile, vec![0.8, 0.2], 1)
+            .with_activities(vec![Activity::ALWAYS, activity]);
+        let inputs = std::iter::from_fn(|| schedule.pop_due_input(u64::MAX));
+        let mut seconds: Vec<_> = inputs
+            .filter(|(_, index)| *index == 1)
+            .map(|(time_us, _)| time_us / 1_000_000)
+            .collect();
+        seconds.dedup();
+        assert_eq!(seconds, [2, 5]);
+    }
 
     #[test]
     fn follows_rate_burst_and_weights() {

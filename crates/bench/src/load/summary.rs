@@ -77,6 +77,7 @@ fn summarize_disturbance(
 fn list_settings(run: &Run<'_>, duration_s: f64) -> Settings {
     let (options, map) = (run.options, run.readers.client.get_cluster_map());
     Settings {
+        profile: options.profile,
         workloads: options.workloads,
         rate: options.rate,
         duration_s,

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
 use parking_lot::{Mutex, MutexGuard};
-use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::{
     InputOffset, Timestamp,
     records::{InputRecord, KeyedOutputBatch},
@@ -14,42 +13,10 @@ use tailfold_protocol::{
 
 use super::{
     checker::{Findings, SendTimes, WorkloadChecker},
-    options::LoadOptions,
+    profile::WorkloadSpec,
     statistics::Statistics,
 };
-use crate::{
-    guests::{Traffic, digest},
-    violation::{Promise, Violations},
-};
-
-/// The constant part of a workload.
-pub struct WorkloadSpec {
-    pub key: String,
-    pub traffic: Traffic,
-    /// The workload's fraction of the total rate.
-    pub weight: f64,
-}
-
-/// Returns the workloads by popularity rank. Each key is `key_prefix` and the rank.
-pub fn create_workloads(options: &LoadOptions, key_prefix: &str, seed: u64) -> Vec<WorkloadSpec> {
-    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let extension_count = options.state_size.div_ceil(digest::EXTENSION_BYTES as u64) as u32;
-    let create_workload = |(rank, weight)| WorkloadSpec {
-        key: format!("{key_prefix}{rank}"),
-        weight,
-        traffic: Traffic {
-            guest: options.guest,
-            seed: random.random(),
-            record_bytes: options.record_size as u32,
-            extension_count: if rank < options.large_workloads { extension_count } else { 0 },
-            is_poisoned: options.poison && rank == 0,
-        },
-    };
-    (0..)
-        .zip(options.distribution.compute_weights(options.workloads))
-        .map(create_workload)
-        .collect()
-}
+use crate::violation::{Promise, Violations};
 
 /// An input that the client has accepted.
 #[derive(Clone, Copy)]

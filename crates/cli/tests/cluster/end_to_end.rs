@@ -64,6 +64,16 @@ async fn sandbox_matches_native_fraud_scorer_over_json_lines() -> anyhow::Result
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn mixed_profile_survives_loss_of_log_leader() -> anyhow::Result<()> {
+    let fault = "--fault kill-log-leader --disturb-after 1s";
+    let report =
+        run_bench(&format!("--profile mixed --read-back --query-rate 100 {fault}")).await?;
+    assert_eq!(report["read_back_input_count"], report["input_count"]);
+    assert!(report["audit_latency_ms"]["max"].as_f64() > Some(0.0), "{report}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn large_state_survives_loss_of_owner_and_standby() -> anyhow::Result<()> {
     let fault = "--fault kill-owner-and-standby --disturb-after 1s";
     run_bench(&format!("--guest digest --state-size 8MB {fault}")).await.map(drop)
