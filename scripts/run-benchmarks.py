@@ -37,6 +37,11 @@ FAULTS = [
     "flapping-agent",
     "slow-log-leader-disk",
     "one-way-partition",
+    "delay-agent",
+    "delay-log-leader",
+    "lossy-log-leader",
+    "throttle-log-leader",
+    "slow-log-leader",
 ]
 NEIGHBOR_LOADS = [
     "stalled-subscribers",
@@ -86,6 +91,7 @@ CASES = {
     "size/state-100MB": f"{PEAK} --guest digest --state-size 100MB",
     **{f"fault/{fault}": f"{FLEET} --fault {fault}" for fault in FAULTS},
     "fault/kill-all-agents-but-one": "--rate 100000 --agents 100 --fault kill-all-agents-but-one",
+    "fault/freeze-large-agent": f"{PEAK} --workloads 100000 --fault freeze-agent",
     "fault/large-state": f"{FLEET} --fault kill-owner-and-standby {LARGE_STATE}",
     "fault/lagging-snapshot": f"{PEAK} --workloads 1 --disturb-after 6100ms"
     " --fault kill-owner-and-standby --tuning agent.min_snapshot_interval_inputs=2200000",

@@ -141,11 +141,16 @@ impl RaftNode {
 
     /// Returns this replica's turn among the followers of a known leader. Distinct turns avoid a
     /// split vote in the first election; any further one uses random timeouts.
-    fn find_succession_rank(&self, rotation: usize) -> Option<u32> {
+    pub fn find_succession_rank(&self, rotation: usize) -> Option<u32> {
         let (leader, voters) = (self.get_leader()?, &self.get_membership().voters);
         let list_followers = || voters.iter().filter(|voter| voter.get_node() != leader);
         let index = list_followers().position(|voter| *voter == self.voting.replica)?;
         Some(((index + rotation) % list_followers().count()) as u32)
+    }
+
+    /// Lets this replica grant votes until it next hears from a leader.
+    pub fn end_lease(&mut self) {
+        self.timer.end_lease();
     }
 
     /// Returns the ticks since the last contact with a leader, or `None` if there was none yet.

@@ -6,7 +6,7 @@ import { createElement, createTable, formatCount, formatMilliseconds, replaceCon
 import { drawPlot, WINDOW_MS } from "./plot.js";
 
 const POLL_INTERVAL_MS = 1000;
-const STATE_TONES = { up: ".healthy", no_lease: ".warning", draining: ".warning", unreachable: ".failure" };
+const STATE_TONES = { up: ".healthy", no_lease: ".warning", draining: ".warning", degraded: ".warning", unreachable: ".failure" };
 const page = document.getElementById("cluster");
 let isPolling = false;
 let previousReport = null;

@@ -260,6 +260,7 @@ fn an_undecodable_checkpoint_stops_only_its_group_and_is_kept() {
 fn only_log_nodes_replicate_or_publish_maps() {
     let mut node = Node::start(&create_disk(), "a").unwrap();
     let batch = ReplicationMessage::Batch {
+        probe: None,
         health: Default::default(),
         is_link_needed: true,
         messages: Vec::new(),

@@ -105,6 +105,8 @@ pub enum FeedItem<'a> {
     CommittedThrough(Timestamp),
     /// Asks the owner for an [`AgentMessage::QueryReply`].
     Query(crate::live_query::LiveQuery),
+    /// Asks an agent without inputs for a report, to measure its answer time.
+    Probe,
 }
 
 define_batch!(FeedBatch of FeedItem);

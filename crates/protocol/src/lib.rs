@@ -5,6 +5,7 @@ pub mod agent;
 pub mod archive;
 pub mod cluster;
 pub mod codec;
+pub mod delay;
 pub mod deployment;
 pub mod error;
 pub mod fault;

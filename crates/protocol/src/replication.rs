@@ -81,6 +81,8 @@ pub enum ReplicationMessage {
         /// Whether the sender needs the connection, so that the receiver must keep it alive.
         is_link_needed: bool,
         messages: Vec<(GroupId, GroupMessage)>,
+        #[serde(default, with = "since_v2")]
+        probe: Option<LinkProbe>,
     },
     /// On a connection of its own.
     Transfer(TransferMessage),
@@ -99,6 +101,34 @@ pub struct NodeHealth {
     pub is_catching_up: bool,
     /// Whether the lane recently led a shard and reached no agent.
     pub is_cut_off_from_agents: bool,
+    /// The median, over the lane's links, of their longer round trips.
+    #[serde(default, with = "since_v2")]
+    pub network_delay: Duration,
+    /// The peers whose round trips take much longer than `network_delay`.
+    #[serde(default, with = "since_v2")]
+    pub slow_peers: NodeMask,
+}
+
+/// A set of log nodes, in which indexes that are equal modulo 64 are indistinguishable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeMask(u64);
+
+impl NodeMask {
+    pub fn insert(&mut self, node: NodeId) {
+        self.0 |= 1 << (node.index % u64::BITS);
+    }
+
+    pub fn contains(self, node: NodeId) -> bool {
+        self.0 & (1 << (node.index % u64::BITS)) != 0
+    }
+}
+
+/// Measures a link's round trip. Every batch repeats `id` until the peer has echoed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkProbe {
+    pub id: u8,
+    /// The peer's latest id, and the microseconds since its first receipt.
+    pub echo: Option<(u8, u64)>,
 }
 
 /// A message between two replicas of one group.
@@ -312,6 +342,9 @@ pub struct LaneStatus {
     pub replicas: Vec<ReplicaStatus>,
     #[serde(default, with = "crate::version::since_v2")]
     pub versions: crate::version::VersionStatus,
+    /// The peers that this lane finds slow.
+    #[serde(default, with = "since_v2")]
+    pub degradations: Vec<crate::delay::Degradation>,
 }
 
 /// One replica's view of its group, which can be out of date.

@@ -264,6 +264,9 @@ pub struct ShardStatus {
     /// What the leader's node and the shard's agents delay or refuse.
     #[serde(default, with = "crate::version::since_v2")]
     pub throttles: Vec<crate::throttle::Throttle>,
+    /// The agents that have lost their workloads because they are slow.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub degradations: Vec<crate::delay::Degradation>,
     /// By application id.
     #[serde(default, with = "crate::version::since_v2")]
     pub applications: Vec<ApplicationStatus>,

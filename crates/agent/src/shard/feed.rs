@@ -115,6 +115,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slot.request_snapshot();
             slot
         }
+        FeedItem::Probe => return scope.port.is_report_due = true,
         FeedItem::Query(query) => {
             scope.port.is_report_due = true;
             let Some(slot) = slots.find_slot(query.workload) else {

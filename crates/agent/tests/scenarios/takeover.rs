@@ -197,3 +197,51 @@ fn a_slow_agent_loses_its_workloads_without_a_hedge() {
     let status = cluster.get_status();
     assert_eq!((status.hedge_count, status.move_count), (0, 1));
 }
+
+/// Freezes `agent` under load, and returns the longest stall in milliseconds.
+fn measure_freeze(cluster: &mut Cluster, agent: NodeId, round_count: u64) -> u128 {
+    cluster.get_agent(agent).is_frozen = true;
+    cluster.run_load(round_count);
+    cluster.get_agent(agent).is_frozen = false;
+    cluster.finish_outputs().as_millis()
+}
+
+#[test]
+fn hedges_early_on_a_quiet_link_and_tolerates_pauses_after_one_error() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    cluster.run_load(3500);
+    let stall_ms = measure_freeze(&mut cluster, owner, 70);
+    assert!((20..45).contains(&stall_ms), "stall_ms={stall_ms}");
+    for _ in 0..3 {
+        cluster.run_load(3500);
+        measure_freeze(&mut cluster, owner, 70);
+    }
+    let status = cluster.get_status();
+    assert_eq!((status.hedge_count, status.move_count), (1, 0));
+    assert_eq!(cluster.describe_workload(&to_key(0)).owner, Some(owner));
+}
+
+#[test]
+fn a_new_leader_compares_a_frozen_owner_with_the_agents_that_answer() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    cluster.get_agent(owner).is_frozen = true;
+    cluster.change_leader();
+    let stall_ms = measure_freeze(&mut cluster, owner, 300);
+    assert!(stall_ms < 50, "stall_ms={stall_ms}");
+}
+
+#[test]
+fn a_slow_agent_is_named_and_gets_no_workloads_until_it_recovers() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    for _ in 0..250 {
+        for (is_frozen, round_count) in [(true, 43), (false, 4)] {
+            cluster.get_agent(owner).is_frozen = is_frozen;
+            cluster.run_load(round_count);
+        }
+    }
+    let status = cluster.get_status();
+    assert_eq!((status.degradations[0].node, status.move_count), (owner, 1));
+    cluster.run_load(3000);
+    assert_eq!(cluster.get_status().degradations, []);
+    assert!(cluster.list_owners().contains(&owner));
+}

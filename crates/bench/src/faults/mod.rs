@@ -1,6 +1,7 @@
 //! The faults that `tailfold bench` injects. Each one hits the hottest workload where it can.
 
 pub mod proxy;
+pub mod shaper;
 mod upgrade;
 
 use std::time::Duration;
@@ -10,9 +11,11 @@ use tailfold_client::Client;
 use tailfold_protocol::{NodeId, Role, cluster::ClusterMap, metadata::Change, shard::WorkloadInfo};
 use tokio::time::{Instant, sleep};
 
+use self::shaper::Impairment;
 use crate::cluster::{DiskFault, FaultRequirements, ManagedCluster};
 
 const SLOW_DISK_DELAY_MS: u64 = 100;
+const PACKET_DELAY: Impairment = Impairment::Delay(Duration::from_millis(120));
 /// The frozen and the running part of a cycle.
 const SLOW_CYCLE: [Duration; 2] = [Duration::from_millis(45), Duration::from_millis(5)];
 const FLAPPING_CYCLE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(1)];
@@ -34,6 +37,8 @@ pub enum Fault {
     SlowAgent,
     /// Freeze that owner every other second
     FlappingAgent,
+    /// Delay the packets that the owner sends by 120 ms
+    DelayAgent,
     /// SIGKILL that owner and its standby
     KillOwnerAndStandby,
     /// SIGKILL a third of the agents, with that owner
@@ -48,6 +53,14 @@ pub enum Fault {
     RestartLogNode,
     /// Delay each disk write of that leader by 100 ms
     SlowLogLeaderDisk,
+    /// Delay the packets that the leader sends by 120 ms
+    DelayLogLeader,
+    /// Lose 5% of the packets that the leader sends
+    LossyLogLeader,
+    /// Limit that leader to 100 Mbit/s in each direction
+    ThrottleLogLeader,
+    /// Let that leader run 10% of the time
+    SlowLogLeader,
     /// Block what that leader sends to other nodes
     OneWayPartition,
     /// SIGSTOP the owner and the leader together, then resume them
@@ -69,6 +82,7 @@ enum Action {
     FreezeRepeatedly([Duration; 2]),
     SlowDisk,
     BlockOutbound,
+    Impair(Impairment),
     Upgrade,
 }
 
@@ -84,7 +98,10 @@ impl Fault {
             | KillLogLeader => Action::Kill,
             DrainAgent => Action::Drain,
             RestartLogNode => Action::Restart,
-            SlowAgent => Action::FreezeRepeatedly(SLOW_CYCLE),
+            DelayAgent | DelayLogLeader => Action::Impair(PACKET_DELAY),
+            LossyLogLeader => Action::Impair(Impairment::Loss { percent: 5 }),
+            ThrottleLogLeader => Action::Impair(Impairment::Throttle { megabits_per_s: 100 }),
+            SlowAgent | SlowLogLeader => Action::FreezeRepeatedly(SLOW_CYCLE),
             FlappingAgent => Action::FreezeRepeatedly(FLAPPING_CYCLE),
             SlowLogLeaderDisk | SlowLogFollowerDisk => Action::SlowDisk,
             OneWayPartition => Action::BlockOutbound,
@@ -102,7 +119,10 @@ impl Fault {
 
     pub fn get_requirements(self) -> FaultRequirements {
         FaultRequirements {
-            has_proxies: self.get_action() == Some(Action::BlockOutbound),
+            has_proxies: matches!(
+                self.get_action(),
+                Some(Action::BlockOutbound | Action::Impair(_))
+            ),
             has_disk_faults: self.get_action() == Some(Action::SlowDisk),
         }
     }
@@ -127,12 +147,14 @@ impl FaultPlan {
         let other_agents = map.list_nodes(Role::Agent).map(|(id, _)| id).filter(|id| *id != owner);
         let agents: Vec<_> = std::iter::once(owner).chain(other_agents).collect();
         let targets = match fault {
-            None | FreezeAgent | KillAgent | DrainAgent | SlowAgent | FlappingAgent => vec![owner],
+            None | FreezeAgent | KillAgent | DrainAgent | SlowAgent | FlappingAgent
+            | DelayAgent => vec![owner],
             KillOwnerAndStandby => std::iter::once(owner).chain(hottest.standby).collect(),
             KillThirdOfAgents => agents[..agents.len().div_ceil(3)].to_vec(),
             KillAllAgentsButOne => agents[..agents.len() - 1].to_vec(),
             FreezeLogLeader | KillLogLeader | RestartLogNode | SlowLogLeaderDisk
-            | OneWayPartition => vec![hottest.log_leader],
+            | OneWayPartition | DelayLogLeader | LossyLogLeader | ThrottleLogLeader
+            | SlowLogLeader => vec![hottest.log_leader],
             RollingUpgrade => upgrade::plan_upgrade_order(map),
             FreezeAgentAndLogLeader => vec![owner, hottest.log_leader],
             FreezeLogFollower | SlowLogFollowerDisk => {
@@ -179,6 +201,7 @@ impl FaultPlan {
         let description = match self.action {
             Action::Freeze => format!("freeze {names} for {length}"),
             Action::Upgrade => format!("upgrade {} nodes", self.targets.len()),
+            Action::Impair(impairment) => format!("{impairment} on {names} for {length}"),
             Action::Kill => format!("kill {names}"),
             Action::Drain => format!("drain {names}"),
             Action::Restart => format!("restart {names}"),
@@ -202,6 +225,11 @@ impl FaultPlan {
             Action::Freeze => {
                 cluster.freeze_nodes(&self.targets, duration).await?;
                 report_step(&format!("resume {names}"));
+            }
+            Action::Impair(impairment) => {
+                cluster.network.shaper.set_impairment(node, Some(impairment));
+                sleep(duration).await;
+                cluster.network.shaper.set_impairment(node, None);
             }
             Action::Kill => cluster.kill_nodes(&self.targets)?,
             Action::Drain => drop(

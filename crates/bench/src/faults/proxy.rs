@@ -1,4 +1,4 @@
-//! Network partitions without privileges: TCP proxies on loopback that stop forwarding.
+//! Network faults without privileges: TCP proxies on loopback that stop or slow their forwarding.
 //!
 //! A blocked direction is not read, so its sender sees full buffers and silence, as when packets
 //! are dropped. Bytes that were sent during a partition arrive after it, unless the receiver has
@@ -13,9 +13,15 @@ use tokio::{
         TcpListener, TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
-    sync::watch,
+    sync::{mpsc, watch},
     task::JoinSet,
+    time::{Instant, sleep_until},
 };
+
+use super::shaper::Shaper;
+
+/// The reads that one direction of a connection holds while they are delayed.
+const MAX_DELAYED_READS: usize = 512;
 
 /// The (sender, receiver) pairs whose bytes are not forwarded.
 type BlockedLinks = Arc<BTreeSet<(NodeId, NodeId)>>;
@@ -23,6 +29,7 @@ type BlockedLinks = Arc<BTreeSet<(NodeId, NodeId)>>;
 /// The proxies of one cluster. They stop when it is dropped.
 #[derive(Default)]
 pub struct ProxyNetwork {
+    pub shaper: Arc<Shaper>,
     blocked_links: watch::Sender<BlockedLinks>,
     listeners: JoinSet<()>,
 }
@@ -42,6 +49,7 @@ impl ProxyNetwork {
         let link = Link {
             sender: client,
             receiver: server,
+            shaper: self.shaper.clone(),
             blocked_links: self.blocked_links.subscribe(),
         };
         self.listeners.spawn(async move {
@@ -81,6 +89,7 @@ impl ProxyNetwork {
 struct Link {
     sender: NodeId,
     receiver: NodeId,
+    shaper: Arc<Shaper>,
     blocked_links: watch::Receiver<BlockedLinks>,
 }
 
@@ -97,15 +106,31 @@ impl Link {
         mut reader: OwnedReadHalf,
         mut writer: OwnedWriteHalf,
     ) -> io::Result<()> {
-        let mut buffer = vec![0; 64 << 10];
-        loop {
-            let length = reader.read(&mut buffer).await.unwrap_or(0);
-            self.wait_until_open().await?;
-            if length == 0 {
-                return writer.shutdown().await;
+        let (sender, mut receiver) = mpsc::channel(MAX_DELAYED_READS);
+        let read_packets = async move {
+            let mut buffer = vec![0; 64 << 10];
+            loop {
+                let length = reader.read(&mut buffer).await.unwrap_or(0);
+                self.wait_until_open().await?;
+                if length == 0 {
+                    return Ok(());
+                }
+                self.shaper.wait_for_bandwidth([self.sender, self.receiver], length).await;
+                let due_at =
+                    self.shaper.draw_delay(self.sender).map(|delay| Instant::now() + delay);
+                sender.send((due_at, buffer[..length].to_vec())).await.map_err(io::Error::other)?;
             }
-            writer.write_all(&buffer[..length]).await?;
-        }
+        };
+        let write_packets = async move {
+            while let Some((due_at, packet)) = receiver.recv().await {
+                if let Some(time) = due_at {
+                    sleep_until(time).await;
+                }
+                writer.write_all(&packet).await?;
+            }
+            writer.shutdown().await
+        };
+        tokio::try_join!(biased; read_packets, write_packets).map(drop)
     }
 }
 

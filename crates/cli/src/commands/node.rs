@@ -283,6 +283,7 @@ mod tests {
                 conflict_index: None,
             };
             let lanes = vec![LaneStatus {
+                degradations: Vec::new(),
                 available_disk_bytes: 0,
                 replicas: vec![replica],
                 versions: Default::default(),

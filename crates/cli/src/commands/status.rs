@@ -87,6 +87,7 @@ fn format_cluster(report: &ClusterReport) -> String {
     let log_nodes = report.log_nodes.iter().map(|node| {
         let state = match node.state {
             NodeState::Up => "up",
+            NodeState::Degraded => "degraded",
             NodeState::Draining => "draining",
             NodeState::Unreachable | NodeState::NoLease => "unreachable",
         };

@@ -26,7 +26,7 @@ use super::{
     compute_backoff,
     context::{Context, Owner, build_request},
     is_transient,
-    router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
+    router::{Destination, ROUTE_RETRY_INTERVAL},
     send_interval::SendInterval,
 };
 use crate::{AppendError, error::describe_wrong_response};
@@ -249,7 +249,8 @@ impl ShardProducer {
         if !self.is_awaiting_response() {
             self.progress_time = now;
         }
-        let mut next_poll = deadline.min(self.progress_time + ATTEMPT_TIMEOUT);
+        let timeout = context.router.get_attempt_timeout(self.shard, destination);
+        let mut next_poll = deadline.min(self.progress_time + timeout);
         if let Session::Closed = self.session {
             let mut message = build_request(self.shard, Request::Shard(ShardRequest::OpenProducer));
             let id = context.send_request(destination, Owner::Producer(self.shard), &mut message);
@@ -293,8 +294,10 @@ impl ShardProducer {
     /// Restarts the transmissions if the leader has changed or does not answer.
     fn update_destination(&mut self, context: &mut Context<'_>) -> Option<Destination> {
         if self.is_awaiting_response()
-            && context.now >= self.progress_time + ATTEMPT_TIMEOUT
-            && let Some(destination) = self.destination.take()
+            && let Some(destination) = self.destination.take_if(|destination| {
+                let timeout = context.router.get_attempt_timeout(self.shard, *destination);
+                context.now >= self.progress_time + timeout
+            })
         {
             context.router.report_failure(self.shard, destination, None);
             self.restart_transmissions();

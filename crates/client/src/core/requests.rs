@@ -14,7 +14,7 @@ use super::{
     compute_backoff,
     context::{Context, Owner, build_request},
     is_transient,
-    router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
+    router::{Destination, ROUTE_RETRY_INTERVAL},
 };
 
 const MAX_PENDING_REQUESTS: usize = 1 << 16;
@@ -229,7 +229,9 @@ impl Requests {
             self.delayed.push(request);
         } else if let Some(destination) = request.find_destination(context) {
             // Later attempts last longer, so that a slow read completes.
-            check_time = now + request.wait + ATTEMPT_TIMEOUT * (1 + request.failure_count.min(3));
+            let (Recipient::Leader(group) | Recipient::Replica(group, _)) = request.recipient;
+            let timeout = context.router.get_attempt_timeout(group, destination);
+            check_time = now + request.wait + timeout * (1 + request.failure_count.min(3));
             (request.destination, request.retry_time) = (Some(destination), check_time);
             let id = context.send_request(destination, Owner::Request, &mut request.message);
             self.sent.insert(id, request);

@@ -21,7 +21,10 @@ use tailfold_protocol::{
 /// How often a request without a destination looks for one.
 pub(super) const ROUTE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without a response or an announcement, a request goes to another replica.
-pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that was not announced as the leader should refuse at once. Its timeout is this multiple of
+/// its connection's handshake, and at least [`ROUTE_RETRY_INTERVAL`].
+const UNANNOUNCED_TIMEOUT_FACTOR: u32 = 4;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 
@@ -42,6 +45,8 @@ struct Link {
     target: Target,
     connection: Option<ConnectionId>,
     is_established: bool,
+    dialed_at: MonotonicTime,
+    handshake_time: Duration,
     reconnect_time: MonotonicTime,
     reconnect_delay: Duration,
     /// Why the last connection ended. Cleared by the first message on a later one.
@@ -53,6 +58,8 @@ struct Route {
     term: Term,
     /// The presumed leader.
     node: Option<NodeId>,
+    /// The leader of `term`.
+    announced_node: Option<NodeId>,
     /// When to try another replica, while `node` is unknown or not connected.
     fallback_time: Option<MonotonicTime>,
     fallback_count: usize,
@@ -167,6 +174,20 @@ impl Router {
         }
     }
 
+    /// Returns how long a request waits for `destination`. An announced leader can be delaying the
+    /// request on purpose, and its successor would announce itself, so that wait is long.
+    pub(super) fn get_attempt_timeout(&self, group: GroupId, destination: Destination) -> Duration {
+        let is_guess = self.routes.get(&group).is_some_and(|route| {
+            route.term == destination.term
+                && route.announced_node.is_some_and(|node| node != destination.node)
+        });
+        let find_link = || self.links.get(&(self.cluster_map.get_lane(group), destination.node));
+        is_guess.then(find_link).flatten().map_or(ATTEMPT_TIMEOUT, |link| {
+            (link.handshake_time * UNANNOUNCED_TIMEOUT_FACTOR)
+                .clamp(ROUTE_RETRY_INTERVAL, ATTEMPT_TIMEOUT)
+        })
+    }
+
     pub(super) fn set_time(&mut self, now: MonotonicTime) {
         self.now = now;
     }
@@ -244,6 +265,7 @@ impl Router {
         match event {
             Event::Connected { .. } => {
                 link.is_established = true;
+                link.handshake_time = now.duration_since(link.dialed_at);
                 if let Some(token) = &self.token {
                     network.send(connection, &Message::Authenticate(token.clone()));
                 }
@@ -276,6 +298,7 @@ impl Router {
             let route = self.routes.entry(group).or_default();
             if term > route.term || term == route.term && leader == peer {
                 (route.term, route.node, route.fallback_time) = (term, Some(leader), None);
+                route.announced_node = Some(leader);
             }
         }
     }
@@ -291,7 +314,7 @@ impl Router {
             self.next_link_check = None;
             for link in self.links.values_mut().filter(|link| link.connection.is_none()) {
                 if now >= link.reconnect_time {
-                    link.connection = Some(network.connect(&link.target));
+                    (link.connection, link.dialed_at) = (Some(network.connect(&link.target)), now);
                 } else {
                     self.next_link_check =
                         select_earliest(self.next_link_check, Some(link.reconnect_time));
@@ -317,6 +340,8 @@ impl Router {
                     target: Target { node, address: info.address.clone(), lane },
                     connection: None,
                     is_established: false,
+                    dialed_at: MonotonicTime(0),
+                    handshake_time: Duration::ZERO,
                     reconnect_time: MonotonicTime(0),
                     reconnect_delay: MIN_RECONNECT_DELAY,
                     failure: None,

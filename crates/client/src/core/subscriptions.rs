@@ -20,7 +20,7 @@ use super::{
     compute_backoff,
     context::{Context, Owner, build_request},
     is_transient,
-    router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
+    router::{Destination, ROUTE_RETRY_INTERVAL},
 };
 use crate::error::describe_wrong_response;
 
@@ -106,7 +106,7 @@ impl Stream {
         let id = context.send_request(destination, Owner::Subscription(shard), &mut message);
         self.request = Some((destination, id));
         self.unsent_credit_bytes = 0;
-        self.retry_time = context.now + ATTEMPT_TIMEOUT;
+        self.retry_time = context.now + context.router.get_attempt_timeout(shard, destination);
         id
     }
 }

@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use super::{
     ApplicationReport, GatewayReport, Problem, VersionReport, WorkloadReport,
     applications::{describe_applications, diagnose_application, fetch_paused_workloads},
+    degradation::{diagnose_degradation, find_degradations},
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
     gateways::probe_gateways,
     throttles::{ThrottleReport, describe_throttles},
@@ -81,6 +82,8 @@ impl Counts {
 pub enum NodeState {
     Up,
     Draining,
+    /// A node that answers far more slowly than its peers.
+    Degraded,
     /// A log node or gateway that does not answer.
     Unreachable,
     /// An agent that serves no shard: it is down, or the leaders of its shards cannot reach it.
@@ -136,12 +139,13 @@ pub struct ShardReport {
 /// Returns within about two seconds, also if no node answers. Fails if the token is refused.
 pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Error> {
     let time = tailfold_transport::Clock::from_environment().read_time().wall;
-    let (status, gateways) = tokio::join!(client.fetch_cluster_status(), probe_gateways(client));
+    let (status, mut gateways) =
+        tokio::join!(client.fetch_cluster_status(), probe_gateways(client));
     status.check_authorization()?;
     let map = &status.cluster_map;
     let answered_shards = || status.shards.iter().flatten();
     let shards: Vec<_> = map.list_shards().map(|shard| describe_shard(&status, shard)).collect();
-    let log_nodes: Vec<_> = map
+    let mut log_nodes: Vec<_> = map
         .list_nodes(Role::Log)
         .map(|(id, info)| describe_log_node(&status, &shards, id, info))
         .collect();
@@ -152,12 +156,19 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
     lagging_workloads.sort_by_key(|workload| Reverse(workload.stall_ms));
     lagging_workloads.truncate(MAX_LAGGING_WORKLOAD_COUNT);
     let totals = answered_shards().fold(Counts::default(), Counts::add_shard);
-    let agents = describe_agents(&status);
+    let mut agents = describe_agents(&status);
     let mut problems = diagnose_cluster(&status, time, &lagging_workloads);
     problems.extend(diagnose_agents(&status, &agents));
     problems.extend(gateways.iter().filter_map(diagnose_gateway));
     let applications = describe_applications(&status);
     let paused_workloads = fetch_paused_workloads(client, &status).await;
+    let degradations = find_degradations(&status, &gateways);
+    problems.extend(degradations.values().map(diagnose_degradation));
+    (log_nodes.iter_mut().map(|node| (node.id, &mut node.state)))
+        .chain(agents.iter_mut().map(|node| (node.id, &mut node.state)))
+        .chain(gateways.iter_mut().map(|node| (node.id, &mut node.state)))
+        .filter(|(id, state)| **state == NodeState::Up && degradations.contains_key(id))
+        .for_each(|(_, state)| *state = NodeState::Degraded);
     let format_version = VersionReport::new(&status);
     problems.extend(format_version.diagnose_refusals());
     let are_nodes_healthy = problems.is_empty();

@@ -2,6 +2,7 @@
 
 mod applications;
 mod cluster;
+mod degradation;
 mod diagnosis;
 mod gateways;
 mod series;

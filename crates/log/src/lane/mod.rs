@@ -90,6 +90,7 @@ impl Lane {
             self.next_tick_at = now + TICK;
             self.tick(network)?;
         }
+        let failure_deadline = self.detect_failures();
         self.exports.poll(now, network);
         let fetch_deadline = self.fetcher.poll(&mut self.state, network, &mut self.replicas)?;
         let leader_deadline = self.poll_services(network, true)?;
@@ -99,8 +100,21 @@ impl Lane {
         let replicas = self.replicas.values_mut();
         let background_deadline =
             replicas.filter_map(|replica| replica.poll_background(&mut self.state, network)).min();
-        let deadlines = [fetch_deadline, leader_deadline, follower_deadline, background_deadline];
+        let deadlines = [
+            failure_deadline,
+            fetch_deadline,
+            leader_deadline,
+            follower_deadline,
+            background_deadline,
+        ];
         Ok(deadlines.into_iter().fold(Some(self.next_tick_at), select_earliest))
+    }
+
+    fn detect_failures(&mut self) -> Option<MonotonicTime> {
+        let lane = &mut self.state;
+        let silence_deadline = lane.peers.monitor.detect_silence(lane.now.monotonic);
+        let replicas = self.replicas.values_mut();
+        replicas.filter_map(|replica| replica.poll_succession(lane)).chain(silence_deadline).min()
     }
 
     fn refresh_node_state(&mut self, network: &mut dyn Network) {
@@ -117,6 +131,8 @@ impl Lane {
             is_stopping: lane.is_stopping(),
             is_catching_up: lane.now.monotonic < lane.catching_up_until,
             is_cut_off_from_agents: lane.now.monotonic < lane.cut_off_until,
+            network_delay: lane.peers.monitor.get_network_delay(),
+            slow_peers: lane.peers.monitor.get_slow_peers(),
         };
         lane.peers.set_own_health(lane.now.monotonic, health);
     }
@@ -165,6 +181,7 @@ impl Lane {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
             replica.tick(lane);
         }
+        lane.peers.monitor.tick(lane.now.monotonic, lane.writes.get_latency(lane.now.monotonic));
         self.fetcher.start_fetches(lane, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.run_periodic_checks();

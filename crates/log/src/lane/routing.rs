@@ -134,9 +134,9 @@ impl Lane {
     ) {
         let lane = &mut self.state;
         match message {
-            ReplicationMessage::Batch { health, is_link_needed, messages } => {
+            ReplicationMessage::Batch { health, is_link_needed, messages, probe } => {
                 let (source, now) = ((peer, connection), lane.now.monotonic);
-                if lane.peers.handle_batch(network, source, now, health, is_link_needed) {
+                if lane.peers.handle_batch(network, source, now, (health, probe), is_link_needed) {
                     lane.sessions.remove_connection(connection);
                 }
                 for (group, message) in messages {
@@ -241,6 +241,7 @@ impl Lane {
     /// Describes this lane's replicas without consulting any peer.
     pub fn build_lane_status(&mut self) -> LaneStatus {
         LaneStatus {
+            degradations: self.state.peers.monitor.list_degradations(),
             versions: self.versions.build_status(),
             available_disk_bytes: self.state.node.get_available_bytes(),
             replicas: self

@@ -38,7 +38,7 @@ impl Lane {
             map: node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone()),
             executor,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
-            peers: Peers::new(node.config.node, id),
+            peers: Peers::new(node.config.node, id, node.config.replication.get_election_policy()),
             sessions: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             catching_up_until: Default::default(),

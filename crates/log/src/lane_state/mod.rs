@@ -1,8 +1,11 @@
 //! What the replicas of one lane share.
 
+mod monitor;
 mod peers;
 mod proposal_interval;
+mod round_trips;
 mod sessions;
+mod silence;
 mod write_queue;
 
 use std::{sync::Arc, time::Duration};

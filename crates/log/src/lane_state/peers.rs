@@ -10,13 +10,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tailfold_protocol::{
     ConnectionId, GroupId, LaneId, MonotonicTime, NodeId, Now, Timestamp,
     cluster::ClusterMap,
+    delay::TimeoutPolicy,
     machine::Network,
     message::Message,
-    replication::{GroupMessage, NodeHealth, RaftBody, ReplicationMessage},
+    replication::{GroupMessage, LinkProbe, NodeHealth, RaftBody, ReplicationMessage},
     version::FormatVersion,
 };
 
-use super::TICKS_PER_SECOND;
+use super::{TICKS_PER_SECOND, monitor::Monitor};
 
 const KEEPALIVE_TICKS: u64 = TICKS_PER_SECOND / 2;
 /// A link is closed after this much silence, which also bounds what is queued for a frozen peer.
@@ -26,18 +27,6 @@ const RECONNECT_TICKS: u64 = 2;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// A peer's clock and health are forgotten after this time.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(2);
-/// How long a peer must be healthy before it receives a leadership that the placement prefers.
-const STABILITY_AFTER_OUTAGE: Duration = Duration::from_secs(2);
-const STABILITY_AFTER_SLOW_DISK: Duration = Duration::from_secs(30);
-/// A slow period counts as an outage from this length, and as a slow disk from about the length at
-/// which a leader hands over. A busy disk has short ones all the time.
-const TRANSIENT_SLOW_DISK_TICKS: u64 = 3;
-const PERSISTENT_SLOW_DISK_TICKS: u64 = 7;
-
-/// Returns whether a disk with `latency` is slow in itself and in comparison with `other`.
-fn is_much_slower(latency: Duration, other: Duration) -> bool {
-    latency > Duration::from_millis(20) && latency > other * 4
-}
 
 #[derive(Default)]
 struct Peer {
@@ -45,8 +34,6 @@ struct Peer {
     outbox: Vec<(GroupId, GroupMessage)>,
     health: Option<(NodeHealth, MonotonicTime)>,
     runs_version_1: bool,
-    stable_at: MonotonicTime,
-    slow_disk_ticks: u64,
     sent_map_version: u64,
     /// The tick until which this node needs the link.
     needed_until: u64,
@@ -57,6 +44,7 @@ struct Peer {
 }
 
 pub struct Peers {
+    pub monitor: Monitor,
     node: NodeId,
     lane: LaneId,
     own_health: NodeHealth,
@@ -66,12 +54,15 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(node: NodeId, lane: LaneId) -> Self {
+    pub fn new(node: NodeId, lane: LaneId, policy: TimeoutPolicy) -> Self {
         let (own_health, now, tick_count, peers) = Default::default();
-        Self { node, lane, own_health, now, tick_count, peers }
+        Self { monitor: Monitor::new(policy), node, lane, own_health, now, tick_count, peers }
     }
 
     pub fn set_own_health(&mut self, now: MonotonicTime, health: NodeHealth) {
+        if health.slow_peers != self.own_health.slow_peers {
+            self.peers.values_mut().for_each(|peer| peer.next_keepalive_tick = 0);
+        }
         (self.now, self.own_health) = (now, health);
     }
 
@@ -115,18 +106,14 @@ impl Peers {
         Duration::from_micros(times.map(|time| time.0.abs_diff(now.wall.0)).max().unwrap_or(0))
     }
 
-    pub fn has_faster_disk(&self, node: NodeId) -> bool {
-        let own_latency = self.own_health.write_latency;
-        self.get_health(node)
-            .is_some_and(|health| is_much_slower(own_latency, health.write_latency))
+    /// Returns whether the link to `node` has closed or has exceeded its timeout.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.monitor.is_silent(node)
+            || self.peers.get(&node).is_some_and(|peer| peer.link.is_none())
     }
 
     pub fn runs_version_1(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.runs_version_1)
-    }
-
-    pub fn is_stable(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.stable_at <= self.now)
     }
 
     /// Records a batch's header. Returns whether `connection` has just become the link.
@@ -135,7 +122,7 @@ impl Peers {
         network: &mut dyn Network,
         (node, connection): (NodeId, ConnectionId),
         now: MonotonicTime,
-        health: NodeHealth,
+        (health, probe): (NodeHealth, Option<LinkProbe>),
         is_link_needed: bool,
     ) -> bool {
         let peer = self.peers.entry(node).or_default();
@@ -149,11 +136,8 @@ impl Peers {
         if peer.link == Some(connection) {
             peer.last_receipt_tick = self.tick_count;
         }
-        let previous = peer.health.replace((health, now));
-        let had_outage = previous.is_none_or(|(_, at)| now.duration_since(at) >= HEALTH_LIFETIME);
-        if had_outage || health.is_catching_up || health.is_stopping || health.is_disk_full {
-            peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
-        }
+        peer.health = Some((health, now));
+        self.monitor.record_frame(now, node, &health, probe.filter(|_| !is_adopted));
         peer.is_needed_by_peer = is_link_needed;
         peer.runs_version_1 = network.get_wire_version(connection) == FormatVersion::V1;
         is_adopted
@@ -164,7 +148,7 @@ impl Peers {
         let (node, peer) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(connection))?;
         peer.link = None;
         peer.next_connect_tick = self.tick_count + RECONNECT_TICKS;
-        peer.stable_at = peer.stable_at.max(self.now + STABILITY_AFTER_OUTAGE);
+        self.monitor.record_disconnection(self.now, *node);
         Some(*node)
     }
 
@@ -177,14 +161,6 @@ impl Peers {
             if let Some(link) = peer.link.take_if(|_| is_silent) {
                 network.close(link);
                 disconnected.push(*node);
-            }
-            let latency = peer.health.map_or(Duration::ZERO, |(health, _)| health.write_latency);
-            let is_slow = !is_silent && is_much_slower(latency, self.own_health.write_latency);
-            peer.slow_disk_ticks = if is_slow { peer.slow_disk_ticks + 1 } else { 0 };
-            if peer.slow_disk_ticks >= PERSISTENT_SLOW_DISK_TICKS {
-                peer.stable_at = self.now + STABILITY_AFTER_SLOW_DISK;
-            } else if peer.slow_disk_ticks >= TRANSIENT_SLOW_DISK_TICKS {
-                peer.stable_at = peer.stable_at.max(self.now + STABILITY_AFTER_OUTAGE);
             }
             peer.link.is_some() || peer.needed_until >= self.tick_count
         });
@@ -212,11 +188,18 @@ impl Peers {
             if network.get_wire_version(link) == FormatVersion::V1 {
                 peer.outbox.retain(|(_, message)| !matches!(message, GroupMessage::Restart(_)));
             }
+            let probe = (network.is_established(link))
+                .then(|| self.monitor.build_probe(self.now, *node))
+                .flatten();
             loop {
                 let remainder = peer.outbox.split_off(count_batch_messages(&peer.outbox));
                 let messages = std::mem::replace(&mut peer.outbox, remainder);
-                let batch =
-                    ReplicationMessage::Batch { health: self.own_health, is_link_needed, messages };
+                let batch = ReplicationMessage::Batch {
+                    health: self.own_health,
+                    is_link_needed,
+                    messages,
+                    probe,
+                };
                 network.send(link, &Message::Replication(batch));
                 if peer.outbox.is_empty() {
                     break;

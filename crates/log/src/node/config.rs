@@ -4,7 +4,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use tailfold_protocol::{
-    NodeId, cluster::ClusterMap, machine::Executor, text::deserialize_duration,
+    NodeId, cluster::ClusterMap, delay::TimeoutPolicy, machine::Executor,
+    text::deserialize_duration,
 };
 use tailfold_storage::{Storage, fs::FileSystem, wal::WalConfig};
 
@@ -50,6 +51,9 @@ pub struct ReplicationConfig {
     /// The silence after which a log node's replicas move to other nodes.
     #[serde(deserialize_with = "deserialize_duration")]
     pub dead_node_timeout: Duration,
+    /// A fixed silence after which followers replace a leader. With 0, the timeout follows each link's
+    /// delays. A fixed one suits only hosts with long pauses; see journal/adaptive-timeouts.md.
+    pub election_timeout_ms: u64,
     /// The VMClock device that holds the VM generation counter, if the host has one.
     pub vmclock_path: PathBuf,
 }
@@ -65,7 +69,23 @@ impl Default for ReplicationConfig {
             seal_interval: Duration::from_secs(60),
             max_proposal_interval: Duration::from_micros(8192),
             dead_node_timeout: Duration::from_secs(60),
+            election_timeout_ms: 0,
             vmclock_path: "/dev/vmclock0".into(),
+        }
+    }
+}
+
+impl ReplicationConfig {
+    pub(crate) fn get_election_policy(&self) -> TimeoutPolicy {
+        match self.election_timeout_ms {
+            0 => TimeoutPolicy {
+                // The first stage, at three quarters, must outlast the interval of the heartbeats.
+                min: Duration::from_millis(76),
+                initial: Duration::from_millis(300),
+                max: Duration::from_millis(400),
+                factor: 3,
+            },
+            timeout_ms => TimeoutPolicy::from_fixed_timeout(Duration::from_millis(timeout_ms)),
         }
     }
 }

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use tailfold_protocol::{
-    LogIndex, MonotonicTime,
+    LogIndex, MonotonicTime, NodeId,
+    delay::is_much_slower,
     replication::{GroupReport, ReplicaId},
 };
 
 use super::{Replica, transfer_attempts::TransferAttempts};
 use crate::lane_state::{LaneState, TICKS_PER_SECOND};
 
-/// A leader hands over after its disk has been slower than a peer's for this many ticks.
-const SLOW_DISK_TICKS: u64 = 8;
+/// A leader hands over after a follower would have committed much faster for this many ticks.
+const SLOW_COMMIT_TICKS: u64 = 8;
 /// The minimum interval between transfers that are not urgent. A failed one blocks proposals.
 const TRANSFER_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
 const OUTAGE_TRANSFER_INTERVAL_TICKS: u64 = 2 * TICKS_PER_SECOND;
@@ -29,7 +30,7 @@ pub struct LeadershipState {
     pub membership_tick: u64,
     last_transfer_tick: Option<u64>,
     attempts: TransferAttempts,
-    slow_disk_ticks: u64,
+    slow_commit_ticks: u64,
     applied_bytes: u64,
     bytes_per_second: u64,
     /// The entry whose commit latency is being measured, and the time of its proposal.
@@ -60,7 +61,7 @@ impl Replica {
         {
             self.transfer_leadership(*successor, "the replica is damaged");
         } else if !self.raft.can_propose() {
-            self.leadership.slow_disk_ticks = 0;
+            self.leadership.slow_commit_ticks = 0;
         } else if let Some((successor, reason)) = self.select_successor(lane) {
             self.transfer_leadership(successor, reason);
         }
@@ -160,12 +161,27 @@ impl Replica {
         successors
     }
 
+    fn commits_much_slower(&self, lane: &LaneState, leader: NodeId, alternative: NodeId) -> bool {
+        let latencies = [leader, alternative].map(|node| self.estimate_commit_latency(lane, node));
+        matches!(latencies, [Some(latency), Some(reference)] if is_much_slower(latency, reference))
+    }
+
+    fn find_faster_successor(
+        &self,
+        lane: &LaneState,
+        successors: &[ReplicaId],
+    ) -> Option<ReplicaId> {
+        let is_faster = |replica: &ReplicaId| {
+            self.commits_much_slower(lane, lane.get_node_id(), replica.get_node())
+        };
+        successors.iter().copied().find(is_faster)
+    }
+
     fn select_successor(&mut self, lane: &LaneState) -> Option<(ReplicaId, &'static str)> {
         let successors = self.list_successors(lane);
-        let faster =
-            successors.iter().find(|replica| lane.peers.has_faster_disk(replica.get_node()));
+        let faster = self.find_faster_successor(lane, &successors);
         let state = &mut self.leadership;
-        state.slow_disk_ticks = if faster.is_some() { state.slow_disk_ticks + 1 } else { 0 };
+        state.slow_commit_ticks = if faster.is_some() { state.slow_commit_ticks + 1 } else { 0 };
         let first = *successors.first()?;
         let elapsed_ticks =
             state.last_transfer_tick.map_or(u64::MAX, |tick| self.tick_count - tick);
@@ -179,8 +195,8 @@ impl Replica {
             return None;
         } else if lane.node.is_disk_full() {
             return Some((first, "the disk is full"));
-        } else if self.leadership.slow_disk_ticks >= SLOW_DISK_TICKS {
-            return Some((*faster?, "the disk is slow"));
+        } else if self.leadership.slow_commit_ticks >= SLOW_COMMIT_TICKS {
+            return Some((faster?, "a follower would commit faster"));
         }
         let placement = lane.get_placement(self.group);
         let is_leaving = !placement.contains(&lane.get_node_id());
@@ -189,7 +205,8 @@ impl Replica {
             eligible_nodes.contains(&replica.get_node())
                 && !is_cut_off(lane, replica)
                 && self.count_backoff_ticks(replica) == 0
-                && lane.peers.is_stable(replica.get_node())
+                && lane.peers.monitor.is_stable(lane.now.monotonic, replica.get_node())
+                && !self.commits_much_slower(lane, replica.get_node(), lane.get_node_id())
         };
         Some((*successors.iter().find(is_eligible)?, "the placement prefers another node"))
     }

@@ -11,12 +11,13 @@ mod leadership;
 mod membership;
 mod recovery;
 mod status;
+mod succession;
 mod transfer_attempts;
 
 use std::time::Duration;
 
 use rand::RngExt;
-use tailfold_consensus::{Candidacy, RaftNode, Tick, Timeouts, Write, WriteReceipt};
+use tailfold_consensus::{Candidacy, RaftNode, Tick, Write, WriteReceipt};
 use tailfold_protocol::{
     GroupId, LogIndex, NodeId, Term,
     replication::{FollowerStatus, GroupMessage, RaftBody},
@@ -52,6 +53,7 @@ pub struct Replica {
     service_term: Option<Term>,
     checkpoints: CheckpointState,
     leadership: LeadershipState,
+    succession: succession::Succession,
     clock: GroupClock,
     apply_stall: status::ApplyStall,
     tick_count: u64,
@@ -74,6 +76,9 @@ impl Replica {
         message: GroupMessage,
     ) {
         match &message {
+            GroupMessage::Raft { message, .. } if !self.filter_raft_message(lane, message) => {
+                return;
+            }
             GroupMessage::Raft { message, .. } => {
                 if indicates_lag(&message.body) {
                     lane.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
@@ -127,6 +132,7 @@ impl Replica {
         self.apply_stall.tick(&self.raft);
         self.tick_membership(lane);
         self.tick_leadership(lane);
+        self.tick_succession(lane);
         self.tick_checkpoints(lane);
         let preferred_leader = lane.get_placement(self.group).first();
         let candidacy = match self.can_campaign(lane) {
@@ -138,7 +144,7 @@ impl Replica {
         let mut voters = self.raft.get_membership().voters.iter();
         let has_version_1_peer = voters.any(|voter| lane.peers.runs_version_1(voter.get_node()));
         self.raft.tick(&Tick {
-            timeouts: Timeouts::default(),
+            timeouts: self.compute_timeouts(lane),
             candidacy,
             rotation: lane.get_rotation(self.group),
             random: lane.random.random(),

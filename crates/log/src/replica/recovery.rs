@@ -193,6 +193,7 @@ impl Replica {
                 lane.now.monotonic,
                 decode_failure,
             ),
+            succession: Default::default(),
             leadership: Default::default(),
             clock: Default::default(),
             apply_stall: Default::default(),

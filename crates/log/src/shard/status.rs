@@ -94,6 +94,7 @@ impl Describer<'_, '_> {
             agents: self.dispatcher.list_agents(),
             hedge_count: self.dispatcher.get_counters().hedge_count,
             move_count: self.dispatcher.get_counters().move_count,
+            degradations: self.dispatcher.list_degradations(),
             throttles: self.list_throttles(),
             lagging_workloads: self.list_lagging(),
         }

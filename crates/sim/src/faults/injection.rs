@@ -229,6 +229,12 @@ impl Simulation {
             ConnectionReset => {
                 self.world.network.reset_connections(&mut self.world.scheduler, node)
             }
+            SlowNetwork => {
+                let delay = Duration::from_millis(self.world.scheduler.draw_item(&[40, 120, 200]));
+                let probability = self.world.scheduler.draw_item(&[0.05, 1.0]);
+                self.world.network.added_delays.insert(node, (delay, probability));
+                self.schedule_repair(Repair::RestoreNetworkSpeed(node));
+            }
             SlowDisk => {
                 self.world.get_host(node).is_disk_slow = true;
                 self.schedule_repair(Repair::RestoreDiskSpeed(node));

@@ -54,6 +54,8 @@ define_fault_kinds! {
     Partition,
     OneWayPartition,
     ConnectionReset,
+    /// Delays some or all of the packets that one node sends.
+    SlowNetwork,
     SlowDisk,
     FullDisk,
     WriteError,
@@ -111,6 +113,7 @@ pub enum Repair {
     Resume(NodeId),
     ResumeDeposedLeader(NodeId),
     UnblockPaths(Vec<(NodeId, NodeId)>),
+    RestoreNetworkSpeed(NodeId),
     RestoreDiskSpeed(NodeId),
     FreeDiskSpace(NodeId),
     ReconnectArchive,
@@ -264,6 +267,9 @@ impl Simulation {
                 self.world
                     .network
                     .unblock_paths(&mut self.world.scheduler, |path| paths.contains(path));
+            }
+            Repair::RestoreNetworkSpeed(node) => {
+                drop(self.world.network.added_delays.remove(&node))
             }
             Repair::RestoreDiskSpeed(node) => self.world.get_host(node).is_disk_slow = false,
             Repair::FreeDiskSpace(node) => {

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod commit_order;
+mod degradation;
 mod failover;
 mod membership;
 mod reboots;
@@ -16,7 +17,7 @@ use tailfold_protocol::{
     codec::decode_stored,
     message::{Request, Response},
     metadata::Change,
-    replication::{EntryKind, LogEntry, Membership, RaftBody, ReplicaStatus},
+    replication::{EntryKind, LaneStatus, LogEntry, Membership, RaftBody, ReplicaStatus},
     version::FormatVersion,
 };
 
@@ -100,8 +101,12 @@ impl Simulation {
     }
 
     fn fetch_status(&mut self, node: NodeId) -> Result<Option<ReplicaStatus>, Violation> {
+        Ok(self.fetch_lane_status(node)?.replicas.pop())
+    }
+
+    fn fetch_lane_status(&mut self, node: NodeId) -> Result<LaneStatus, Violation> {
         match self.send_to_replica(SHARD, node, Request::GetLaneStatus)? {
-            Ok(Response::LaneStatus(mut status)) => Ok(status.replicas.pop()),
+            Ok(Response::LaneStatus(status)) => Ok(status),
             other => panic!("{node} did not report its status: {other:?}"),
         }
     }
@@ -127,13 +132,21 @@ impl Simulation {
 
     /// Appends inputs one after another for `duration`, and returns the longest acknowledgement time.
     fn measure_append_latency(&mut self, duration: Duration) -> Result<Duration, Violation> {
+        self.measure_appends_at_interval(duration, APPEND_INTERVAL)
+    }
+
+    fn measure_appends_at_interval(
+        &mut self,
+        duration: Duration,
+        interval: Duration,
+    ) -> Result<Duration, Violation> {
         let deadline = self.world.scheduler.now + duration;
         let mut max_latency = Duration::ZERO;
         while self.world.scheduler.now < deadline {
             let start = self.world.scheduler.now;
             assert_eq!(self.append_one_input(MAX_STALL)?, AppendState::Acknowledged);
             max_latency = max_latency.max(self.world.scheduler.now.duration_since(start));
-            self.run_for(APPEND_INTERVAL)?;
+            self.run_for(interval)?;
         }
         Ok(max_latency)
     }

@@ -5,7 +5,7 @@
 //! connection can arrive after its retransmission on a new one: this duplicates and reorders.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -85,6 +85,8 @@ pub struct SimulatedNetwork {
     pub max_latency: Duration,
     /// The probability that a packet is delayed by up to a second.
     pub delay_probability: f64,
+    /// For each degraded sender, an added delay and the probability that a packet has it.
+    pub added_delays: BTreeMap<NodeId, (Duration, f64)>,
     pub last_arrival_at: MonotonicTime,
     /// Covers the time and content of every delivered message.
     pub trace_hash: u64,
@@ -144,6 +146,9 @@ impl SimulatedNetwork {
         let is_delayed = scheduler.random.random_bool(self.delay_probability);
         let max_latency = if is_delayed { Duration::from_secs(1) } else { self.max_latency };
         let arrival_time = scheduler.now + scheduler.draw_duration(MIN_LATENCY, max_latency);
+        let added_delay = (self.added_delays.get(&self.get_node(get_peer(destination))))
+            .filter(|(_, probability)| scheduler.random.random_bool(*probability));
+        let arrival_time = added_delay.map_or(arrival_time, |(delay, _)| arrival_time + *delay);
         self.last_arrival_at = self.last_arrival_at.max(arrival_time);
         let endpoint = self.get_endpoint(destination);
         let arrival_time =

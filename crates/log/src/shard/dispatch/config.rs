@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tailfold_protocol::delay::TimeoutPolicy;
 
 /// How workloads leave an agent that stops answering. journal/takeover-policy.md compares them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +43,8 @@ pub struct DispatchConfig {
     pub takeover_policy: TakeoverPolicy,
     /// Whether agents receive inputs while those commit. See journal/early-dispatch.md.
     pub early_dispatch: bool,
-    /// The time for which an agent may leave inputs unanswered before its successors get them.
+    /// A fixed time for which an agent may leave inputs unanswered before its successors get them.
+    /// With 0, it follows each agent's answer times. journal/adaptive-timeouts.md compares the two.
     pub hedge_timeout_ms: u64,
     /// The time without a report after which an agent loses its lease.
     pub lease_timeout_ms: u64,
@@ -60,7 +62,7 @@ impl Default for DispatchConfig {
         Self {
             takeover_policy: TakeoverPolicy::default(),
             early_dispatch: true,
-            hedge_timeout_ms: 100,
+            hedge_timeout_ms: 0,
             lease_timeout_ms: 2000,
             min_agents_per_shard: 3,
             window_bytes: 4 << 20,
@@ -70,8 +72,16 @@ impl Default for DispatchConfig {
 }
 
 impl DispatchConfig {
-    pub(super) fn get_hedge_timeout(&self) -> Duration {
-        Duration::from_millis(self.hedge_timeout_ms)
+    pub(super) fn get_hedge_policy(&self) -> TimeoutPolicy {
+        match self.hedge_timeout_ms {
+            0 => TimeoutPolicy {
+                min: Duration::from_millis(20),
+                initial: Duration::from_millis(100),
+                max: Duration::from_millis(250),
+                factor: 2,
+            },
+            timeout_ms => TimeoutPolicy::from_fixed_timeout(Duration::from_millis(timeout_ms)),
+        }
     }
 
     pub(super) fn get_lease_timeout(&self) -> Duration {

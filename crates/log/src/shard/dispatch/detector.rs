@@ -1,7 +1,7 @@
-//! Detects agents that are silent or persistently slow.
+//! Detects agents that are silent.
 //!
-//! A timeout has two stages, and the second starts when the leader notices the end of the first.
-//! A leader that was itself paused or busy therefore reads its sockets before it suspects an agent.
+//! An agent's timeout follows its own answer times. The leader adds its commit delay, so it suspects
+//! no agent while its followers are as slow to answer: the fault is then most likely its own.
 
 use std::{ops::Range, time::Duration};
 
@@ -9,24 +9,18 @@ use tailfold_protocol::MonotonicTime;
 
 use super::{
     agent_table::AgentTable,
-    balancer::BUSY_LOAD,
     config::{DispatchConfig, TakeoverPolicy},
     link::Link,
 };
 use crate::service::Context;
 
-/// The hedge budget holds this many hedges and regains one per interval.
+/// The budget holds this many hedges against agents that then recover, and regains one per interval.
 const HEDGE_BURST_COUNT: u32 = 4;
 const HEDGE_REFILL_INTERVAL: Duration = Duration::from_secs(2);
 /// Multiplies the hedge timeout while the budget is spent or the shard is overloaded.
 const OVERLOAD_TIMEOUT_FACTOR: u32 = 5;
 /// An overload begins after this long with recurring backpressure, and ends after as long without.
 const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
-/// An agent is slow if its mean answer time exceeds the minimum, and that of the fastest agent by
-/// the factor, in this many consecutive ticks.
-const SLOW_TICK_COUNT: u32 = 8;
-const MIN_SLOW_ANSWER_TIME: Duration = Duration::from_millis(10);
-const SLOW_ANSWER_FACTOR: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct FailureDetector {
@@ -34,11 +28,7 @@ pub(super) struct FailureDetector {
     budget_full_at: MonotonicTime,
     /// The latest period in which appends had to wait.
     overload_interval: Range<MonotonicTime>,
-}
-
-/// Returns the length of a timeout's second stage.
-pub(super) fn get_confirmation_delay(config: &DispatchConfig) -> Duration {
-    config.get_hedge_timeout() / 4
+    commit_delay: Duration,
 }
 
 impl FailureDetector {
@@ -49,29 +39,40 @@ impl FailureDetector {
         self.overload_interval.end = now + OVERLOAD_DELAY;
     }
 
+    /// Charges the budget for a suspected agent that answers again. Agents that have really failed
+    /// cost nothing, so a lost zone does not raise the timeout.
+    pub fn record_recovery(&mut self, now: MonotonicTime) {
+        let empty_until = now + HEDGE_REFILL_INTERVAL * (HEDGE_BURST_COUNT + 1);
+        self.budget_full_at = empty_until.min(self.budget_full_at.max(now) + HEDGE_REFILL_INTERVAL);
+    }
+
+    pub fn set_commit_delay(&mut self, commit_delay: Duration) {
+        self.commit_delay = commit_delay;
+    }
+
     /// Suspects agents that leave inputs unanswered, and disconnects those whose lease expired.
     pub fn detect_silent_agents(
         &mut self,
         context: &mut Context<'_>,
         agent_table: &mut AgentTable,
     ) {
+        let handshake_timeout = compute_handshake_timeout(agent_table);
         let (now, config) = (context.now.monotonic, &agent_table.config);
         for link in &mut agent_table.links {
-            if self.get_link_deadline(now, link, config).is_none_or(|deadline| now < deadline) {
-                continue;
-            }
-            if link.channel.overdue_since.take().is_none() {
-                link.channel.overdue_since = Some(now);
-            } else if get_lease_end(link, config).is_some_and(|end| end <= now) {
+            if let Some((start, timeout)) = get_lease_period(link, config)
+                && link.channel.lease_timer.poll_expiry(now, start, timeout)
+            {
                 if link.health.has_lease {
                     tracing::warn!(shard = %agent_table.shard, agent = %link.node, "the lease expired");
                     agent_table.counters.record_move("lease_expiry");
                 }
                 link.disconnect(context);
-            } else if self.get_hedge_time(now, link, config).is_some_and(|time| time <= now) {
-                tracing::info!(shard = %agent_table.shard, agent = %link.node, "inputs are unanswered");
+            } else if let Some((start, timeout)) =
+                self.get_hedge_period(now, link, config, handshake_timeout)
+                && link.channel.hedge_timer.poll_expiry(now, start, timeout)
+            {
+                tracing::info!(shard = %agent_table.shard, agent = %link.node, ?timeout, "inputs are unanswered");
                 link.health.suspect(now);
-                self.budget_full_at = self.budget_full_at.max(now) + HEDGE_REFILL_INTERVAL;
                 agent_table.counters.record_hedge();
             }
         }
@@ -83,39 +84,38 @@ impl FailureDetector {
         now: MonotonicTime,
         agent_table: &AgentTable,
     ) -> Option<MonotonicTime> {
-        agent_table
-            .links
-            .iter()
-            .filter_map(|link| self.get_link_deadline(now, link, &agent_table.config))
+        let (config, handshake_timeout) =
+            (&agent_table.config, compute_handshake_timeout(agent_table));
+        let timers = agent_table.links.iter().flat_map(|link| {
+            let hedge_period = self.get_hedge_period(now, link, config, handshake_timeout);
+            [
+                (link.channel.lease_timer, get_lease_period(link, config)),
+                (link.channel.hedge_timer, hedge_period),
+            ]
+        });
+        timers
+            .filter_map(|(timer, period)| {
+                period.map(|(start, timeout)| timer.get_deadline(start, timeout))
+            })
             .min()
     }
 
-    fn get_link_deadline(
+    /// Returns the start and the length of the link's hedge timeout, if it is running.
+    fn get_hedge_period(
         &self,
         now: MonotonicTime,
         link: &Link,
         config: &DispatchConfig,
-    ) -> Option<MonotonicTime> {
-        let delay = get_confirmation_delay(config);
-        if let Some(since) = link.channel.overdue_since {
-            return Some(since + delay);
-        }
-        let end = get_lease_end(link, config)
-            .into_iter()
-            .chain(self.get_hedge_time(now, link, config))
-            .min()?;
-        Some(MonotonicTime(end.0.saturating_sub(delay.as_micros() as u64)))
-    }
-
-    fn get_hedge_time(
-        &self,
-        now: MonotonicTime,
-        link: &Link,
-        config: &DispatchConfig,
-    ) -> Option<MonotonicTime> {
+        handshake_timeout: Duration,
+    ) -> Option<(MonotonicTime, Duration)> {
         let can_hedge = config.takeover_policy.is_hedging() && !link.health.is_suspected;
         let since = link.channel.get_unanswered_since().filter(|_| can_hedge)?;
-        Some(since + config.get_hedge_timeout() * self.get_timeout_factor(now, since))
+        let timeout = match &link.health.hedge_timeout {
+            Some(timeout) => timeout.get_timeout(),
+            None if link.health.has_reported => config.get_hedge_policy().initial,
+            None => handshake_timeout,
+        };
+        Some((since + self.commit_delay, timeout * self.get_timeout_factor(now, since)))
     }
 
     /// Hedging amplifies overload, so backpressure and frequent suspicions raise the timeout.
@@ -128,35 +128,18 @@ impl FailureDetector {
     }
 }
 
-fn get_lease_end(link: &Link, config: &DispatchConfig) -> Option<MonotonicTime> {
-    let ignores_lease = config.takeover_policy == TakeoverPolicy::TwoOwnersForTests;
-    let can_expire = link.is_connected() && !(ignores_lease && link.health.has_lease);
-    can_expire.then(|| link.health.renewed_at + config.get_lease_timeout())
+/// A new leader has no measurement of an agent that has never answered it, and uses the time that the
+/// other agents took.
+fn compute_handshake_timeout(agent_table: &AgentTable) -> Duration {
+    let policy = agent_table.config.get_hedge_policy();
+    let max_time = agent_table.links.iter().filter_map(|link| link.channel.handshake_time).max();
+    max_time.map_or(policy.max, |time| (time * policy.factor).clamp(policy.min, policy.max))
 }
 
-/// Puts agents on probation that answer far more slowly than a peer. Runs once per tick.
-///
-/// An agent that is slow because of its own load is left to the balancer, because its workloads
-/// would make any other agent as slow.
-pub(super) fn detect_slow_agents(now: MonotonicTime, agent_table: &mut AgentTable) {
-    let take_answer_time =
-        |link: &mut Link| link.channel.take_mean_answer_time().filter(|_| link.status.is_healthy());
-    let answer_times: Vec<_> = agent_table.links.iter_mut().map(take_answer_time).collect();
-    let Some(fastest) = answer_times.iter().flatten().min() else { return };
-    let limit = MIN_SLOW_ANSWER_TIME.max(*fastest * SLOW_ANSWER_FACTOR);
-    for (link, answer_time) in agent_table.links.iter_mut().zip(&answer_times) {
-        let Some(answer_time) = answer_time else { continue };
-        let is_slow = *answer_time > limit && link.channel.load.total < BUSY_LOAD;
-        link.channel.slow_tick_count = if is_slow { link.channel.slow_tick_count + 1 } else { 0 };
-        if link.channel.slow_tick_count >= SLOW_TICK_COUNT
-            && agent_table.config.takeover_policy.is_hedging()
-        {
-            tracing::warn!(shard = %agent_table.shard, agent = %link.node, ?answer_time, "the agent is slow");
-            link.channel.slow_tick_count = 0;
-            link.health.record_slowness(now);
-            agent_table.counters.record_move("slow");
-        }
-    }
+fn get_lease_period(link: &Link, config: &DispatchConfig) -> Option<(MonotonicTime, Duration)> {
+    let ignores_lease = config.takeover_policy == TakeoverPolicy::TwoOwnersForTests;
+    let can_expire = link.is_connected() && !(ignores_lease && link.health.has_lease);
+    can_expire.then(|| (link.health.renewed_at, config.get_lease_timeout()))
 }
 
 #[cfg(test)]

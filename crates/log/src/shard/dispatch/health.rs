@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::MonotonicTime;
+use tailfold_protocol::{
+    MonotonicTime,
+    delay::{AdaptiveTimeout, Degradation, TimeoutPolicy},
+};
 
 /// Failures that are further apart than this count as unrelated.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 /// The number of related failures that an agent recovers from without probation.
 const TOLERATED_FAILURE_COUNT: u32 = 2;
+/// A shorter suspicion is an error of the timeout, and does not count as a failure.
+const MIN_FAILURE_DURATION: Duration = Duration::from_millis(100);
 const MIN_PROBATION: Duration = Duration::from_secs(2);
 const MAX_PROBATION: Duration = Duration::from_secs(32);
 
@@ -46,10 +51,14 @@ pub(super) struct Health {
     /// False while a new leader only presumes the lease.
     pub has_reported: bool,
     pub is_suspected: bool,
+    /// `None` until the agent has answered this leader.
+    pub hedge_timeout: Option<AdaptiveTimeout>,
+    /// The measurement behind the latest probation, if its cause was slowness.
+    pub degradation: Option<Degradation>,
     failure_count: u32,
     failed_at: MonotonicTime,
-    /// Whether the agent has failed and not yet recovered.
-    is_failing: bool,
+    /// The start of a failure from which the agent has not recovered.
+    failing_since: Option<MonotonicTime>,
     probation_ends_at: MonotonicTime,
 }
 
@@ -57,46 +66,62 @@ impl Health {
     /// Records a report. `is_current` is whether the agent has answered all but recent inputs.
     pub fn renew_lease(&mut self, now: MonotonicTime, is_current: bool) {
         (self.has_lease, self.has_reported, self.renewed_at) = (true, true, now);
-        if is_current && self.is_failing {
-            (self.is_suspected, self.is_failing) = (false, false);
+        if let Some(since) = self.failing_since.take_if(|_| is_current)
+            && !(std::mem::take(&mut self.is_suspected) && now < since + MIN_FAILURE_DURATION)
+        {
+            self.count_failure(since);
             self.start_probation(now);
         }
     }
 
-    /// Starts a probation at once, because slowness is only reported after it has persisted.
-    pub fn record_slowness(&mut self, now: MonotonicTime) {
-        self.record_failure(now);
-        self.failure_count = self.failure_count.max(TOLERATED_FAILURE_COUNT) + 1;
-        self.is_failing = self.is_suspected;
-        self.start_probation(now);
+    pub fn record_answer(
+        &mut self,
+        now: MonotonicTime,
+        answer_time: Duration,
+        was_overdue: bool,
+        policy: TimeoutPolicy,
+    ) {
+        let timeout = self.hedge_timeout.get_or_insert_with(|| AdaptiveTimeout::new(policy, now));
+        timeout.record_delay(now, answer_time, was_overdue);
+    }
+
+    /// Starts a probation at once, because slowness is only reported after it has persisted. Extends
+    /// one that is running.
+    pub fn record_slowness(&mut self, now: MonotonicTime, degradation: Degradation) {
+        if self.is_on_probation(now) {
+            self.probation_ends_at = self.probation_ends_at.max(now + MIN_PROBATION);
+        } else {
+            self.count_failure(now);
+            self.failure_count = self.failure_count.max(TOLERATED_FAILURE_COUNT) + 1;
+            self.start_probation(now);
+        }
+        self.degradation = Some(degradation);
     }
 
     fn start_probation(&mut self, now: MonotonicTime) {
         if let Some(exponent) = self.failure_count.checked_sub(TOLERATED_FAILURE_COUNT + 1) {
             let probation = MIN_PROBATION.saturating_mul(2u32.saturating_pow(exponent));
+            self.degradation = None;
             self.probation_ends_at = now + probation.min(MAX_PROBATION);
         }
     }
 
     pub fn suspect(&mut self, now: MonotonicTime) {
         self.is_suspected = true;
-        self.record_failure(now);
+        self.failing_since.get_or_insert(now);
     }
 
     pub fn end_lease(&mut self, now: MonotonicTime) {
         if self.has_lease {
-            self.record_failure(now);
+            self.failing_since.get_or_insert(now);
         }
         (self.has_lease, self.is_suspected) = (false, false);
     }
 
-    fn record_failure(&mut self, now: MonotonicTime) {
-        if self.is_failing {
-            return;
-        }
+    fn count_failure(&mut self, now: MonotonicTime) {
         let is_related = now.duration_since(self.failed_at) < FAILURE_MEMORY;
         self.failure_count = if is_related { self.failure_count + 1 } else { 1 };
-        (self.failed_at, self.is_failing) = (now, true);
+        self.failed_at = now;
     }
 
     pub fn is_on_probation(&self, now: MonotonicTime) -> bool {

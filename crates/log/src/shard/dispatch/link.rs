@@ -6,6 +6,7 @@ use tailfold_protocol::{
     AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
     agent::{AgentMessage, FeedBatch, FeedItem, Load},
     codec::batch::measure_batch,
+    delay::{ConfirmedTimer, TimeoutPolicy},
     deployment::Deployment,
     message::Message,
     version::FormatVersion,
@@ -47,8 +48,12 @@ pub(super) struct Channel {
     sent_deployment_counts: Vec<usize>,
     /// Workloads whose assignment must be sent again when the window has room.
     pub stale_workloads: VecDeque<WorkloadIndex>,
-    /// The start of a timeout's second stage. Any report ends it.
-    pub overdue_since: Option<MonotonicTime>,
+    /// Runs from the sending of the oldest unanswered batch.
+    pub hedge_timer: ConfirmedTimer,
+    /// Runs from the last report.
+    pub lease_timer: ConfirmedTimer,
+    /// The time from the dial to the first report.
+    pub handshake_time: Option<Duration>,
     /// The total answer time and the number of answered batches in the current tick.
     answer_times: (Duration, u32),
     pub slow_tick_count: u32,
@@ -109,6 +114,28 @@ impl Link {
             .send_message(context, AgentMessage::Hello { term, address, lane, override_count });
     }
 
+    /// Records the timing of a report. Returns whether it ends a suspicion.
+    pub fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        acknowledged_bytes: u64,
+        policy: TimeoutPolicy,
+    ) -> bool {
+        let Self { channel, health, .. } = self;
+        let is_first = channel.handshake_time.is_none();
+        channel.handshake_time.get_or_insert(now.duration_since(health.renewed_at));
+        channel.lease_timer = ConfirmedTimer::default();
+        if let Some(answer_time) = channel.acknowledge_bytes(now, acknowledged_bytes) {
+            let was_overdue = std::mem::take(&mut channel.hedge_timer).is_overdue();
+            health.record_answer(now, answer_time, was_overdue && !is_first, policy);
+        }
+        let is_current =
+            channel.get_unanswered_since().is_none_or(|since| now < since + policy.initial);
+        let was_suspected = health.is_suspected;
+        health.renew_lease(now, is_current);
+        was_suspected && !health.is_suspected
+    }
+
     /// Closes the connection and ends the lease.
     pub fn disconnect(&mut self, context: &mut Context<'_>) {
         let now = context.now.monotonic;
@@ -149,16 +176,23 @@ impl Channel {
         }
     }
 
-    pub fn acknowledge_bytes(&mut self, now: MonotonicTime, acknowledged_bytes: u64) {
+    /// Returns the longest answer time among the batches that `acknowledged_bytes` covers.
+    fn acknowledge_bytes(
+        &mut self,
+        now: MonotonicTime,
+        acknowledged_bytes: u64,
+    ) -> Option<Duration> {
         self.acknowledged_bytes =
             acknowledged_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
-        self.overdue_since = None;
+        let mut max_answer_time = None;
         while let Some((_, sent_at)) =
             self.unanswered.pop_front_if(|(end, _)| *end <= acknowledged_bytes)
         {
-            self.answer_times =
-                (self.answer_times.0 + now.duration_since(sent_at), self.answer_times.1 + 1);
+            let answer_time = now.duration_since(sent_at);
+            self.answer_times = (self.answer_times.0 + answer_time, self.answer_times.1 + 1);
+            max_answer_time.get_or_insert(answer_time);
         }
+        max_answer_time
     }
 
     pub fn take_mean_answer_time(&mut self) -> Option<Duration> {

@@ -17,6 +17,7 @@ mod history;
 mod link;
 mod route;
 mod router;
+mod slowness;
 mod supervision;
 mod sweep;
 
@@ -42,7 +43,7 @@ use self::{
     backlogs::{AgentPressure, MAX_SATURATED_BACKLOG_COUNT},
     balancer::Balancer,
     connector::AgentConnector,
-    detector::{FailureDetector, get_confirmation_delay},
+    detector::FailureDetector,
     dormancy::DormancyScanner,
     history::{HistoryReader, HistoryRequest},
     link::Urgency,
@@ -198,15 +199,15 @@ impl Dispatcher {
         index: LinkIndex,
         report: Report,
     ) {
-        let hedge_timeout = self.router.agent_table.config.get_hedge_timeout();
+        let policy = self.router.agent_table.config.get_hedge_policy();
         let link = self.router.agent_table.get_link_mut(index);
-        link.channel.acknowledge_bytes(now, report.acknowledged_bytes);
+        let is_first = !link.health.has_reported;
+        if link.handle_report(now, report.acknowledged_bytes, policy) {
+            self.detector.record_recovery(now);
+        }
         link.channel.is_saturated = report.is_saturated;
         link.channel.saturated_apps = report.saturated_apps;
-        let unanswered_since = link.channel.get_unanswered_since();
-        link.health
-            .renew_lease(now, unanswered_since.is_none_or(|since| now < since + hedge_timeout));
-        if !link.status.is_responsive() {
+        if is_first || !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }
         let agent = link.node;
@@ -304,8 +305,8 @@ impl Dispatcher {
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let agent_table = &mut self.router.agent_table;
-        let (hedge_timeout, limit_bytes) =
-            (agent_table.config.get_hedge_timeout(), agent_table.config.window_bytes / 2);
+        let (policy, limit_bytes) =
+            (agent_table.config.get_hedge_policy(), agent_table.config.window_bytes / 2);
         let (mut has_flushed, mut deadline) = (false, None);
         let (mut has_agent, mut has_full_window, mut is_saturated) = (false, false, false);
         for link in &mut agent_table.links {
@@ -321,11 +322,10 @@ impl Dispatcher {
             is_saturated |= channel.is_saturated && channel.saturated_apps.is_empty();
             self.router.backlogs.mark_saturated(&channel.saturated_apps);
             has_full_window |= channel.get_unacknowledged_bytes() > limit_bytes
-                && now < link.health.renewed_at + hedge_timeout;
+                && now < link.health.renewed_at + policy.initial;
         }
         if has_flushed {
-            let first_stage = hedge_timeout - get_confirmation_delay(&agent_table.config);
-            self.next_check_at = self.next_check_at.min(now + first_stage);
+            self.next_check_at = self.next_check_at.min(now + policy.min * 3 / 4);
         }
         let waiting_count = state.count_runnable_inputs();
         let exceeds_saturated_backlog = waiting_count > MAX_SATURATED_BACKLOG_COUNT;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailfold_protocol::{MonotonicTime, Role, agent::Placement};
 
 use super::{
-    Dispatcher, ShardAccess, detector::detect_slow_agents, health::Status, router::TICK_INTERVAL,
+    Dispatcher, ShardAccess, health::Status, router::TICK_INTERVAL, slowness::detect_slow_agents,
 };
 use crate::{
     service::Context,
@@ -20,9 +20,10 @@ impl Dispatcher {
     pub(super) fn check_agents(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) {
         let (now, state) = (context.now.monotonic, shard.state);
         let is_tick = self.next_tick_at <= now;
+        self.detector.set_commit_delay(shard.proposals.get_commit_delay(now));
         self.detector.detect_silent_agents(context, &mut self.router.agent_table);
         if is_tick {
-            detect_slow_agents(now, &mut self.router.agent_table);
+            detect_slow_agents(context, &mut self.router.agent_table);
         }
         self.router.set_time(now);
         let is_changed = self.router.agent_table.update_statuses(now);

@@ -191,6 +191,12 @@ impl Proposals {
         }
     }
 
+    /// Returns the latest commit latency, or the age of the oldest pending entry if that is longer.
+    pub fn get_commit_delay(&self, now: MonotonicTime) -> Duration {
+        let oldest = self.unapplied_entries.front();
+        self.commit_latency.max(now.duration_since(oldest.map_or(now, |entry| entry.proposed_at)))
+    }
+
     /// Returns whether commands wait because too much is proposed and not yet applied.
     pub(super) fn is_pipeline_full(&self) -> bool {
         let sizes = self.unapplied_entries.iter().map(|entry| entry.size_bytes);

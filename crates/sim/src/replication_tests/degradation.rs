@@ -1,0 +1,148 @@
+//! Timeouts that follow the measured delays, and nodes that are slow rather than dead.
+
+use tailfold_protocol::shard::ShardRequest;
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+impl Simulation {
+    /// Appends without a pause, and returns the longest acknowledgement time.
+    fn run_continuous_appends(&mut self, duration: Duration) -> Result<Duration, Violation> {
+        self.measure_appends_at_interval(duration, 4 * MS)
+    }
+
+    fn list_degraded_peers(&mut self, node: NodeId) -> Result<Vec<NodeId>, Violation> {
+        Ok(self.fetch_lane_status(node)?.degradations.iter().map(|finding| finding.node).collect())
+    }
+
+    fn pause_process(&mut self, node: NodeId, duration: Duration) -> Result<(), Violation> {
+        self.world.freeze_process(node);
+        self.run_for(duration)?;
+        self.world.resume_process(node);
+        Ok(())
+    }
+}
+
+#[test]
+fn a_quiet_network_replaces_a_frozen_leader_within_150_ms_in_one_election() {
+    for replica_count in [3, 5] {
+        run_scenario(replica_count.into(), replica_count, |simulation, nodes| {
+            let term = simulation.fetch_term(nodes[1])?;
+            simulation.run_continuous_appends(3200 * MS)?;
+            simulation.world.freeze_process(nodes[0]);
+            simulation.require_append_latency(SECOND, 150)?;
+            assert_eq!(simulation.fetch_term(nodes[1])?, term + 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn recurring_pauses_of_the_leader_raise_its_timeout() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let term = simulation.fetch_term(nodes[1])?;
+        for _ in 0..10 {
+            simulation.pause_process(nodes[0], 220 * MS)?;
+            simulation.run_for(8 * SECOND)?;
+        }
+        assert_eq!(simulation.fetch_term(nodes[1])?, term + 2, "one election and one return");
+        assert_eq!(simulation.get_leader(), nodes[0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pause_of_all_nodes_causes_no_election() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let term = simulation.fetch_term(nodes[1])?;
+        nodes.iter().for_each(|node| simulation.world.freeze_process(*node));
+        simulation.run_for(SECOND)?;
+        nodes[1..].iter().for_each(|node| simulation.world.resume_process(*node));
+        simulation.pause_process(nodes[0], 100 * MS)?;
+        simulation.run_for(SECOND)?;
+        assert_eq!(simulation.fetch_term(nodes[1])?, term);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leader_with_delayed_packets_is_replaced_once_and_named() {
+    for replica_count in [3, 5] {
+        run_scenario(replica_count.into(), replica_count, |simulation, nodes| {
+            let term = simulation.fetch_term(nodes[1])?;
+            simulation.world.network.added_delays.insert(nodes[0], (60 * MS, 1.0));
+            simulation.require_append_latency(SECOND, 300)?;
+            simulation.require_append_latency(40 * SECOND, 50)?;
+            assert_eq!(simulation.fetch_term(nodes[1])?, term + 1);
+            assert_eq!(simulation.list_degraded_peers(nodes[1])?, [nodes[0]]);
+            assert_eq!(simulation.list_degraded_peers(nodes[0])?, []);
+
+            simulation.world.network.added_delays.clear();
+            simulation.run_for(10 * SECOND)?;
+            assert_eq!(simulation.list_degraded_peers(nodes[1])?, []);
+            assert_eq!(simulation.get_leader(), nodes[0]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_leader_with_frequent_retransmissions_is_replaced() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.world.network.added_delays.insert(nodes[0], (200 * MS, 0.05));
+        assert!(simulation.run_continuous_appends(2 * SECOND)? < SECOND);
+        let latency = simulation.run_continuous_appends(8 * SECOND)?;
+        assert!(latency < 50 * MS, "an append took {latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn delayed_followers_or_a_delay_of_all_nodes_cause_no_election() {
+    for first_delayed_index in 0..3 {
+        run_scenario(3, 3, |simulation, nodes| {
+            let term = simulation.fetch_term(nodes[0])?;
+            let delays = nodes[first_delayed_index..].iter().map(|node| (*node, (60 * MS, 1.0)));
+            simulation.world.network.added_delays.extend(delays);
+            simulation.require_append_latency(20 * SECOND, 400)?;
+            assert_eq!(simulation.fetch_term(nodes[0])?, term);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn followers_whose_syncs_outlast_the_default_timeout_elect_a_leader() {
+    run_scenario(3, 3, |simulation, nodes| {
+        for node in &nodes[1..] {
+            simulation.world.get_host(*node).added_write_latency = 300 * MS;
+        }
+        simulation.measure_append_latency(3 * SECOND)?;
+        let term = simulation.fetch_term(nodes[1])?;
+        simulation.world.freeze_process(nodes[0]);
+        simulation.require_append_latency(5 * SECOND, 3_000)?;
+        assert_eq!(simulation.fetch_term(nodes[1])?, term + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leader_with_delayed_packets_does_not_suspect_its_agents() {
+    // A sole follower cannot replace the leader.
+    run_scenario(2, 2, |simulation, nodes| {
+        let fetch_hedge_count = |simulation: &mut Simulation| match simulation
+            .require_response(SHARD, Request::Shard(ShardRequest::GetStatus))?
+        {
+            Response::Shard(tailfold_protocol::shard::ShardResponse::Status(status)) => {
+                Ok(status.hedge_count)
+            }
+            other => panic!("expected a status: {other:?}"),
+        };
+        let hedge_count = fetch_hedge_count(simulation)?;
+        simulation.world.network.added_delays.insert(nodes[0], (120 * MS, 1.0));
+        simulation.measure_append_latency(5 * SECOND)?;
+        assert_eq!(fetch_hedge_count(simulation)?, hedge_count);
+        Ok(())
+    });
+}
