@@ -12,6 +12,7 @@ use crate::{MonotonicTime, NodeId};
 const RECENT_PERIOD: Duration = Duration::from_millis(1500);
 /// The same for a delay that nearly or wrongly caused a suspicion.
 const FALSE_ALARM_PERIOD: Duration = Duration::from_secs(120);
+const MAX_CONFIRMATION_EXTENSION: Duration = Duration::from_millis(250);
 
 /// Returns whether `delay` is long in itself and in comparison with `reference`.
 pub fn is_much_slower(delay: Duration, reference: Duration) -> bool {
@@ -51,13 +52,15 @@ pub struct TimeoutPolicy {
     /// The least timeout until the link has been measured for a few seconds.
     pub initial: Duration,
     pub max: Duration,
+    /// A delay of this length is a failure, which the timeout should not learn to tolerate.
+    pub min_outage: Duration,
     /// The ratio of the timeout to the longest remembered delay.
     pub factor: u32,
 }
 
 impl TimeoutPolicy {
     pub fn from_fixed_timeout(timeout: Duration) -> Self {
-        Self { min: timeout, initial: timeout, max: timeout, factor: 1 }
+        Self { min: timeout, initial: timeout, max: timeout, min_outage: timeout, factor: 1 }
     }
 }
 
@@ -80,15 +83,16 @@ impl AdaptiveTimeout {
 
     /// Applies the initial timeout again, after a time without samples.
     pub fn restart_measurement(&mut self, now: MonotonicTime) {
-        self.record_delay(now, self.policy.initial / self.policy.factor, false);
+        self.recent_delays.record_sample(now, self.policy.initial / self.policy.factor);
     }
 
-    /// `was_overdue` is whether the timeout had reached its confirmation stage. A `delay` above the
-    /// policy's maximum is an outage, which no timeout would have tolerated, and is soon forgotten.
+    /// `was_overdue` is whether the timeout had reached its confirmation stage.
     pub fn record_delay(&mut self, now: MonotonicTime, delay: Duration, was_overdue: bool) {
+        if delay >= self.policy.min_outage {
+            return self.restart_measurement(now);
+        }
         self.recent_delays.record_sample(now, delay);
-        let is_false_alarm = was_overdue && delay < self.policy.max;
-        self.false_alarms.record_sample(now, if is_false_alarm { delay } else { Duration::ZERO });
+        self.false_alarms.record_sample(now, if was_overdue { delay } else { Duration::ZERO });
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -120,7 +124,7 @@ impl ConfirmedTimer {
         let (deadline, was_overdue) = (self.get_deadline(start, timeout), self.is_overdue());
         if now >= deadline && !was_overdue {
             // What delayed this process can have delayed a peer on the same host.
-            let own_delay = now.duration_since(deadline).min(timeout);
+            let own_delay = now.duration_since(deadline).min(MAX_CONFIRMATION_EXTENSION);
             self.confirmation_end = Some(now + timeout / 4 + own_delay);
         }
         now >= deadline && was_overdue
@@ -167,7 +171,13 @@ mod tests {
 
     /// Records one delay at 10 s among delays of 1 ms, and returns the timeout at `end_ms`.
     fn compute_timeout_ms(delay_ms: u32, was_overdue: bool, end_ms: u64) -> u128 {
-        let policy = TimeoutPolicy { min: 20 * MS, initial: 100 * MS, max: 500 * MS, factor: 2 };
+        let policy = TimeoutPolicy {
+            min: 20 * MS,
+            initial: 100 * MS,
+            max: 500 * MS,
+            min_outage: 250 * MS,
+            factor: 2,
+        };
         let mut timeout = AdaptiveTimeout::new(policy, to_time(0));
         for time_ms in (0..=end_ms).step_by(100) {
             match time_ms {
@@ -183,7 +193,7 @@ mod tests {
         for (delay_ms, was_overdue, expected_ms) in [
             (14, false, [100, 20, 28, 20, 20]),
             (60, true, [100, 20, 120, 120, 20]),
-            (900, true, [100, 20, 500, 20, 20]),
+            (900, true, [100, 20, 100, 20, 20]),
         ] {
             let actual_ms = [1_000, 9_000, 11_000, 100_000, 250_000]
                 .map(|end_ms| compute_timeout_ms(delay_ms, was_overdue, end_ms));
@@ -193,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_late_poll_extends_the_confirmation() {
-        for (first_poll_ms, expected_end_ms) in [(75, 100), (95, 140), (5_000, 5_125)] {
+        for (first_poll_ms, expected_end_ms) in [(75, 100), (95, 140), (5_000, 5_275)] {
             let mut timer = ConfirmedTimer::default();
             let expiries = [74, first_poll_ms, expected_end_ms - 1, expected_end_ms]
                 .map(|time_ms| timer.poll_expiry(to_time(time_ms), to_time(0), 100 * MS));

@@ -122,7 +122,9 @@ impl Monitor {
         for peer in self.peers.values_mut() {
             peer.silence.set_watched(now, std::mem::take(&mut peer.is_watch_requested));
             peer.round_trips.tick(now, peer.silence.is_watched());
-            delays.extend(peer.round_trips.get_delay().filter(|_| peer.is_responding(now)));
+            let delay = peer.round_trips.get_delay().filter(|_| peer.is_responding(now));
+            // The reference must not rise later than the delays that are compared with it.
+            delays.extend(delay.map(|delay| delay.max(peer.round_trips.get_latest_sample())));
         }
         delays.sort_unstable();
         self.network_delay =
@@ -152,6 +154,14 @@ impl Monitor {
                 peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
             }
         }
+    }
+
+    /// Returns whether a link is slow, so that the others need current samples for the comparison.
+    pub fn needs_samples(&self, now: MonotonicTime) -> bool {
+        self.peers.values().any(|peer| {
+            peer.is_responding(now)
+                && is_much_slower(peer.round_trips.get_latest_sample(), self.network_delay)
+        })
     }
 
     pub fn get_network_delay(&self) -> Duration {

@@ -156,7 +156,11 @@ impl Peers {
     pub fn tick(&mut self, network: &mut dyn Network) -> Vec<NodeId> {
         self.tick_count += 1;
         let mut disconnected = Vec::new();
+        let needs_samples = self.monitor.needs_samples(self.now);
         self.peers.retain(|node, peer| {
+            if needs_samples {
+                peer.next_keepalive_tick = 0;
+            }
             let is_silent = self.tick_count > peer.last_receipt_tick + SILENCE_TIMEOUT_TICKS;
             if let Some(link) = peer.link.take_if(|_| is_silent) {
                 network.close(link);

@@ -59,8 +59,11 @@ impl RoundTrips {
         let lower_bound = (self.probe_sent_at.filter(|_| has_heartbeats && self.delay.is_some()))
             .map(|sent_at| now.duration_since(sent_at + TICK).max(self.latest_sample));
         let Some(sample) = self.max_in_tick.take().or(lower_bound) else { return };
-        self.window[self.sampled_tick_count % WINDOW_TICKS] = sample;
-        self.sampled_tick_count += 1;
+        // A link without heartbeats has few samples, of which two are significant.
+        for _ in 0..if has_heartbeats { 1 } else { SIGNIFICANT_TICKS - 1 } {
+            self.window[self.sampled_tick_count % WINDOW_TICKS] = sample;
+            self.sampled_tick_count += 1;
+        }
         let mut window = self.window;
         let rank = SIGNIFICANT_TICKS.min(self.sampled_tick_count);
         self.delay = Some(*window.select_nth_unstable(WINDOW_TICKS - rank).1);
@@ -68,6 +71,10 @@ impl RoundTrips {
 
     pub fn get_delay(&self) -> Option<Duration> {
         self.delay
+    }
+
+    pub fn get_latest_sample(&self) -> Duration {
+        self.window[(self.sampled_tick_count + WINDOW_TICKS - 1) % WINDOW_TICKS]
     }
 
     /// Returns whether [`Self::get_delay`] rests on enough samples to judge the peer.

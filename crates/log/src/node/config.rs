@@ -83,6 +83,7 @@ impl ReplicationConfig {
                 min: Duration::from_millis(76),
                 initial: Duration::from_millis(300),
                 max: Duration::from_millis(400),
+                min_outage: Duration::from_millis(600),
                 factor: 3,
             },
             timeout_ms => TimeoutPolicy::from_fixed_timeout(Duration::from_millis(timeout_ms)),

@@ -27,6 +27,7 @@ const ATTEMPT_DURATION: Duration = Duration::from_millis(300);
 const DEPOSITION_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits what slow disks and links add to the timeout of an election.
 const MAX_ELECTION_EXTENSION: Duration = Duration::from_millis(1500);
+const PEAK_DECAY_TICKS: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Suspicion {
@@ -47,6 +48,8 @@ struct Attempt {
 pub(super) struct Succession {
     attempt: Option<Attempt>,
     next_deposition_at: MonotonicTime,
+    /// A decaying maximum. The disks are idle during an election, and then advertise no latency.
+    peak_commit_latency: Duration,
 }
 
 fn get_pre_vote_interval(lane: &LaneState) -> Duration {
@@ -60,6 +63,10 @@ fn to_ticks(duration: Duration) -> u32 {
 impl Replica {
     /// Names the peers that this replica depends on, and checks whether its leader is slow.
     pub(super) fn tick_succession(&mut self, lane: &mut LaneState) {
+        let latency = self.estimate_commit_latency(lane, lane.get_node_id()).unwrap_or_default();
+        let peak = &mut self.succession.peak_commit_latency;
+        *peak = latency.min(MAX_ELECTION_EXTENSION).max(*peak - *peak / PEAK_DECAY_TICKS);
+
         let voters = self.raft.list_voter_nodes();
         // The followers must know the delays among themselves, and be connected before an election.
         voters.iter().for_each(|voter| lane.peers.require_link(*voter));
@@ -142,7 +149,7 @@ impl Replica {
     /// Extends Raft's timeouts where the measured delays exceed them.
     pub(super) fn compute_timeouts(&self, lane: &LaneState) -> Timeouts {
         let default = Timeouts::default();
-        let latency = self.estimate_commit_latency(lane, lane.get_node_id()).unwrap_or_default();
+        let latency = self.succession.peak_commit_latency;
         // A candidate syncs its vote, and then its voters sync theirs.
         let extension_ticks = to_ticks(MAX_ELECTION_EXTENSION.min(2 * latency)).saturating_sub(1);
         let lease_ticks = match self.raft.get_leader() {

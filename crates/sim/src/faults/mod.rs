@@ -269,7 +269,7 @@ impl Simulation {
                     .unblock_paths(&mut self.world.scheduler, |path| paths.contains(path));
             }
             Repair::RestoreNetworkSpeed(node) => {
-                drop(self.world.network.added_delays.remove(&node))
+                self.world.network.added_delays.remove(&node);
             }
             Repair::RestoreDiskSpeed(node) => self.world.get_host(node).is_disk_slow = false,
             Repair::FreeDiskSpace(node) => {

@@ -43,7 +43,8 @@ fn a_leader_without_a_majority_sends_no_step_verdict() {
         assert_eq!(simulation.append_one_input(MAX_STALL)?, AppendState::Acknowledged);
         // Hedging gives the input to a second agent, so that one of two steps would be refused.
         simulation.run_for(SECOND / 2)?;
-        simulation.block_paths(&replicas[..1], replicas, false);
+        // The followers must not elect a successor, which would send the verdicts.
+        simulation.block_paths(replicas, replicas, false);
         let verdict_count = simulation.world.monitor.step_verdict_count;
         agents.iter().for_each(|agent| simulation.world.resume_process(*agent));
         simulation.run_for(SECOND / 5)?;

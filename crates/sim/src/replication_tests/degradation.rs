@@ -103,9 +103,12 @@ fn delayed_followers_or_a_delay_of_all_nodes_cause_no_election() {
     for first_delayed_index in 0..3 {
         run_scenario(3, 3, |simulation, nodes| {
             let term = simulation.fetch_term(nodes[0])?;
-            let delays = nodes[first_delayed_index..].iter().map(|node| (*node, (60 * MS, 1.0)));
-            simulation.world.network.added_delays.extend(delays);
-            simulation.require_append_latency(20 * SECOND, 400)?;
+            // One step of 60 ms would begin with a silence that exceeds the timeout.
+            for delay in [30 * MS, 60 * MS] {
+                let delays = nodes[first_delayed_index..].iter().map(|node| (*node, (delay, 1.0)));
+                simulation.world.network.added_delays.extend(delays);
+                simulation.require_append_latency(10 * SECOND, 400)?;
+            }
             assert_eq!(simulation.fetch_term(nodes[0])?, term);
             Ok(())
         });

@@ -78,6 +78,7 @@ impl DispatchConfig {
                 min: Duration::from_millis(20),
                 initial: Duration::from_millis(100),
                 max: Duration::from_millis(250),
+                min_outage: Duration::from_millis(150),
                 factor: 2,
             },
             timeout_ms => TimeoutPolicy::from_fixed_timeout(Duration::from_millis(timeout_ms)),
