@@ -101,6 +101,9 @@ pub struct NodeHealth {
     pub is_catching_up: bool,
     /// Whether the lane recently led a shard and reached no agent.
     pub is_cut_off_from_agents: bool,
+    /// The longest write latency of the last seconds, which an idle disk does not hide.
+    #[serde(default, with = "since_v2")]
+    pub peak_write_latency: Duration,
     /// The median, over the lane's links, of their longer round trips.
     #[serde(default, with = "since_v2")]
     pub network_delay: Duration,

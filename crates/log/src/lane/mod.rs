@@ -131,6 +131,7 @@ impl Lane {
             is_stopping: lane.is_stopping(),
             is_catching_up: lane.now.monotonic < lane.catching_up_until,
             is_cut_off_from_agents: lane.now.monotonic < lane.cut_off_until,
+            peak_write_latency: lane.writes.get_peak_latency(),
             network_delay: lane.peers.monitor.get_network_delay(),
             slow_peers: lane.peers.monitor.get_slow_peers(),
         };

@@ -9,6 +9,8 @@ use tailfold_consensus::WriteReceipt;
 use tailfold_protocol::{GroupId, MonotonicTime, NodeId, replication::GroupMessage};
 use tailfold_storage::wal::{Record, Ticket, WalError, WalWriter};
 
+const PEAK_DECAY_TICKS: u32 = 48;
+
 #[derive(Default)]
 pub struct Completion {
     pub writes: Vec<(GroupId, WriteReceipt)>,
@@ -24,6 +26,7 @@ pub struct WriteQueue {
     /// The batch that creates a new cluster's replicas, until it is durable.
     initial_ticket: Option<Ticket>,
     average_latency: Duration,
+    peak_latency: Duration,
     latency_histogram: metrics::Histogram,
 }
 
@@ -37,6 +40,7 @@ impl WriteQueue {
             write_sequence: first_write_sequence,
             initial_ticket: None,
             average_latency: Duration::ZERO,
+            peak_latency: Duration::ZERO,
             latency_histogram: metrics::histogram!("tailfold_wal_sync_seconds"),
         }
     }
@@ -90,6 +94,7 @@ impl WriteQueue {
             let latency = now.duration_since(submitted_at);
             self.latency_histogram.record(latency);
             self.average_latency = (self.average_latency * 3 + latency) / 4;
+            self.peak_latency = self.peak_latency.max(latency);
 
             result.writes.append(&mut completion.writes);
             result.messages.append(&mut completion.messages);
@@ -111,8 +116,13 @@ impl WriteQueue {
         self.average_latency.max(oldest_age.unwrap_or_default())
     }
 
+    pub fn get_peak_latency(&self) -> Duration {
+        self.peak_latency
+    }
+
     /// Lets the average decay, so that one slow write does not describe an idle disk for long.
     pub fn tick(&mut self) {
+        self.peak_latency -= self.peak_latency / PEAK_DECAY_TICKS;
         if self.in_flight.is_empty() {
             self.average_latency /= 2;
         }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     LogIndex, MonotonicTime, NodeId,
-    delay::is_much_slower,
     replication::{GroupReport, ReplicaId},
 };
 
@@ -159,11 +158,6 @@ impl Replica {
             )
         });
         successors
-    }
-
-    fn commits_much_slower(&self, lane: &LaneState, leader: NodeId, alternative: NodeId) -> bool {
-        let latencies = [leader, alternative].map(|node| self.estimate_commit_latency(lane, node));
-        matches!(latencies, [Some(latency), Some(reference)] if is_much_slower(latency, reference))
     }
 
     fn find_faster_successor(

@@ -6,6 +6,7 @@
 mod apply;
 mod checkpoints;
 mod clock;
+mod commit_latency;
 mod hard_state;
 mod leadership;
 mod membership;

@@ -27,7 +27,6 @@ const ATTEMPT_DURATION: Duration = Duration::from_millis(300);
 const DEPOSITION_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits what slow disks and links add to the timeout of an election.
 const MAX_ELECTION_EXTENSION: Duration = Duration::from_millis(1500);
-const PEAK_DECAY_TICKS: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Suspicion {
@@ -48,8 +47,6 @@ struct Attempt {
 pub(super) struct Succession {
     attempt: Option<Attempt>,
     next_deposition_at: MonotonicTime,
-    /// A decaying maximum. The disks are idle during an election, and then advertise no latency.
-    peak_commit_latency: Duration,
 }
 
 fn get_pre_vote_interval(lane: &LaneState) -> Duration {
@@ -63,10 +60,6 @@ fn to_ticks(duration: Duration) -> u32 {
 impl Replica {
     /// Names the peers that this replica depends on, and checks whether its leader is slow.
     pub(super) fn tick_succession(&mut self, lane: &mut LaneState) {
-        let latency = self.estimate_commit_latency(lane, lane.get_node_id()).unwrap_or_default();
-        let peak = &mut self.succession.peak_commit_latency;
-        *peak = latency.min(MAX_ELECTION_EXTENSION).max(*peak - *peak / PEAK_DECAY_TICKS);
-
         let voters = self.raft.list_voter_nodes();
         // The followers must know the delays among themselves, and be connected before an election.
         voters.iter().for_each(|voter| lane.peers.require_link(*voter));
@@ -149,7 +142,8 @@ impl Replica {
     /// Extends Raft's timeouts where the measured delays exceed them.
     pub(super) fn compute_timeouts(&self, lane: &LaneState) -> Timeouts {
         let default = Timeouts::default();
-        let latency = self.succession.peak_commit_latency;
+        let latency =
+            self.estimate_worst_commit_latency(lane, lane.get_node_id()).unwrap_or_default();
         // A candidate syncs its vote, and then its voters sync theirs.
         let extension_ticks = to_ticks(MAX_ELECTION_EXTENSION.min(2 * latency)).saturating_sub(1);
         let lease_ticks = match self.raft.get_leader() {
@@ -162,25 +156,5 @@ impl Replica {
             transfer_ticks: default.transfer_ticks + extension_ticks.min(default.transfer_ticks),
             ..default
         }
-    }
-
-    /// Estimates the commit latency with `leader` as the leader, from the disks and round trips that
-    /// the voters advertise. The round trips include the time that their event loops are busy or paused.
-    pub(super) fn estimate_commit_latency(
-        &self,
-        lane: &LaneState,
-        leader: NodeId,
-    ) -> Option<Duration> {
-        let (health, membership) = (lane.peers.get_health(leader)?, self.raft.get_membership());
-        let mut latencies: Vec<_> = (membership.voters.iter().map(|voter| voter.get_node()))
-            .filter(|node| *node != leader && !lane.peers.is_silent(*node))
-            .filter_map(|node| lane.peers.get_health(node))
-            .map(|peer| peer.write_latency + peer.network_delay.max(health.network_delay))
-            .collect();
-        latencies.push(Duration::ZERO);
-        latencies.sort_unstable();
-        // A leader applies only what it has written.
-        let own_latency = health.write_latency + health.network_delay;
-        Some(own_latency.max(*latencies.get(membership.get_majority_count() - 1)?))
     }
 }

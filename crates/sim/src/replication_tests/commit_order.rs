@@ -44,7 +44,7 @@ fn a_leader_without_a_majority_sends_no_step_verdict() {
         // Hedging gives the input to a second agent, so that one of two steps would be refused.
         simulation.run_for(SECOND / 2)?;
         // The followers must not elect a successor, which would send the verdicts.
-        simulation.block_paths(replicas, replicas, false);
+        replicas.iter().for_each(|node| drop(simulation.block_paths(&[*node], replicas, false)));
         let verdict_count = simulation.world.monitor.step_verdict_count;
         agents.iter().for_each(|agent| simulation.world.resume_process(*agent));
         simulation.run_for(SECOND / 5)?;
