@@ -141,6 +141,8 @@ impl ConfirmedTimer {
 pub enum DegradationKind {
     /// A log node's round trips, because of its network or its CPU.
     RoundTrips,
+    /// A log node's round trips, because packets are lost.
+    Retransmissions,
     /// A log node's WAL writes.
     Writes,
     /// An agent's answers to a leader.

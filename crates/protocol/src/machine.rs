@@ -57,6 +57,18 @@ pub trait Network {
     /// Returns the highest version that both ends of `connection` support, or
     /// [`FormatVersion::V1`] if it is not established.
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion;
+
+    /// Returns the kernel's counts for `connection`, if it has any. Costs a system call.
+    fn read_segment_counts(&self, _connection: ConnectionId) -> Option<SegmentCounts> {
+        None
+    }
+}
+
+/// The TCP segments that one end of a connection has sent. Both counts wrap around.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SegmentCounts {
+    pub sent_count: u32,
+    pub retransmitted_count: u32,
 }
 
 /// The logic of one event loop. A driver passes it a batch of events and then polls it.

@@ -132,6 +132,8 @@ pub struct LinkProbe {
     pub id: u8,
     /// The peer's latest id, and the microseconds since its first receipt.
     pub echo: Option<(u8, u64)>,
+    /// Whether the sender keeps retransmitting segments on this link.
+    pub is_lossy: bool,
 }
 
 /// A message between two replicas of one group.

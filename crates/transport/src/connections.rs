@@ -15,7 +15,7 @@ use std::{
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tailfold_protocol::{
     ConnectionId, MonotonicTime, Role,
-    machine::{Event, JobClass, Network, Target},
+    machine::{Event, JobClass, Network, SegmentCounts, Target},
     memory::{MemoryBudget, MemoryCharge},
     message::Message,
     version::FormatVersion,
@@ -384,6 +384,10 @@ impl Network for Connections {
             .get(&id)
             .and_then(|connection| connection.get_wire_version())
             .unwrap_or_default()
+    }
+
+    fn read_segment_counts(&self, id: ConnectionId) -> Option<SegmentCounts> {
+        crate::tcp_info::read_segment_counts(self.connections.get(&id)?.socket.as_ref()?)
     }
 
     fn get_queued_bytes(&self, id: ConnectionId) -> usize {

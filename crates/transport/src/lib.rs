@@ -17,6 +17,7 @@ mod listener;
 mod mailbox;
 mod memory;
 mod process;
+mod tcp_info;
 mod tls;
 
 pub use clock::{CLOCK_OFFSET_VARIABLE, Clock};

@@ -64,6 +64,10 @@ pub(super) fn diagnose_degradation(finding: &Degradation) -> Problem {
             "Check its network for delay, loss or saturation, and its CPU load. Faster replicas lead \
              its shards until it recovers.",
         ),
+        DegradationKind::Retransmissions => (
+            "packets are lost, and their retransmissions",
+            "Check its network interface and links. Other replicas lead its shards until it recovers.",
+        ),
         DegradationKind::Writes => (
             "its disk writes",
             "Check its disk. Faster replicas lead its shards until it recovers.",

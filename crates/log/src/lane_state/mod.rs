@@ -1,6 +1,7 @@
 //! What the replicas of one lane share.
 
 mod monitor;
+mod packet_loss;
 mod peers;
 mod proposal_interval;
 mod round_trips;

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tailfold_protocol::{
     MonotonicTime, NodeId,
     delay::{Degradation, DegradationKind, TimeoutPolicy, is_much_slower},
+    machine::SegmentCounts,
     replication::{LinkProbe, NodeHealth, NodeMask},
 };
 
@@ -91,6 +92,12 @@ impl Monitor {
         Some(self.peers.get_mut(&node)?.round_trips.build_probe(now))
     }
 
+    pub fn record_segment_counts(&mut self, node: NodeId, counts: SegmentCounts) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.round_trips.packet_loss.tick(counts);
+        }
+    }
+
     pub fn record_disconnection(&mut self, now: MonotonicTime, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.round_trips.restart_probe();
@@ -133,8 +140,12 @@ impl Monitor {
         for (&node, peer) in &mut self.peers {
             let round_trip =
                 peer.round_trips.get_delay().filter(|_| peer.round_trips.is_significant());
+            let link_kind = match peer.round_trips.is_lossy() {
+                true => DegradationKind::Retransmissions,
+                false => DegradationKind::RoundTrips,
+            };
             let measurements = [
-                (DegradationKind::RoundTrips, round_trip.unwrap_or_default(), self.network_delay),
+                (link_kind, round_trip.unwrap_or_default(), self.network_delay),
                 (DegradationKind::Writes, peer.write_latency, own_write_latency),
             ];
             peer.degradation = (measurements.into_iter())
@@ -145,7 +156,7 @@ impl Monitor {
                 continue;
             };
             peer.degraded_ticks += 1;
-            if kind == DegradationKind::RoundTrips {
+            if kind != DegradationKind::Writes {
                 self.slow_peers.insert(node);
             } else if peer.degraded_ticks >= PERSISTENT_SLOW_TICKS {
                 peer.stable_at = now + STABILITY_AFTER_DEGRADATION;

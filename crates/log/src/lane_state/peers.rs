@@ -158,6 +158,9 @@ impl Peers {
         let mut disconnected = Vec::new();
         let needs_samples = self.monitor.needs_samples(self.now);
         self.peers.retain(|node, peer| {
+            if let Some(counts) = peer.link.and_then(|link| network.read_segment_counts(link)) {
+                self.monitor.record_segment_counts(*node, counts);
+            }
             if needs_samples {
                 peer.next_keepalive_tick = 0;
             }

@@ -7,15 +7,19 @@ use std::time::Duration;
 
 use tailfold_protocol::{MonotonicTime, replication::LinkProbe};
 
-use super::TICK;
+use super::{TICK, packet_loss::PacketLoss};
 
 const WINDOW_TICKS: usize = 32;
-/// A link's delay is the round trip that this many ticks of the window have reached. One short pause
-/// does not raise it, and recurring retransmissions do.
+/// A link's delay is the median of the window, or half of the round trip that this many ticks have
+/// reached. One short pause does not raise it, and a severe slowdown soon does.
 const SIGNIFICANT_TICKS: usize = 5;
+/// The least round trip of a lossy link: the minimum retransmission timeout of Linux.
+const LOSSY_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct RoundTrips {
+    pub packet_loss: PacketLoss,
+    is_peer_lossy: bool,
     probe_id: u8,
     probe_sent_at: Option<MonotonicTime>,
     /// The id of the peer's probe, and the time of its first receipt.
@@ -32,10 +36,15 @@ impl RoundTrips {
     pub fn build_probe(&mut self, now: MonotonicTime) -> LinkProbe {
         self.probe_sent_at.get_or_insert(now);
         let to_echo = |(id, received_at)| (id, now.duration_since(received_at).as_micros() as u64);
-        LinkProbe { id: self.probe_id, echo: self.peer_probe.map(to_echo) }
+        LinkProbe {
+            id: self.probe_id,
+            echo: self.peer_probe.map(to_echo),
+            is_lossy: self.packet_loss.is_lossy(),
+        }
     }
 
     pub fn handle_probe(&mut self, now: MonotonicTime, probe: LinkProbe) {
+        self.is_peer_lossy = probe.is_lossy;
         if self.peer_probe.is_none_or(|(id, _)| id != probe.id) {
             self.peer_probe = Some((probe.id, now));
         }
@@ -59,6 +68,7 @@ impl RoundTrips {
         let lower_bound = (self.probe_sent_at.filter(|_| has_heartbeats && self.delay.is_some()))
             .map(|sent_at| now.duration_since(sent_at + TICK).max(self.latest_sample));
         let Some(sample) = self.max_in_tick.take().or(lower_bound) else { return };
+        let sample = if self.is_lossy() { sample.max(LOSSY_ROUND_TRIP) } else { sample };
         // A link without heartbeats has few samples, of which two are significant.
         for _ in 0..if has_heartbeats { 1 } else { SIGNIFICANT_TICKS - 1 } {
             self.window[self.sampled_tick_count % WINDOW_TICKS] = sample;
@@ -66,7 +76,12 @@ impl RoundTrips {
         }
         let mut window = self.window;
         let rank = SIGNIFICANT_TICKS.min(self.sampled_tick_count);
-        self.delay = Some(*window.select_nth_unstable(WINDOW_TICKS - rank).1);
+        window.sort_unstable();
+        self.delay = Some(window[WINDOW_TICKS / 2].max(window[WINDOW_TICKS - rank] / 2));
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.is_peer_lossy || self.packet_loss.is_lossy()
     }
 
     pub fn get_delay(&self) -> Option<Duration> {
@@ -104,7 +119,7 @@ mod tests {
 
     #[test]
     fn ignores_one_pause_and_follows_recurring_ones() {
-        for (pause_interval, expected_ms) in [(50, 2), (5, 200)] {
+        for (pause_interval, expected_ms) in [(50, 2), (5, 100)] {
             let samples = (0..60).map(|tick| if tick % pause_interval == 0 { 200 } else { 2 });
             assert_eq!(measure_delay_ms(samples), expected_ms);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailfold_protocol::{
-    LogIndex, MonotonicTime, NodeId,
+    LogIndex, MonotonicTime,
     replication::{GroupReport, ReplicaId},
 };
 

@@ -129,8 +129,8 @@ impl Link {
             let was_overdue = std::mem::take(&mut channel.hedge_timer).is_overdue();
             health.record_answer(now, answer_time, was_overdue && !is_first, policy);
         }
-        let is_current =
-            channel.get_unanswered_since().is_none_or(|since| now < since + policy.initial);
+        let timeout = health.hedge_timeout.map_or(policy.initial, |timeout| timeout.get_timeout());
+        let is_current = channel.get_unanswered_since().is_none_or(|since| now < since + timeout);
         let was_suspected = health.is_suspected;
         health.renew_lease(now, is_current);
         was_suspected && !health.is_suspected
