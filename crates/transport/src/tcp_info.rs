@@ -4,23 +4,18 @@ use std::os::fd::{AsRawFd, OwnedFd};
 
 use tailfold_protocol::machine::SegmentCounts;
 
-/// The indexes of `tcpi_total_retrans` and `tcpi_data_segs_out` among the 32-bit words of the kernel's
-/// `tcp_info`. The C library's definition ends before the second.
-const RETRANSMITTED_INDEX: usize = 25;
-const SENT_INDEX: usize = 39;
-
-#[allow(unsafe_code)]
 pub(crate) fn read_segment_counts(socket: &OwnedFd) -> Option<SegmentCounts> {
-    let mut words = [0_u32; SENT_INDEX + 1];
-    let mut size_bytes = size_of_val(&words) as libc::socklen_t;
-    let (descriptor, buffer) = (socket.as_raw_fd(), words.as_mut_ptr().cast());
+    // SAFETY: `tcp_info` consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut size_bytes = size_of_val(&info) as libc::socklen_t;
+    let (descriptor, buffer) = (socket.as_raw_fd(), (&raw mut info).cast());
     // SAFETY: the kernel writes at most `size_bytes` to `buffer`, which has that size.
     let result = unsafe {
         libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &raw mut size_bytes)
     };
-    (result == 0).then(|| SegmentCounts {
-        sent_count: words[SENT_INDEX],
-        retransmitted_count: words[RETRANSMITTED_INDEX],
+    (result == 0).then_some(SegmentCounts {
+        sent_count: info.tcpi_data_segs_out,
+        retransmitted_count: info.tcpi_total_retrans,
     })
 }
 

@@ -168,6 +168,11 @@ impl Index {
         self.files.values().map(|retained| retained.file.size_bytes).sum()
     }
 
+    /// Returns the size of the frames in the retained files.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.files.values().map(|retained| retained.written_bytes).sum()
+    }
+
     /// Returns the mean frame size in the last full file, or 0 if none is retained.
     pub fn get_mean_frame_bytes(&self) -> u64 {
         let mut files = self.files.iter().rev();

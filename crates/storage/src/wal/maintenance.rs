@@ -4,6 +4,7 @@ use std::{
     io::{self, ErrorKind},
     path::Path,
     sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 
 use tailfold_protocol::{
@@ -22,6 +23,10 @@ use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
 /// From this mean frame size a new file is allocated and not zeroed. Zeros would double the write
 /// volume just when the disk is busiest, and save little on such frames; see `journal/wal.md`.
 const MIN_FRAME_BYTES_WITHOUT_ZEROS: u64 = 128 << 10;
+/// The same for the log's growth in bytes per second, because a disk with a low latency can have
+/// small frames and little bandwidth; see `journal/degraded-nodes.md`.
+const MIN_GROWTH_RATE_WITHOUT_ZEROS: f64 = 16e6;
+const MIN_GROWTH_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The number of spare files that make up the reserve.
 const RESERVE_FILE_COUNT: usize = 2;
@@ -33,11 +38,27 @@ pub(super) struct Schedule {
     is_scrubbing: bool,
     next_scrub_at: Option<MonotonicTime>,
     last_scrubbed_sequence: u64,
+    /// The time and the retained bytes of the last sample.
+    growth_sample: Option<(MonotonicTime, u64)>,
+    is_growing_fast: bool,
 }
 
 impl Schedule {
     pub fn new(next_file_number: u64) -> Self {
         Self { next_file_number, ..Self::default() }
+    }
+
+    fn sample_growth(&mut self, now: MonotonicTime, retained_bytes: u64) {
+        let (sampled_at, previous_bytes) = *self.growth_sample.get_or_insert((now, retained_bytes));
+        let interval = now.duration_since(sampled_at);
+        if interval >= MIN_GROWTH_SAMPLE_INTERVAL {
+            self.growth_sample = Some((now, retained_bytes));
+            // An interval in which files were released says nothing about the rate.
+            if let Some(added_bytes) = retained_bytes.checked_sub(previous_bytes) {
+                self.is_growing_fast =
+                    added_bytes as f64 >= MIN_GROWTH_RATE_WITHOUT_ZEROS * interval.as_secs_f64();
+            }
+        }
     }
 }
 
@@ -65,6 +86,7 @@ fn plan_pool_change(config: &WalConfig, index: &mut Index) -> Option<PoolChange>
 
 pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now: MonotonicTime) {
     let mut schedule = shared.schedule.lock();
+    schedule.sample_growth(now, shared.index.lock().get_written_bytes());
     if !schedule.is_adjusting_pool {
         shared.needs_spare.store(false, Ordering::Relaxed);
         let change = plan_pool_change(&shared.config, &mut shared.index.lock());
@@ -113,7 +135,9 @@ fn apply_pool_change(
     let size_bytes = [size_bytes, config.min_file_size_bytes]
         .into_iter()
         .find(|size| 2 * size <= available_bytes);
-    let needs_zeros = shared.index.lock().get_mean_frame_bytes() < MIN_FRAME_BYTES_WITHOUT_ZEROS;
+    let is_growing_fast = shared.schedule.lock().is_growing_fast;
+    let needs_zeros = !is_growing_fast
+        && shared.index.lock().get_mean_frame_bytes() < MIN_FRAME_BYTES_WITHOUT_ZEROS;
     let file = match size_bytes
         .map(|size_bytes| create_spare_file(file_system, &path, size_bytes, needs_zeros))
     {
