@@ -10,7 +10,7 @@ use tailfold_protocol::{
 use super::{Replica, transfer_attempts::TransferAttempts};
 use crate::lane_state::{LaneState, TICKS_PER_SECOND};
 
-/// A leader hands over after a follower would have committed much faster for this many ticks.
+/// A leader hands over after a follower would have committed much faster in this many more ticks than not.
 const SLOW_COMMIT_TICKS: u64 = 8;
 /// The minimum interval between transfers that are not urgent. A failed one blocks proposals.
 const TRANSFER_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
@@ -175,7 +175,11 @@ impl Replica {
         let successors = self.list_successors(lane);
         let faster = self.find_faster_successor(lane, &successors);
         let state = &mut self.leadership;
-        state.slow_commit_ticks = if faster.is_some() { state.slow_commit_ticks + 1 } else { 0 };
+        state.slow_commit_ticks = if faster.is_some() {
+            SLOW_COMMIT_TICKS.min(state.slow_commit_ticks + 1)
+        } else {
+            state.slow_commit_ticks.saturating_sub(1)
+        };
         let first = *successors.first()?;
         let elapsed_ticks =
             state.last_transfer_tick.map_or(u64::MAX, |tick| self.tick_count - tick);

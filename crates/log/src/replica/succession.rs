@@ -38,7 +38,8 @@ enum Suspicion {
 struct Attempt {
     leader: NodeId,
     term: Term,
-    suspicion: Suspicion,
+    /// The attempt also ends if the leader is heard after this time.
+    ignores_leader_until: MonotonicTime,
     next_pre_vote_at: MonotonicTime,
     ends_at: MonotonicTime,
 }
@@ -93,7 +94,11 @@ impl Replica {
         self.succession.attempt = Some(Attempt {
             leader,
             term: self.raft.get_term(),
-            suspicion,
+            ignores_leader_until: if suspicion == Suspicion::Slow {
+                now + ATTEMPT_DURATION
+            } else {
+                now
+            },
             next_pre_vote_at: now + 2 * rank * get_pre_vote_interval(lane),
             ends_at: now + ATTEMPT_DURATION,
         });
@@ -110,7 +115,7 @@ impl Replica {
         self.succession.attempt.take_if(|attempt| {
             attempt.term != term
                 || attempt.ends_at <= now
-                || (attempt.suspicion == Suspicion::Silent && !lane.peers.is_silent(attempt.leader))
+                || (attempt.ignores_leader_until <= now && !lane.peers.is_silent(attempt.leader))
         });
         let attempt = self.succession.attempt.as_mut().filter(|_| can_campaign)?;
         if attempt.next_pre_vote_at <= now {
@@ -129,14 +134,21 @@ impl Replica {
         };
         if let RaftBody::Vote(request) = &message.body
             && request.kind == VoteKind::PreVote
-            && (request.last_position, message.from)
-                > (self.raft.get_log().get_last_position(), self.raft.get_replica_id())
         {
-            // Pre-votes that cross would both succeed, and split the vote.
-            self.raft.step_down();
-            attempt.next_pre_vote_at = lane.now.monotonic + 4 * get_pre_vote_interval(lane);
+            let election_end = lane.now.monotonic
+                + 4 * get_pre_vote_interval(lane)
+                + lane.writes.get_peak_latency();
+            // A renewed lease would refuse the vote of a candidate whose term deposes the leader anyway.
+            attempt.ignores_leader_until = attempt.ignores_leader_until.max(election_end);
+            let own_rank = (self.raft.get_log().get_last_position(), self.raft.get_replica_id());
+            if (request.last_position, message.from) > own_rank {
+                // Pre-votes that cross would both succeed, and split the vote.
+                self.raft.step_down();
+                attempt.next_pre_vote_at = election_end;
+            }
         }
-        attempt.suspicion == Suspicion::Silent || message.from.get_node() != attempt.leader
+        attempt.ignores_leader_until <= lane.now.monotonic
+            || message.from.get_node() != attempt.leader
     }
 
     /// Extends Raft's timeouts where the measured delays exceed them.
