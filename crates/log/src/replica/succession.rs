@@ -165,7 +165,7 @@ impl Replica {
         Timeouts {
             lease_ticks: lease_ticks.max(default.lease_ticks),
             quorum_ticks: default.quorum_ticks.max(2 * lease_ticks),
-            transfer_ticks: default.transfer_ticks + extension_ticks.min(default.transfer_ticks),
+            transfer_ticks: default.transfer_ticks + extension_ticks,
             ..default
         }
     }

@@ -124,8 +124,24 @@ fn followers_whose_syncs_outlast_the_default_timeout_elect_a_leader() {
         simulation.measure_append_latency(3 * SECOND)?;
         let term = simulation.fetch_term(nodes[1])?;
         simulation.world.freeze_process(nodes[0]);
-        simulation.require_append_latency(5 * SECOND, 3_000)?;
+        simulation.require_append_latency(SECOND, 3_000)?;
         assert_eq!(simulation.fetch_term(nodes[1])?, term + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_transfer_between_slow_disks_needs_one_election() {
+    run_scenario(3, 3, |simulation, nodes| {
+        for node in nodes {
+            simulation.world.get_host(*node).added_write_latency = 300 * MS;
+        }
+        simulation.measure_append_latency(3 * SECOND)?;
+        let term = simulation.fetch_term(nodes[1])?;
+        simulation.pause_process(nodes[0], 1500 * MS)?;
+        simulation.measure_append_latency(15 * SECOND)?;
+        assert_eq!(simulation.get_leader(), nodes[0]);
+        assert_eq!(simulation.fetch_term(nodes[1])?, term + 2, "one election and one return");
         Ok(())
     });
 }
