@@ -85,6 +85,7 @@ async fn each_certificate_permits_only_the_messages_of_its_role() -> Result<()> 
     let log_node = directory.load_node(LOG_NODE)?;
     let agent = directory.load_node(AGENT)?;
     let batch = ReplicationMessage::Batch {
+        probe: None,
         health: Default::default(),
         is_link_needed: false,
         messages: Vec::new(),

@@ -182,7 +182,10 @@ impl Lane {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
             replica.tick(lane);
         }
-        lane.peers.monitor.tick(lane.now.monotonic, lane.writes.get_latency(lane.now.monotonic));
+        let write_latency = lane.writes.get_latency(lane.now.monotonic);
+        lane.peers
+            .monitor
+            .tick(lane.now.monotonic, write_latency.max(lane.writes.get_peak_latency()));
         self.fetcher.start_fetches(lane, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.run_periodic_checks();
