@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "No gateway is being scraped, so the shard alerts cannot fire."
 
+      - alert: TailfoldNodeDegraded
+        expr: max by (node) (tailfold_node_degraded) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is far slower than its peers. See 'Degraded node'."
+
       - alert: TailfoldLogNodeDown
         expr: max by (node) (tailfold_log_node_up) == 0
         for: 2m

@@ -104,12 +104,17 @@ pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
     report.gateways.iter().for_each(|node| write_liveness(&mut exposition, node.id, node.state));
     exposition.start_family("log_node_up", "gauge", "Whether the log node answers.");
     report.log_nodes.iter().for_each(|node| write_liveness(&mut exposition, node.id, node.state));
-    exposition.start_family("node_degraded", "gauge", "A node that is far slower than its peers.");
+    exposition.start_family(
+        "node_degraded",
+        "gauge",
+        "Whether the node is far slower than its peers.",
+    );
     let states = (report.log_nodes.iter().map(|node| (node.id, node.state)))
         .chain(report.agents.iter().map(|node| (node.id, node.state)))
         .chain(report.gateways.iter().map(|node| (node.id, node.state)));
-    for (node, _) in states.filter(|(_, state)| *state == NodeState::Degraded) {
-        exposition.write_sample("", format_args!("node=\"{node}\""), 1);
+    for (node, state) in states {
+        let is_degraded = state == NodeState::Degraded;
+        exposition.write_sample("", format_args!("node=\"{node}\""), u8::from(is_degraded));
     }
     exposition.start_family(
         "log_node_disk_available_bytes",
