@@ -3,6 +3,7 @@
 mod agent_faults;
 mod audit;
 mod clock_faults;
+mod degraded_nodes;
 mod disk_faults;
 mod end_to_end;
 mod format_versions;
