@@ -35,10 +35,10 @@ done
 if [[ "${1:-}" == --check ]]; then
     # A native build omits the SDK's ABI module.
     PATH="$toolchain/bin:$PATH" "$toolchain/bin/cargo-clippy" clippy --locked --quiet \
-        --package tailfold-ledger --package tailfold-fraud-scorer \
+        --package tailfold-ledger --package tailfold-fraud-scorer --package tailfold-marketplace \
         --target wasm32-unknown-unknown --target-dir "$build_directory" -- --deny warnings
 fi
-for name in ledger fraud-scorer test-guest; do
+for name in ledger fraud-scorer marketplace test-guest; do
     RUSTC="$toolchain/bin/rustc" CARGO_ENCODED_RUSTFLAGS="$rust_flags" "$toolchain/bin/cargo" rustc \
         --locked --quiet --package "tailfold-$name" --lib --crate-type cdylib --profile guest \
         --target wasm32-unknown-unknown --target-dir "$build_directory"

@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "{{ $value }} inputs of {{ $labels.app }} wait in paused workloads. Run `tailfold status`."
 
+      - alert: TailfoldUndeliveredMessages
+        expr: max by (app) (tailfold_app_undelivered_messages) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} messages from {{ $labels.app }} are undelivered. `tailfold status` has the reason."
+
       - alert: TailfoldOpenFaults
         expr: max by (app) (tailfold_app_open_faults) > 0
         labels: { severity: ticket }

@@ -82,6 +82,7 @@ fn start_agent(runtime: &Runtime, outbox: &mut Outbox, workload_count: u32) -> A
     let mut assignments = FeedBatch::default();
     for workload in (0..workload_count).map(WorkloadIndex) {
         assignments.push(&FeedItem::Assign(Box::new(Assignment {
+            key: String::new(),
             revision: Default::default(),
             skips: Vec::new(),
             workload,
@@ -158,8 +159,12 @@ fn measure_agent(runtime: &Runtime, workload_count: u32, is_zipf: bool) -> Durat
             let index = if is_zipf { (count + 1.0).powf(fraction) - 1.0 } else { count * fraction }
                 as usize;
             let data = &tailfold_ledger::generate_record(index as u64, tails[index]);
-            let input =
-                InputRecord { offset: InputOffset(tails[index]), timestamp: Timestamp(0), data };
+            let input = InputRecord {
+                offset: InputOffset(tails[index]),
+                timestamp: Timestamp(0),
+                data,
+                cause: Default::default(),
+            };
             batch.push(&FeedItem::Input { workload: WorkloadIndex(index as u32), input });
             tails[index] += 1;
         }

@@ -165,7 +165,7 @@ impl Host {
     }
 
     pub fn compile_module(&mut self, deployment: Deployment, module: Bytes) {
-        let (key, runtime) = (deployment.compute_digest(), self.runtime.clone());
+        let (key, runtime) = (deployment.compute_program_key(), self.runtime.clone());
         if !self.has_module(&key) {
             self.programs.insert(key, None);
             self.spawn_job(JobClass::Foreground, move || Completion::Compiled {

@@ -135,7 +135,12 @@ mod tests {
     use super::*;
 
     fn create_input(offset: u64) -> InputRecord<'static> {
-        InputRecord { offset: InputOffset(offset), timestamp: Timestamp(0), data: b"input" }
+        InputRecord {
+            offset: InputOffset(offset),
+            timestamp: Timestamp(0),
+            data: b"input",
+            cause: Default::default(),
+        }
     }
 
     #[test]

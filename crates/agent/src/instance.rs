@@ -85,8 +85,11 @@ impl WorkloadInstance {
             let wasted_ns = estimate_gas_ns(gas_allowance) + REJECTION_NS;
             return Ok(FoldCost { wasted_ns, ..FoldCost::default() });
         };
+        let effects = self.workload.take_effects();
         // An output is hashed and copied as an input is.
-        let input_bytes = (input.data.len() + outputs.len() - previous_bytes) as u64;
+        let input_bytes =
+            (input.data.len() + effects.len() + outputs.len() - previous_bytes) as u64;
+        self.journal.record_effects(effects);
         self.journal.record_input(self.workload.get_position(), InputDigest::from_input(input));
         let cost = ReplayCost { input_count: 1, input_bytes, gas: outcome.gas_used };
         let fold_ns = cost.estimate_duration().as_nanos() as u64

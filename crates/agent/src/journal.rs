@@ -8,13 +8,16 @@
 //! - `entries[i]` describes the input at offset `base.next_input_offset + i`.
 //! - `outputs` holds the outputs of exactly those inputs, in order.
 
+use std::collections::VecDeque;
+
 use tailfold_protocol::{
     InputOffset, WorkloadIndex,
     codec::{decode_sequence, encode_into},
     deployment::MigrationVerdict,
+    effect::Effect,
     input_digest::InputDigest,
     pause::Revision,
-    step::{Position, Step, StepBatch, StepOutput},
+    step::{Position, Step, StepBatch, StepEffects, StepOutput},
 };
 use tailfold_runtime::prefetch_range;
 
@@ -41,12 +44,15 @@ pub struct Journal {
     outputs: Vec<u8>,
     /// Each verdict, with the offset of the input that follows its migration.
     migrations: Vec<(InputOffset, MigrationVerdict)>,
+    /// The [`Effect`] encodings of each input that has any, and their total size.
+    effects: VecDeque<(InputOffset, Vec<u8>)>,
+    effect_bytes: usize,
 }
 
 impl Journal {
     pub fn new(base: Position) -> Self {
-        let (entries, outputs, migrations) = Default::default();
-        Self { base, outputs_start: 0, entries, outputs, migrations }
+        let (entries, outputs, migrations, effects) = Default::default();
+        Self { base, outputs_start: 0, entries, outputs, migrations, effects, effect_bytes: 0 }
     }
 
     #[inline]
@@ -61,7 +67,7 @@ impl Journal {
 
     #[inline]
     pub fn get_size_bytes(&self) -> usize {
-        self.outputs.len() + self.entries.len() * size_of::<Entry>()
+        self.outputs.len() + self.effect_bytes + self.entries.len() * size_of::<Entry>()
     }
 
     /// Returns the buffer that receives the next input's outputs before [`Self::record_input`].
@@ -77,6 +83,15 @@ impl Journal {
             (self.entries.as_ptr_range().end as usize, self.outputs.as_ptr_range().end as usize);
         prefetch_range(entries_end..entries_end + size_of::<Entry>());
         prefetch_range(outputs_end..outputs_end + size_of::<Entry>());
+    }
+
+    /// Records the effects of the next input.
+    #[inline]
+    pub fn record_effects(&mut self, effects: Vec<u8>) {
+        if !effects.is_empty() {
+            self.effect_bytes += effects.len();
+            self.effects.push_back((self.get_end(), effects));
+        }
     }
 
     /// Records a migration that precedes the next input.
@@ -122,6 +137,9 @@ impl Journal {
             self.entries.drain(..(offset.0 - self.get_start().0) as usize);
             self.outputs.drain(..(outputs_start - self.outputs_start) as usize);
             self.migrations.retain(|(input_offset, _)| *input_offset >= offset);
+            while let Some((_, effects)) = self.effects.pop_front_if(|(input, _)| *input < offset) {
+                self.effect_bytes -= effects.len();
+            }
             (self.base, self.outputs_start) = (base, outputs_start);
             if self.outputs.capacity() > MAX_UNUSED_OUTPUT_BYTES + 4 * self.outputs.len() {
                 self.shrink_buffers();
@@ -131,6 +149,7 @@ impl Journal {
 
     /// Frees the capacity that a burst left.
     pub fn shrink_buffers(&mut self) {
+        self.effects.shrink_to(self.effects.len() * 2);
         self.entries.shrink_to(16.max(self.entries.len() * 2));
         self.outputs.shrink_to(1024.max(self.outputs.len() * 2));
     }
@@ -149,6 +168,8 @@ impl Journal {
         let (mut last, mut input_count, mut cursor) = (&entries[0], 0, step_start);
         scratch.clear();
         let mut first_fault = None;
+        let mut effect_index = self.effects.partition_point(|(offset, _)| *offset < from);
+        let mut step_effects = Vec::new();
         'entries: for entry in entries {
             if entry.position.deployment != last.position.deployment {
                 break;
@@ -167,8 +188,20 @@ impl Journal {
                 }
                 encode_into(&StepOutput { input_index: input_count, body }, scratch);
             }
+            if let Some((offset, effects)) = self.effects.get(effect_index)
+                && *offset < entry.position.next_input_offset
+            {
+                for effect in decode_sequence::<Effect<'_>>(effects) {
+                    encode_into(
+                        &(input_count, effect.expect("the runtime encoded it")),
+                        &mut step_effects,
+                    );
+                }
+                effect_index += 1;
+            }
             (last, input_count, cursor) = (entry, input_count + 1, entry.outputs_end);
-            if entry.is_snapshot_point || cursor - step_start >= MAX_STEP_OUTPUT_BYTES {
+            let size_bytes = cursor - step_start + step_effects.len() as u64;
+            if entry.is_snapshot_point || size_bytes >= MAX_STEP_OUTPUT_BYTES {
                 break;
             }
         }
@@ -182,6 +215,7 @@ impl Journal {
             chain_hash: last.position.chain_hash,
             is_snapshot_point: last.is_snapshot_point,
             outputs: scratch,
+            effects: StepEffects(&step_effects),
             input_digest: entries[..input_count as usize]
                 .iter()
                 .map(|entry| entry.input_digest)

@@ -5,7 +5,7 @@ use tailfold_protocol::records::{InputRecord, OutputRecord};
 use tailfold_runtime::QueryError;
 
 use crate::{
-    AuditError, Auditor, ExplainedInput, Explanation, Payload, Period, StatePoint,
+    AuditError, Auditor, CauseReport, ExplainedInput, Explanation, Payload, Period, StatePoint,
     history::History,
     replay::{Replay, visit_inputs},
     source::WorkloadSource,
@@ -52,6 +52,9 @@ impl Explainer {
     ) -> Result<(), AuditError> {
         let migrations = self.replay.run_migrations()?;
         let output_offset = self.replay.workload.get_position().output_tail;
+        let cause = CauseReport::from_input(input);
+        let is_cancelled = matches!(cause, Some(CauseReport::Timer { timer_id, deadline, .. })
+            if self.replay.workload.get_timers().get_deadline(timer_id) != Some(deadline));
         let gas_used = self.replay.apply_input(input, committed)?.gas_used;
         let state = self.query_state()?;
         let changes = self
@@ -67,6 +70,9 @@ impl Explainer {
             timestamp: input.timestamp,
             data: Payload(input.data.to_vec()),
             origin: None,
+            cause,
+            is_cancelled,
+            effects: self.replay.list_effects(),
             migrations,
             deployment: deployment.id,
             module_hash: deployment.module_hash,

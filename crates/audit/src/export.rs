@@ -147,6 +147,7 @@ pub fn verify_export(
 
     let mut replay = Replay::new(workload, migrations);
     replay.workload.set_skips(&skips);
+    replay.workload.set_key(key.as_str());
     loop {
         match reader.read_frame()? {
             Frame::Span(span) if span.outputs.is_some() => replay.replay_span(&span)?,

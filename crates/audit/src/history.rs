@@ -277,6 +277,7 @@ impl History {
         }
         let mut replay = Replay::new(self.restore_workload(snapshot).await?, migrations);
         replay.workload.set_skips(&self.skips);
+        replay.workload.set_key(self.source.key.as_str());
         self.continue_replay(replay, reader, &|_| {}).await
     }
 

@@ -12,6 +12,7 @@
 mod admission;
 mod auditor;
 mod dry_run;
+mod effects;
 mod error;
 mod explain;
 mod export;
@@ -28,5 +29,10 @@ mod state_diff;
 mod verify;
 
 pub use crate::{
-    auditor::Auditor, dry_run::*, error::AuditError, export::verify_export, report::*,
+    auditor::Auditor,
+    dry_run::*,
+    effects::{CauseReport, EffectReport},
+    error::AuditError,
+    export::verify_export,
+    report::*,
 };

@@ -6,12 +6,13 @@ use tailfold_protocol::{
     Error, InputOffset,
     codec::decode_sequence,
     deployment::MigrationVerdict,
+    effect::Effect,
     records::{InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, StepOutput},
 };
 use tailfold_runtime::{InputOutcome, Program, Workload};
 
-use crate::{AuditError, MigrationReport, Output, span::Span};
+use crate::{AuditError, EffectReport, MigrationReport, Output, span::Span};
 
 /// A deployment boundary that a replay has not reached yet.
 pub struct PendingMigration {
@@ -27,6 +28,8 @@ pub struct Replay {
     pub snapshot_count: u64,
     /// The `StepOutput` encodings of the last input.
     outputs: Vec<u8>,
+    /// Its `Effect` encodings.
+    effects: Vec<u8>,
 }
 
 pub fn create_mismatch(offset: InputOffset, description: impl Into<String>) -> AuditError {
@@ -64,7 +67,7 @@ pub fn visit_inputs<'a>(
 
 impl Replay {
     pub fn new(workload: Workload, migrations: VecDeque<PendingMigration>) -> Self {
-        Self { workload, migrations, snapshot_count: 0, outputs: Vec::new() }
+        Self { workload, migrations, snapshot_count: 0, outputs: Vec::new(), effects: Vec::new() }
     }
 
     pub fn get_offset(&self) -> InputOffset {
@@ -104,6 +107,7 @@ impl Replay {
         }
         self.outputs.clear();
         let outcome = self.workload.apply_input(input, 0, &mut self.outputs)?;
+        self.effects = self.workload.take_effects();
         let Some(committed) = committed else { return Ok(outcome) };
         let description = if committed.len() != outcome.output_count as usize {
             format!(
@@ -138,19 +142,23 @@ impl Replay {
         self.list_bodies().eq(committed.iter().map(|output| output.body))
     }
 
-    /// Returns whether the last inputs of both replays produced the same outputs.
+    /// Returns whether the last inputs of both replays produced the same outputs and effects.
     pub fn has_same_outputs(&self, other: &Self) -> bool {
-        self.outputs == other.outputs
+        self.outputs == other.outputs && self.effects == other.effects
     }
 
     /// Returns the encoded size of the outputs of the last input.
     pub fn get_output_bytes(&self) -> usize {
-        self.outputs.len()
+        self.outputs.len() + self.effects.len()
     }
 
     /// Returns the outputs of the last input.
     pub fn list_outputs(&self) -> Vec<Output> {
         self.list_bodies().map(Output::from).collect()
+    }
+
+    pub fn list_effects(&self) -> Vec<EffectReport> {
+        decode_sequence::<Effect<'_>>(&self.effects).flatten().map(EffectReport::from).collect()
     }
 
     pub fn replay_span(&mut self, span: &Span) -> Result<(), AuditError> {

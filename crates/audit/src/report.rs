@@ -8,6 +8,8 @@ use tailfold_protocol::{
     fault::FaultAction, origin::InputOrigin, records::OutputBody, release::Canary,
 };
 
+use crate::{CauseReport, EffectReport};
+
 /// Selects one state of a workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StatePoint {
@@ -50,7 +52,10 @@ impl Period {
     }
 }
 
-fn serialize_time<S: Serializer>(time: &Timestamp, serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn serialize_time<S: Serializer>(
+    time: &Timestamp,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     serializer.collect_str(time)
 }
 
@@ -124,7 +129,13 @@ pub struct ExplainedInput {
     pub timestamp: Timestamp,
     #[serde(flatten)]
     pub data: Payload,
-    /// Present if no producer appended the input.
+    /// Present for a timer or a message.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause: Option<CauseReport>,
+    /// Whether an earlier input cancelled or replaced the timer, so that the guest was not called.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_cancelled: bool,
+    /// Present for a copy of another input.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub origin: Option<InputOrigin>,
     /// The migrations that ran immediately before the input.
@@ -136,6 +147,8 @@ pub struct ExplainedInput {
     /// The output log offset of `outputs[0]`.
     pub output_offset: OutputOffset,
     pub outputs: Vec<Output>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub effects: Vec<EffectReport>,
     /// The guest's full message for a rejection whose reason omits the values.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rejection_detail: Option<String>,
@@ -208,6 +221,7 @@ pub struct DeploymentReport {
     pub limits: GuestLimits,
     pub on_limit: FaultAction,
     pub on_trap: FaultAction,
+    pub send_to: Vec<String>,
     /// Present if the deployment governs only these workloads.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<Canary>,

@@ -104,6 +104,7 @@ impl Auditor {
                 limits: deployment.limits,
                 on_limit: deployment.get_fault_action(FaultKind::Limit),
                 on_trap: deployment.get_fault_action(FaultKind::Trap),
+                send_to: deployment.send_to.iter().cloned().collect(),
                 canary: deployment.canary.clone(),
                 withdrawn_by: Releases(&deployments).find_withdrawal(deployment.id),
                 input_offset: boundary

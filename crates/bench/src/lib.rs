@@ -13,4 +13,5 @@ pub mod history;
 pub mod kafka_client;
 mod librdkafka;
 pub mod load;
+pub mod transfers;
 pub mod violation;

@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 
+use tailfold_audit::CauseReport;
 use tailfold_client::{Cursor, Receipt};
 use tailfold_gateway::lines::{Encoding, LineEncoder};
 use tailfold_protocol::{
@@ -45,7 +46,10 @@ impl RecordPrinter {
 
     pub fn write_input(&mut self, record: &InputRecord<'_>, origin: Option<&InputOrigin>) {
         match self {
-            Self::Text(text) => write_body(text, record.offset, OutputBody::Data(record.data)),
+            Self::Text(text) => match CauseReport::from_input(record) {
+                Some(timer @ CauseReport::Timer { .. }) => *text += &format!("{timer}\n"),
+                _ => write_body(text, record.offset, OutputBody::Data(record.data)),
+            },
             Self::Json(encoder) => encoder.write_input(record, origin),
         }
     }

@@ -68,13 +68,16 @@ pub struct DeployReport {
     /// The deployments that this one withdrew.
     #[schema(value_type = Vec<u32>)]
     pub withdrawn: Vec<DeploymentId>,
+    /// The other applications that the module may send messages to.
+    pub send_to: Vec<String>,
 }
 
 impl DeployReport {
     pub fn new(app: &str, deployment: Deployment) -> Self {
         let [on_limit, on_trap] =
             [FaultKind::Limit, FaultKind::Trap].map(|kind| deployment.get_fault_action(kind));
-        let Deployment { id, module_hash, source_hash, limits, canary, withdraws, .. } = deployment;
+        let Deployment { id, module_hash, source_hash, limits, canary, withdraws, send_to, .. } =
+            deployment;
         Self {
             app: app.to_owned(),
             deployment: id,
@@ -85,6 +88,7 @@ impl DeployReport {
             on_trap,
             canary,
             withdrawn: withdraws,
+            send_to: send_to.into_iter().collect(),
         }
     }
 }
@@ -104,9 +108,18 @@ pub async fn deploy_source(
         latest.canary.is_some()
             || latest.module_hash != module.module_hash
             || has_lower_limit(&limits, &latest.limits)
+            || options
+                .release
+                .send_to
+                .as_ref()
+                .is_some_and(|names| !names.is_superset(&latest.send_to))
     });
     if can_change_state && !options.allow_state_change {
-        let options = DryRunOptions { limits, ..DryRunOptions::default() };
+        let options = DryRunOptions {
+            limits,
+            send_to: options.release.send_to.clone(),
+            ..DryRunOptions::default()
+        };
         let report = auditor.run_candidate(client, app, source, options).await?;
         if !report.is_safe() {
             return Err(DeployError::Refused(report.into()));

@@ -1,10 +1,13 @@
 //! Request parsing whose failures have the API's error body.
 
+use std::collections::BTreeSet;
+
 use axum::{
     extract::{self, FromRequestParts},
     http::request::Parts,
 };
 use serde::{Deserialize, de::DeserializeOwned};
+use tailfold_protocol::release::ReleaseOptions;
 
 use crate::error::ApiError;
 
@@ -46,6 +49,27 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
             ApiError::new_invalid(format!("invalid query string: {}", cause.unwrap_or_default()))
         })?;
         Ok(Self(query.0))
+    }
+}
+
+/// The values of the repeatable parameter `send_to`. Removes them, so it must precede [`Query`].
+pub(crate) struct SendTo(pub Option<BTreeSet<String>>);
+
+impl<S: Send + Sync> FromRequestParts<S> for SendTo {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let Query::<Vec<(String, String)>>(pairs) = Query::from_request_parts(parts, state).await?;
+        let values: Vec<_> = pairs
+            .into_iter()
+            .filter(|(name, _)| name == "send_to")
+            .map(|(_, value)| value)
+            .collect();
+        let others = parts.uri.query().unwrap_or_default().split('&');
+        let others: Vec<_> = others.filter(|pair| !pair.starts_with("send_to=")).collect();
+        let uri = format!("{}?{}", parts.uri.path(), others.join("&"));
+        parts.uri = uri.parse().map_err(|_| ApiError::new_invalid("invalid query string"))?;
+        Ok(Self(ReleaseOptions::parse_send_to(&values)?))
     }
 }
 

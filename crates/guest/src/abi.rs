@@ -6,7 +6,10 @@ use std::{
     mem::MaybeUninit,
 };
 
-use crate::{Input, Outputs, Rejection, Workload, redaction::redact_message, state::decode_state};
+use crate::{
+    Input, Outputs, Rejection, Timer, TimerHandler, Workload, redaction::redact_message,
+    state::decode_state,
+};
 
 /// If the last record before an `unreachable` trap has this prefix, the rest is the reason.
 const ABORT_PREFIX: &str = "tailfold:abort:";
@@ -155,6 +158,13 @@ impl<W: Workload> Guest<W> {
         self.call_method(|state, outputs| {
             read_argument(length, |data| state.apply(Input { data, offset, timestamp_us }, outputs))
         });
+    }
+
+    pub fn handle_timer(&self, timer: Timer)
+    where
+        W: TimerHandler,
+    {
+        self.call_method(|state, outputs| state.handle_timer(timer, outputs));
     }
 
     pub fn run_query(&self, length: usize) {

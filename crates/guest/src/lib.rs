@@ -28,6 +28,7 @@
 pub mod abi;
 #[cfg(target_arch = "wasm32")]
 mod allocator;
+mod effects;
 mod redaction;
 mod state;
 
@@ -35,6 +36,9 @@ use std::fmt;
 
 use serde::{Serialize, de::DeserializeOwned};
 
+#[cfg(not(target_arch = "wasm32"))]
+pub use crate::effects::{Effect, TestHost};
+pub use crate::effects::{Sender, Timer, TimerHandler};
 use crate::{
     redaction::{redact_message, redact_serde_message},
     state::{Purpose, decode_state, encode_state},
@@ -146,6 +150,8 @@ pub struct Outputs {
     bytes: Vec<u8>,
     #[cfg(not(target_arch = "wasm32"))]
     ranges: Vec<std::ops::Range<usize>>,
+    #[cfg(not(target_arch = "wasm32"))]
+    pub test_host: TestHost,
 }
 
 impl Outputs {
@@ -183,13 +189,22 @@ impl Outputs {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.ranges.clear();
+        self.test_host.effects.clear();
     }
 }
 
 /// Exports a [`Workload`] type through the guest ABI. Expands to nothing in native builds.
+///
+/// `export_workload!(State, timers)` also exports its [`TimerHandler`].
 #[macro_export]
 macro_rules! export_workload {
     ($workload:ty) => {
+        $crate::export_workload!(@exports $workload);
+    };
+    ($workload:ty, timers) => {
+        $crate::export_workload!(@exports $workload, handle_timer);
+    };
+    (@exports $workload:ty $(, $timer_export:ident)?) => {
         #[cfg(target_arch = "wasm32")]
         const _: () = {
             static GUEST: $crate::abi::Guest<$workload> = $crate::abi::Guest::new();
@@ -221,6 +236,11 @@ macro_rules! export_workload {
 
             #[unsafe(no_mangle)]
             extern "C" fn tailfold_erase_stack() {}
+
+            $(#[unsafe(no_mangle)]
+            extern "C" fn $timer_export(id: u64, offset: u64, timestamp_us: i64) {
+                GUEST.handle_timer($crate::Timer { id, offset, timestamp_us });
+            })?
         };
     };
 }

@@ -11,13 +11,24 @@ pub enum ValidationError {
     Invalid(String),
     #[error(
         "forbidden import `{module}.{name}`: a module may import only the functions \
-         `tailfold.read` and `tailfold.emit`; build for wasm32-unknown-unknown, without WASI"
+         `read`, `emit`, `set_timer`, `cancel_timer`, `send`, `read_key` and `read_sender` of \
+         `tailfold`; build for wasm32-unknown-unknown, without WASI"
     )]
     ForbiddenImport { module: String, name: String },
     #[error("forbidden feature: {0}")]
     ForbiddenFeature(String),
     #[error("the module does not export `{0}`")]
     MissingExport(&'static str),
+    #[error(
+        "the module imports `set_timer` and does not export `handle_timer`; with the Rust SDK, \
+         implement `TimerHandler` and write `export_workload!(State, timers)`"
+    )]
+    MissingTimerHandler,
+    #[error(
+        "timers, messages and `read_key` need format version 2; upgrade the nodes that \
+         `tailfold status` names"
+    )]
+    EffectsUnavailable,
     #[error("`{name}` must be {expected}")]
     WrongType { name: String, expected: &'static str },
     #[error("invalid limit: {name}={value}, and the valid range is {minimum} to {maximum}")]

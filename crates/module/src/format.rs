@@ -13,7 +13,7 @@
 //!   With stack erasure, the lowest stack pointer follows.
 
 use wasm_encoder::{
-    ValType::{self, I32},
+    ValType::{self, I32, I64},
     reencode::{self, Reencode},
 };
 
@@ -42,6 +42,7 @@ pub enum Entry {
     RestoreGlobals,
     /// Like `ImportState`, but each `read` copies the next chunk of the state.
     ImportStateChunks,
+    HandleTimer,
 }
 
 impl Entry {
@@ -55,11 +56,13 @@ impl Entry {
             Self::Start => "start",
             Self::RestoreGlobals => "restore_globals",
             Self::ImportStateChunks => "tailfold_import_chunks",
+            Self::HandleTimer => "handle_timer",
         }
     }
 }
 
-/// The imports of an instrumented module, in index order.
+/// The imports of an instrumented module, in index order. A module that uses neither timers,
+/// messages nor its key imports only the first [`HostFunction::BASIC_COUNT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HostFunction {
     /// `(pointer, undo_cursor) -> undo_cursor`
@@ -70,13 +73,46 @@ pub enum HostFunction {
     SaveRange,
     /// `(undo_cursor) -> undo_cursor`, when the undo slot is half full.
     FlushUndo,
+    /// This and the next two have the signatures of the guest's imports.
+    SetTimer,
+    CancelTimer,
+    Send,
+    /// `(pointer, undo_cursor) -> (length, undo_cursor)`
+    ReadKey,
+    /// `(pointer, undo_cursor) -> (length, undo_cursor)`
+    ReadSender,
+    /// `() -> timer_id`, for the dispatcher.
+    GetTimerId,
 }
 
 impl HostFunction {
-    pub(crate) const ALL: [Self; 4] = [Self::Read, Self::Emit, Self::SaveRange, Self::FlushUndo];
+    pub const BASIC_COUNT: usize = 4;
+    pub(crate) const ALL: [Self; 10] = [
+        Self::Read,
+        Self::Emit,
+        Self::SaveRange,
+        Self::FlushUndo,
+        Self::SetTimer,
+        Self::CancelTimer,
+        Self::Send,
+        Self::ReadKey,
+        Self::ReadSender,
+        Self::GetTimerId,
+    ];
 
     pub fn get_name(self) -> &'static str {
-        ["read", "emit", "save_range", "flush_undo"][self as usize]
+        [
+            "read",
+            "emit",
+            "save_range",
+            "flush_undo",
+            "set_timer",
+            "cancel_timer",
+            "send",
+            "read_key",
+            "read_sender",
+            "get_timer_id",
+        ][self as usize]
     }
 
     pub(crate) fn get_signature(self) -> (&'static [ValType], &'static [ValType]) {
@@ -85,6 +121,11 @@ impl HostFunction {
             Self::Emit => (&[I32, I32], &[]),
             Self::SaveRange => (&[I32, I32, I32], &[I32]),
             Self::FlushUndo => (&[I32], &[I32]),
+            Self::SetTimer => (&[I64, I64], &[]),
+            Self::CancelTimer => (&[I64], &[]),
+            Self::Send => (&[I32; 6], &[]),
+            Self::ReadKey | Self::ReadSender => (&[I32, I32], &[I32, I32]),
+            Self::GetTimerId => (&[], &[I64]),
         }
     }
 }
@@ -113,6 +154,7 @@ impl Counter {
 /// Maps the guest's indices to those of the instrumented module.
 #[derive(Clone, Copy)]
 pub(crate) struct IndexMap {
+    pub host_function_count: u32,
     pub guest_global_count: u32,
     /// The global that holds the lowest stack pointer of a call, if the guest asks for erasure.
     pub lowest_stack_pointer: Option<u32>,
@@ -120,7 +162,7 @@ pub(crate) struct IndexMap {
 
 impl IndexMap {
     pub(crate) fn map_function(self, guest_index: u32) -> u32 {
-        guest_index + HostFunction::ALL.len() as u32
+        guest_index + self.host_function_count
     }
 
     pub(crate) fn get_counter(self, counter: Counter) -> u32 {

@@ -9,6 +9,8 @@ use crate::{
 
 /// A bulk write costs one unit of gas for each `1 << BULK_GAS_SHIFT` bytes.
 const BULK_GAS_SHIFT: i64 = 3;
+/// A call for a timer, a message or a key costs as much as a bulk write of this size.
+const EFFECT_CALL_BYTES: i32 = 4096;
 
 /// Traps if the condition on the stack is true.
 pub fn emit_trap_if(sink: &mut InstructionSink<'_>) {
@@ -59,7 +61,7 @@ fn emit_stack_erasure(sink: &mut InstructionSink<'_>, map: IndexMap, start: u32,
     sink.local_get(start).i32_const(0).local_get(length).memory_fill(0);
 }
 
-/// Builds the function that replaces a guest's import of `read` or `emit`.
+/// Builds the function that replaces a guest's import.
 pub fn build_import_stub(import: HostFunction, map: IndexMap) -> Function {
     let mut function = Function::new([]);
     let sink = &mut function.instructions();
@@ -69,14 +71,37 @@ pub fn build_import_stub(import: HostFunction, map: IndexMap) -> Function {
             sink.global_get(map.get_counter(Counter::ArgumentLength));
         });
         sink.local_get(0).global_get(cursor).call(import as u32).global_set(cursor);
-    } else {
+    } else if import == HostFunction::Emit {
         emit_bulk_charge(sink, map, |sink| {
             sink.local_get(1);
         });
         sink.local_get(0).local_get(1).call(import as u32);
+    } else {
+        emit_effect_call(sink, import, map);
     }
     sink.end();
     function
+}
+
+fn emit_effect_call(sink: &mut InstructionSink<'_>, import: HostFunction, map: IndexMap) {
+    emit_bulk_charge(sink, map, |sink| {
+        sink.i32_const(EFFECT_CALL_BYTES);
+    });
+    if matches!(import, HostFunction::ReadKey | HostFunction::ReadSender) {
+        let cursor = map.get_counter(Counter::UndoCursor);
+        sink.local_get(0).global_get(cursor).call(import as u32).global_set(cursor);
+        return;
+    }
+    let parameter_count = import.get_signature().0.len() as u32;
+    if import == HostFunction::Send {
+        emit_bulk_charge(sink, map, |sink| {
+            sink.local_get(parameter_count - 1);
+        });
+    }
+    for parameter in 0..parameter_count {
+        sink.local_get(parameter);
+    }
+    sink.call(import as u32);
 }
 
 /// Builds the one function that the host calls. See [`super::DISPATCH_EXPORT`].
@@ -114,10 +139,14 @@ pub fn build_dispatcher(guest: &GuestModule<'_>, map: IndexMap) -> Function {
         (Entry::ImportState, &[length]),
         (Entry::Start, &[]),
         (Entry::ImportStateChunks, &[length, offset]),
+        (Entry::HandleTimer, &[offset, timestamp]),
     ];
     for (selected, arguments) in arguments_by_entry {
         let Some(guest_index) = guest.find_entry(selected) else { continue };
         begin_entry(sink, selected);
+        if selected == Entry::HandleTimer {
+            sink.call(HostFunction::GetTimerId as u32);
+        }
         for &argument in arguments {
             sink.local_get(argument);
         }

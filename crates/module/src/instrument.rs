@@ -13,8 +13,8 @@ use crate::{
     ValidationError,
     constructors::move_constructors_to_start,
     format::{
-        Counter, DISPATCH_EXPORT, ERASE_STACK_EXPORT, GLOBAL_EXPORT_PREFIX, HOST_MODULE,
-        HostFunction, IndexMap, MEMORY_EXPORT,
+        Counter, DISPATCH_EXPORT, ERASE_STACK_EXPORT, GLOBAL_EXPORT_PREFIX, HOST_MODULE, IndexMap,
+        MEMORY_EXPORT,
     },
     function, generated, undo,
     validate::{GuestModule, validate_module},
@@ -112,7 +112,12 @@ pub(crate) fn inject_counters(
     binary: &[u8],
     mut guest: GuestModule<'_>,
 ) -> Result<Vec<u8>, ValidationError> {
-    let mut map = IndexMap { guest_global_count: guest.global_count, lowest_stack_pointer: None };
+    let host_functions = guest.list_host_functions();
+    let mut map = IndexMap {
+        host_function_count: host_functions.len() as u32,
+        guest_global_count: guest.global_count,
+        lowest_stack_pointer: None,
+    };
     map.lowest_stack_pointer =
         guest.erases_stack.then(|| map.get_saved_global(guest.mutable_globals.len()));
     let mut sections = Sections::default();
@@ -136,7 +141,7 @@ pub(crate) fn inject_counters(
     code.function(&generated::build_dispatcher(&guest, map));
 
     let mut imports = ImportSection::new();
-    for host_function in HostFunction::ALL {
+    for host_function in host_functions {
         let (parameters, results) = host_function.get_signature();
         let function_type = EntityType::Function(sections.add_type(parameters, results));
         imports.import(HOST_MODULE, host_function.get_name(), function_type);

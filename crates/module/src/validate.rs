@@ -35,8 +35,19 @@ const MAX_MUTABLE_GLOBALS: usize = 1024;
 type Signature = (&'static [ValType], &'static str);
 const NO_PARAMETERS: Signature = (&[], "(func)");
 const ONE_PARAMETER: Signature = (&[I32], "(func (param i32))");
-const EMIT_PARAMETERS: Signature = (&[I32, I32], "(func (param i32 i32))");
-const EXPORT_SIGNATURES: [(Entry, Signature); 5] = [
+const TEXT_READER: Signature = (&[I32], "(func (param i32) (result i32))");
+/// What a guest can import, with each function's results.
+pub(crate) const IMPORT_SIGNATURES: [(HostFunction, Signature, &[ValType]); 7] = [
+    (HostFunction::Read, ONE_PARAMETER, &[]),
+    (HostFunction::Emit, (&[I32, I32], "(func (param i32 i32))"), &[]),
+    (HostFunction::SetTimer, (&[I64, I64], "(func (param i64 i64))"), &[]),
+    (HostFunction::CancelTimer, (&[I64], "(func (param i64))"), &[]),
+    (HostFunction::Send, (&[I32; 6], "(func (param i32 i32 i32 i32 i32 i32))"), &[]),
+    (HostFunction::ReadKey, TEXT_READER, &[I32]),
+    (HostFunction::ReadSender, TEXT_READER, &[I32]),
+];
+const EXPORT_SIGNATURES: [(Entry, Signature); 6] = [
+    (Entry::HandleTimer, (&[I64; 3], "(func (param i64 i64 i64))")),
     (Entry::Apply, (&[I32, I64, I64], "(func (param i32 i64 i64))")),
     (Entry::Query, ONE_PARAMETER),
     (Entry::ExportState, NO_PARAMETERS),
@@ -92,6 +103,11 @@ pub fn validate_module(binary: &[u8]) -> Result<GuestModule<'_>, ValidationError
     if guest.find_entry(Entry::Apply).is_none() {
         return Err(ValidationError::MissingExport(Entry::Apply.get_name()));
     }
+    if guest.imports.iter().any(|(import, _)| *import == HostFunction::SetTimer)
+        && guest.find_entry(Entry::HandleTimer).is_none()
+    {
+        return Err(ValidationError::MissingTimerHandler);
+    }
     if !has_memory_export {
         return Err(ValidationError::MissingExport(MEMORY_EXPORT));
     }
@@ -117,12 +133,15 @@ fn check_features(binary: &[u8]) -> Result<(), ValidationError> {
 }
 
 fn resolve_import(import: wasmparser::Import<'_>) -> Result<(HostFunction, u32), ValidationError> {
-    match (import.module, import.name, import.ty) {
-        ("tailfold", "read", TypeRef::Func(type_index)) => Ok((HostFunction::Read, type_index)),
-        ("tailfold", "emit", TypeRef::Func(type_index)) => Ok((HostFunction::Emit, type_index)),
-        (module, name, _) => {
-            Err(ValidationError::ForbiddenImport { module: module.into(), name: name.into() })
+    let known = IMPORT_SIGNATURES.iter().find(|(function, ..)| function.get_name() == import.name);
+    match (import.module, known, import.ty) {
+        ("tailfold", Some(&(function, ..)), TypeRef::Func(type_index)) => {
+            Ok((function, type_index))
         }
+        (module, ..) => Err(ValidationError::ForbiddenImport {
+            module: module.into(),
+            name: import.name.into(),
+        }),
     }
 }
 
@@ -148,6 +167,14 @@ impl<'a> GuestModule<'a> {
         self.entries.iter().find(|(candidate, _)| *candidate == entry).map(|&(_, index)| index)
     }
 
+    /// Returns the imports of the instrumented module.
+    pub fn list_host_functions(&self) -> &'static [HostFunction] {
+        let basic = &HostFunction::ALL[..HostFunction::BASIC_COUNT];
+        let is_basic = self.imports.iter().all(|(import, _)| basic.contains(import))
+            && self.find_entry(Entry::HandleTimer).is_none();
+        if is_basic { basic } else { &HostFunction::ALL }
+    }
+
     fn add_export(&mut self, export: wasmparser::Export<'a>) -> Result<(), ValidationError> {
         let is_function = export.kind == ExternalKind::Func;
         if is_function {
@@ -165,21 +192,22 @@ impl<'a> GuestModule<'a> {
     }
 
     fn check_types(&mut self, types: TypesRef<'_>) -> Result<(), ValidationError> {
-        let check_signature = |name: &str, index: u32, (parameters, expected): Signature| {
-            let actual = types[types.core_function_at(index)].unwrap_func();
-            if actual.params() == parameters && actual.results().is_empty() {
-                return Ok(());
-            }
-            Err(ValidationError::WrongType { name: name.into(), expected })
-        };
+        let check_signature =
+            |name: &str, index: u32, (parameters, expected): Signature, results: &[ValType]| {
+                let actual = types[types.core_function_at(index)].unwrap_func();
+                if actual.params() == parameters && actual.results() == results {
+                    return Ok(());
+                }
+                Err(ValidationError::WrongType { name: name.into(), expected })
+            };
         for (index, &(import, _)) in (0..).zip(&self.imports) {
-            let signature =
-                if import == HostFunction::Read { ONE_PARAMETER } else { EMIT_PARAMETERS };
-            check_signature(&format!("tailfold.{}", import.get_name()), index, signature)?;
+            let known = IMPORT_SIGNATURES.iter().find(|(function, ..)| *function == import);
+            let &(_, signature, results) = known.expect("resolve_import found it");
+            check_signature(&format!("tailfold.{}", import.get_name()), index, signature, results)?;
         }
         for (entry, signature) in EXPORT_SIGNATURES {
             if let Some(index) = self.find_entry(entry) {
-                check_signature(entry.get_name(), index, signature)?;
+                check_signature(entry.get_name(), index, signature, &[])?;
             }
         }
 

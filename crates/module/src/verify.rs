@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 
-use tailfold_protocol::deployment::GuestLimits;
+use tailfold_protocol::{deployment::GuestLimits, version::FormatVersion};
 use wasm_encoder::{
     CodeSection, DataCountSection, EntityType, ExportKind, ExportSection, Function, ImportSection,
     Module, StartSection,
@@ -23,12 +23,13 @@ use crate::{
     format::{Counter, DISPATCH_EXPORT, ERASE_STACK_EXPORT, Entry, HostFunction, MEMORY_EXPORT},
     function::{SCRATCH_TYPES, is_guest_memory_write},
     instrument::{Sections, inject_counters},
-    validate::{ALLOWED_FEATURES, validate_module},
+    validate::{ALLOWED_FEATURES, IMPORT_SIGNATURES, validate_module},
 };
 
 /// Checks that `module` is a valid guest with all its instrumentation, and that it fits `limits`.
 pub fn verify_deployment(module: &[u8], limits: &GuestLimits) -> Result<(), ValidationError> {
     check_limits(limits)?;
+    check_sandbox_version(module, limits)?;
     let mut parts = GuestParts::parse(module).map_err(|_| NotInstrumented)?;
     let binary = parts.build_module().map_err(|_| NotInstrumented)?;
     let mut guest = validate_module(&binary)?;
@@ -45,14 +46,36 @@ pub fn verify_deployment(module: &[u8], limits: &GuestLimits) -> Result<(), Vali
     Ok(())
 }
 
+fn count_imports(module: &[u8]) -> u32 {
+    let mut payloads = Parser::new(0).parse_all(module).map_while(Result::ok);
+    let count = payloads.find_map(|payload| match payload {
+        Payload::ImportSection(reader) => Some(reader.count()),
+        _ => None,
+    });
+    count.unwrap_or(0)
+}
+
+/// Refuses an instrumented `module` that needs host functions which the sandbox of `limits` lacks.
+pub fn check_sandbox_version(module: &[u8], limits: &GuestLimits) -> Result<(), ValidationError> {
+    if limits.sandbox_version == FormatVersion::V1
+        && count_imports(module) as usize == HostFunction::ALL.len()
+    {
+        return Err(ValidationError::EffectsUnavailable);
+    }
+    Ok(())
+}
+
 /// Maps an instrumented module's function indices to the guest's.
-struct GuestIndices;
+#[derive(Clone, Copy, Default)]
+struct GuestIndices {
+    host_function_count: u32,
+}
 
 impl Reencode for GuestIndices {
     type Error = Infallible;
 
     fn function_index(&mut self, index: u32) -> Result<u32, reencode::Error> {
-        Ok(index.wrapping_sub(HostFunction::ALL.len() as u32))
+        Ok(index.wrapping_sub(self.host_function_count))
     }
 }
 
@@ -69,6 +92,7 @@ fn list_guest_items<T>(
 /// The guest's share of an instrumented module.
 #[derive(Default)]
 struct GuestParts<'a> {
+    indices: GuestIndices,
     sections: Sections,
     /// Of the import stubs and the guest's functions.
     type_indices: Vec<u32>,
@@ -84,7 +108,8 @@ impl<'a> GuestParts<'a> {
         let features =
             ALLOWED_FEATURES | WasmFeatures::MULTI_MEMORY | WasmFeatures::CUSTOM_PAGE_SIZES;
         let mut validator = Validator::new_with_features(features);
-        let mut parts = Self::default();
+        let indices = GuestIndices { host_function_count: count_imports(module) };
+        let mut parts = Self { indices, ..Self::default() };
         for payload in Parser::new(0).parse_all(module) {
             let payload = payload?;
             validator.payload(&payload)?;
@@ -94,10 +119,10 @@ impl<'a> GuestParts<'a> {
     }
 
     fn add_payload(&mut self, payload: Payload<'a>) -> Result<(), ValidationError> {
-        let (sections, map) = (&mut self.sections, &mut GuestIndices);
+        let (sections, map) = (&mut self.sections, &mut self.indices);
         match payload {
             Payload::TypeSection(reader) => {
-                for group in list_guest_items(reader, HostFunction::ALL.len() + 1)? {
+                for group in list_guest_items(reader, map.host_function_count as usize + 1)? {
                     map.parse_recursive_type_group(sections.types.ty(), group)?;
                 }
             }
@@ -137,7 +162,7 @@ impl<'a> GuestParts<'a> {
         self.exports.iter().find(|export| export.name == name).map(|export| export.index)
     }
 
-    fn build_exports(&self) -> Result<ExportSection, ValidationError> {
+    fn build_exports(&mut self) -> Result<ExportSection, ValidationError> {
         let mut exports = ExportSection::new();
         for export in &self.exports {
             if [MEMORY_EXPORT, ERASE_STACK_EXPORT].contains(&export.name) {
@@ -146,7 +171,7 @@ impl<'a> GuestParts<'a> {
                 exports.export(
                     export.name,
                     ExportKind::Func,
-                    GuestIndices.function_index(export.index)?,
+                    self.indices.function_index(export.index)?,
                 );
             }
         }
@@ -162,7 +187,7 @@ impl<'a> GuestParts<'a> {
         let (exports, start) = (self.build_exports()?, self.find_export(Entry::Start.get_name()));
         let sections = &mut self.sections;
         for global in self.globals.drain(..).take(global_count as usize) {
-            GuestIndices.parse_global(&mut sections.globals, global)?;
+            self.indices.parse_global(&mut sections.globals, global)?;
         }
         let (mut imports, mut code) = (ImportSection::new(), CodeSection::new());
         for (&type_index, body) in self.type_indices.iter().zip(&self.bodies) {
@@ -170,13 +195,13 @@ impl<'a> GuestParts<'a> {
                 imports.import("tailfold", import.get_name(), EntityType::Function(type_index));
             } else {
                 sections.functions.function(type_index);
-                code.function(&remove_injected_code(body, global_count)?);
+                code.function(&remove_injected_code(body, global_count, self.indices)?);
             }
         }
         let mut module = Module::new();
         sections.write_definitions(&mut module, &imports, &exports);
         if let Some(index) = start {
-            module.section(&StartSection { function_index: GuestIndices.function_index(index)? });
+            module.section(&StartSection { function_index: self.indices.function_index(index)? });
         }
         module
             .section(&sections.elements)
@@ -192,19 +217,22 @@ fn identify_import_stub(body: &FunctionBody<'_>) -> Result<Option<HostFunction>,
     if body.get_locals_reader()?.get_count() > 0 {
         return Ok(None);
     }
-    let call_to_read = Operator::Call { function_index: HostFunction::Read as u32 };
-    let is_read = list_guest_items(body.get_operators_reader()?, 0)?.contains(&call_to_read);
-    Ok(Some(if is_read { HostFunction::Read } else { HostFunction::Emit }))
+    let operators = list_guest_items(body.get_operators_reader()?, 0)?;
+    let mut imports = IMPORT_SIGNATURES.iter().map(|(import, ..)| *import);
+    let called = imports
+        .find(|import| operators.contains(&Operator::Call { function_index: *import as u32 }));
+    called.map(Some).ok_or(NotInstrumented)
 }
 
 /// Each injected sequence starts with an access to an injected global or local.
 fn remove_injected_code(
     body: &FunctionBody<'_>,
     global_count: u32,
+    mut indices: GuestIndices,
 ) -> Result<Function, ValidationError> {
     let mut locals = Vec::new();
     for (count, value_type) in list_guest_items(body.get_locals_reader()?, SCRATCH_TYPES.len())? {
-        locals.push((count, GuestIndices.val_type(value_type)?));
+        locals.push((count, indices.val_type(value_type)?));
     }
     let mut function = Function::new(locals);
     let mut reader = body.get_operators_reader()?;
@@ -231,7 +259,7 @@ fn remove_injected_code(
             }
             _ => {}
         }
-        function.instruction(&GuestIndices.instruction(operator)?);
+        function.instruction(&indices.instruction(operator)?);
     }
     Ok(function)
 }

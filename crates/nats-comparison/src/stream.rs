@@ -58,7 +58,12 @@ impl Merchant {
         self.workload.traffic.generate_input(self.next_input_offset, record);
         let offset = InputOffset(self.next_input_offset);
         self.fold.apply(
-            &InputRecord { offset, timestamp: Timestamp(0), data: record },
+            &InputRecord {
+                offset,
+                timestamp: Timestamp(0),
+                data: record,
+                cause: Default::default(),
+            },
             &mut |body| {
                 message.extend_from_slice(match body {
                     OutputBody::Data(data) => data,

@@ -139,6 +139,8 @@ pub struct Assignment {
     /// In ascending order of offset.
     #[serde(default, with = "crate::version::since_v2")]
     pub skips: Vec<Skip>,
+    #[serde(default, with = "crate::version::since_v2")]
+    pub key: String,
 }
 
 /// The start of what an agent needs to reach a workload's input tail.

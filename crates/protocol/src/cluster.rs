@@ -90,6 +90,13 @@ pub struct Application {
     pub latest_directive: DirectiveId,
 }
 
+/// Returns the one of `shard_count` shards whose hash range contains the workload.
+#[inline]
+pub fn locate_shard(shard_count: u32, app: AppId, key: &str) -> GroupId {
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), app.0.into());
+    GroupId(((u128::from(hash) * u128::from(shard_count)) >> 64) as u32)
+}
+
 impl ClusterMap {
     /// Returns the first version of a map, without nodes or groups.
     pub fn new(lane_count: u16, replica_count: u8, retention: Retention) -> Self {
@@ -113,8 +120,7 @@ impl ClusterMap {
     /// Returns the shard whose hash range contains the workload.
     #[inline]
     pub fn locate_shard(&self, app: AppId, key: &str) -> GroupId {
-        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), app.0.into());
-        GroupId(((u128::from(hash) * self.shards.len() as u128) >> 64) as u32)
+        locate_shard(self.shards.len() as u32, app, key)
     }
 
     /// Returns the lane that hosts `group` on every log node.

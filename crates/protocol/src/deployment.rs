@@ -1,5 +1,7 @@
 //! Deployments and each workload's migrations between them.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -74,6 +76,12 @@ pub struct Deployment {
     /// The earlier deployments that no workload enters or continues on from now on.
     #[serde(default, with = "crate::version::since_v2")]
     pub withdraws: Vec<DeploymentId>,
+    /// Empty for a deployment of format version 1.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub app_name: String,
+    /// The other applications that the module may send messages to. They need not exist yet.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub send_to: BTreeSet<String>,
 }
 
 impl Deployment {
@@ -81,13 +89,26 @@ impl Deployment {
     /// deployment is its initial chain hash.
     pub fn compute_digest(&self) -> Digest {
         let Self { id, module_hash, limits, .. } = *self;
-        Digest::from_content(&encode_stored(&DigestPreimage { id, module_hash, limits }))
+        let send_to = self.send_to.clone();
+        Digest::from_content(&encode_stored(&DigestPreimage { id, module_hash, limits, send_to }))
     }
 
-    /// Returns the deployment without `fault_policy`, which no replay depends on, so that an older
+    /// Like [`Self::compute_digest`], but differs between applications.
+    pub fn compute_program_key(&self) -> Digest {
+        Digest::from_content(&[&self.compute_digest().0, self.app_name.as_bytes()].concat())
+    }
+
+    pub fn can_send_to(&self, app: &str) -> bool {
+        app == self.app_name || self.send_to.contains(app)
+    }
+
+    /// Returns the deployment without the fields that no replay depends on, so that an older
     /// release can replay it if nothing else is new.
     pub fn clone_for_replay(&self) -> Self {
-        Self { fault_policy: None, ..self.clone() }
+        // A module of sandbox version 1 cannot send messages.
+        let has_messages = self.limits.sandbox_version >= FormatVersion::V2;
+        let app_name = if has_messages { self.app_name.clone() } else { String::new() };
+        Self { fault_policy: None, app_name, ..self.clone() }
     }
 
     #[inline]
@@ -107,6 +128,8 @@ struct DigestPreimage {
     id: DeploymentId,
     module_hash: Digest,
     limits: GuestLimits,
+    #[serde(with = "crate::version::since_v2")]
+    send_to: BTreeSet<String>,
 }
 
 /// The result of moving one workload's state to a deployment.

@@ -7,8 +7,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::records::InputRecord;
 
-/// The wrapping sum of one XXH3-64 hash for each input, which covers its offset, its timestamp and
-/// its data. This is a stored format.
+/// The wrapping sum of one XXH3-64 hash for each input, which covers its offset, its timestamp, its
+/// data and its cause. This is a stored format.
 ///
 /// A sum does not depend on where steps end, so a shard hashes each input once, on arrival. The
 /// digest detects faults, not forgery: agents are trusted, and no producer chooses a timestamp.
@@ -19,7 +19,8 @@ impl InputDigest {
     #[inline]
     pub fn from_input(input: &InputRecord<'_>) -> Self {
         let header = u128::from(input.offset.0) << 64 | u128::from(input.timestamp.0 as u64);
-        Self(xxh3_64_with_seed(input.data, xxh3_64(&header.to_le_bytes())))
+        let hash = xxh3_64_with_seed(input.data, xxh3_64(&header.to_le_bytes()));
+        Self(if input.cause.0.is_empty() { hash } else { xxh3_64_with_seed(input.cause.0, hash) })
     }
 }
 
@@ -49,6 +50,7 @@ mod tests {
             offset: InputOffset(offset),
             timestamp: Timestamp(time.into()),
             data: data.as_bytes(),
+            cause: Default::default(),
         });
         inputs.map(|input| InputDigest::from_input(&input)).sum()
     }

@@ -150,6 +150,7 @@ pub struct ApplicationStatus {
     pub redriven_input_count: u64,
     /// The workloads with [`Incident::FailedMigration`].
     pub unmigrated_workload_count: u64,
+    pub effects: crate::relay::EffectStatus,
 }
 
 impl ApplicationStatus {
@@ -165,5 +166,6 @@ impl ApplicationStatus {
         self.open_fault_count += shard.open_fault_count;
         self.redriven_input_count += shard.redriven_input_count;
         self.unmigrated_workload_count += shard.unmigrated_workload_count;
+        self.effects.add_shard(&shard.effects);
     }
 }

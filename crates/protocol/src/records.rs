@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, define_batch,
-    fault::FaultKind, limits,
+    effect::EncodedCause, fault::FaultKind, limits,
 };
 
 /// An input for the workload `(app, key)`, before it has an offset.
@@ -126,6 +126,8 @@ pub struct InputRecord<'a> {
     pub timestamp: Timestamp,
     #[serde(with = "serde_bytes")]
     pub data: &'a [u8],
+    #[serde(borrow, default, with = "crate::version::since_v2")]
+    pub cause: EncodedCause<'a>,
 }
 
 define_batch!(InputBatch of InputRecord);

@@ -18,6 +18,7 @@ use crate::{
 
 const MILLION: u32 = 1_000_000;
 const MAX_CANARY_KEY_COUNT: usize = 1000;
+const MAX_RECEIVER_COUNT: usize = 1000;
 /// Differs from every seed of `ClusterMap::locate_shard`, so that a canary spans all shards.
 const CANARY_SEED: u64 = u64::MAX;
 
@@ -83,6 +84,28 @@ impl fmt::Display for Canary {
 pub struct ReleaseOptions {
     pub fault_policy: FaultPolicy,
     pub canary: Option<Canary>,
+    /// The other applications that the module may send to. `None` keeps the latest deployment's.
+    pub send_to: Option<BTreeSet<String>>,
+}
+
+impl ReleaseOptions {
+    /// Returns the applications of `send_to`. The deploying token must be able to append to each.
+    pub fn list_receivers(&self) -> impl Iterator<Item = &str> {
+        self.send_to.iter().flatten().map(String::as_str)
+    }
+
+    /// Converts the values of an option, each a list with commas. An empty value names no application.
+    pub fn parse_send_to(values: &[String]) -> Result<Option<BTreeSet<String>>, Error> {
+        let names = values.iter().flat_map(|value| value.split(',')).map(str::trim);
+        let names: BTreeSet<_> = names.filter(|name| !name.is_empty()).map(String::from).collect();
+        if names.len() > MAX_RECEIVER_COUNT {
+            return Err(Error::InvalidRequest(format!(
+                "send_to names too many applications: count={}, limit={MAX_RECEIVER_COUNT}",
+                names.len()
+            )));
+        }
+        Ok((!values.is_empty()).then_some(names))
+    }
 }
 
 /// Instrumentation can differ between releases, so equal sources count as well.
@@ -179,8 +202,13 @@ impl<'a> Releases<'a> {
         if !self.list_after(stable.id).is_empty() {
             return Some(stable);
         }
-        let get_settings = |deployment: &Deployment| {
-            (deployment.module_hash, deployment.limits, deployment.fault_policy.unwrap_or_default())
+        let get_settings = |deployment: &'a Deployment| {
+            (
+                &deployment.send_to,
+                deployment.module_hash,
+                deployment.limits,
+                deployment.fault_policy.unwrap_or_default(),
+            )
         };
         self.0.iter().rfind(|deployment| {
             deployment.canary.is_none()

@@ -19,6 +19,7 @@ use crate::{
         AppendBatch, AppendOutcome, InputBatch, KeyQueryBatch, KeyStatus, KeyedOutputBatch,
         OutputBatch,
     },
+    relay::{Delivery, DeliveryReceipt},
     step::{Position, SnapshotRecord},
 };
 
@@ -63,6 +64,8 @@ pub enum ShardRequest {
     ListIncidents { app: AppId, incident: Incident, start: WorkloadIndex, limit: u32 },
     /// Returns `Origins`, with the copies of the request's inputs.
     Redrive(Redrive),
+    /// Returns `Delivered`. For log nodes only.
+    DeliverMessages(Delivery),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -190,6 +193,7 @@ pub enum ShardResponse {
     Application(ApplicationStatus),
     /// In ascending order of offset.
     Origins(Vec<(InputOffset, InputOrigin)>),
+    Delivered(DeliveryReceipt),
 }
 
 /// A workload's committed position and the nodes that serve it.

@@ -16,6 +16,7 @@ use crate::{
     codec::{DecodeError, decode_sequence},
     define_batch,
     deployment::{Deployment, MigrationVerdict},
+    effect::Effect,
     input_digest::InputDigest,
     pause::Revision,
     records::OutputBody,
@@ -68,6 +69,8 @@ pub struct Step<'a> {
     /// The revision of the assignment from which the step was computed.
     #[serde(default, with = "crate::version::since_v2")]
     pub revision: Revision,
+    #[serde(borrow, default, with = "since_v2")]
+    pub effects: StepEffects<'a>,
 }
 
 impl<'a> Step<'a> {
@@ -81,6 +84,17 @@ impl<'a> Step<'a> {
     #[inline]
     pub fn decode_outputs(&self) -> impl Iterator<Item = Result<StepOutput<'a>, DecodeError>> {
         decode_sequence(self.outputs)
+    }
+}
+
+/// Concatenated encodings of an input's index within its step and one of its effects, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepEffects<'a>(#[serde(with = "serde_bytes")] pub &'a [u8]);
+
+impl<'a> StepEffects<'a> {
+    #[inline]
+    pub fn decode(self) -> impl Iterator<Item = Result<(u32, Effect<'a>), DecodeError>> {
+        decode_sequence(self.0)
     }
 }
 

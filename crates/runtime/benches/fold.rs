@@ -37,7 +37,12 @@ fn read_resident_bytes() -> usize {
 
 fn apply_data(workload: &mut Workload, data: &[u8], outputs: &mut Vec<u8>) -> InputOutcome {
     let offset = workload.get_position().next_input_offset;
-    let input = InputRecord { offset, timestamp: Timestamp(offset.0 as i64 * 100_000), data };
+    let input = InputRecord {
+        offset,
+        timestamp: Timestamp(offset.0 as i64 * 100_000),
+        data,
+        cause: Default::default(),
+    };
     outputs.clear();
     workload.apply_input(&input, 0, outputs).unwrap()
 }

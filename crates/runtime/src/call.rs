@@ -13,7 +13,12 @@ use tailfold_module::undo::ARENA_BYTES;
 use tailfold_protocol::{fault::FaultKind, version::FormatVersion};
 use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, Trap};
 
-use crate::{RuntimeError, monitor::check_monitor, undo::UndoLog};
+use crate::{
+    RuntimeError,
+    effects::{self, EffectContext},
+    monitor::check_monitor,
+    undo::UndoLog,
+};
 
 /// If the last record before an `unreachable` trap has this prefix, the rest is the reason.
 const ABORT_PREFIX: &[u8] = b"tailfold:abort:";
@@ -121,6 +126,7 @@ pub struct CallContext {
     pub undo_log: UndoLog,
     /// The undo cursor when the call ended.
     pub undo_cursor: u32,
+    pub effects: EffectContext,
 }
 
 impl CallContext {
@@ -164,15 +170,24 @@ impl CallContext {
         }
     }
 
+    /// Checks that there is room for one more output or effect of `size_bytes`.
     #[inline]
-    fn append_output(&mut self, output: &[u8]) -> wasmtime::Result<()> {
-        if self.output_count >= self.budget.output_count {
-            return self.refuse_output(output, Fault::OutputCount(self.budget.output_count));
+    pub fn check_output_limits(&self, size_bytes: usize) -> Result<(), Fault> {
+        if self.output_count + self.effects.count >= self.budget.output_count {
+            return Err(Fault::OutputCount(self.budget.output_count));
         }
         let framing_bytes = self.argument_range.end + self.output_count as usize * LENGTH_BYTES;
-        if (self.transcript.len() - framing_bytes + output.len()) as u64 > self.budget.output_bytes
-        {
-            return self.refuse_output(output, Fault::OutputBytes(self.budget.output_bytes));
+        let used_bytes = self.transcript.len() - framing_bytes + self.effects.message_bytes;
+        if (used_bytes + size_bytes) as u64 > self.budget.output_bytes {
+            return Err(Fault::OutputBytes(self.budget.output_bytes));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn append_output(&mut self, output: &[u8]) -> wasmtime::Result<()> {
+        if let Err(fault) = self.check_output_limits(output.len()) {
+            return self.refuse_output(output, fault);
         }
         self.transcript.try_reserve(LENGTH_BYTES + output.len())?;
         self.transcript.extend_from_slice(&(output.len() as u32).to_le_bytes());
@@ -207,6 +222,7 @@ impl Call {
                 budget,
                 undo_log: UndoLog::new()?,
                 undo_cursor: 0,
+                effects: EffectContext::default(),
             }),
         };
         context.transcript.extend_from_slice(header);
@@ -242,6 +258,7 @@ impl Drop for Call {
             context.transcript.clear();
             context.transcript.shrink_to(RETAINED_TRANSCRIPT_BYTES);
             context.undo_log.clear_images();
+            context.effects.clear();
         }
         IDLE_CONTEXT.set(self.0.take());
     }
@@ -287,7 +304,7 @@ impl ResourceLimiter for HostState {
 }
 
 #[inline]
-fn split_caller<'a>(
+pub fn split_caller<'a>(
     caller: &'a mut Caller<'_, HostState>,
 ) -> wasmtime::Result<(&'a mut [u8], &'a mut CallContext)> {
     let create_error = || wasmtime::format_err!("the module called the host outside a dispatch");
@@ -296,7 +313,7 @@ fn split_caller<'a>(
 }
 
 #[inline]
-fn check_range(memory: &[u8], pointer: u32, length: usize) -> Result<Range<usize>, Trap> {
+pub fn check_range(memory: &[u8], pointer: u32, length: usize) -> Result<Range<usize>, Trap> {
     let range = pointer as usize..pointer as usize + length;
     if range.end <= memory.len() { Ok(range) } else { Err(Trap::MemoryOutOfBounds) }
 }
@@ -346,5 +363,6 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<HostState>> {
     linker.func_wrap(HOST_MODULE, HostFunction::Emit.get_name(), emit_output)?;
     linker.func_wrap(HOST_MODULE, HostFunction::SaveRange.get_name(), save_range)?;
     linker.func_wrap(HOST_MODULE, HostFunction::FlushUndo.get_name(), flush_undo)?;
+    effects::link_functions(&mut linker)?;
     Ok(linker)
 }

@@ -10,6 +10,7 @@
 //! | 1, rejected input | offset (8), timestamp (8), length (4), data, reason |
 //! | 2, migration | deployment digest (32) |
 //! | 3, failed migration | deployment digest (32), reason |
+//! | 4, after an input with a cause or effects | length (4), cause, effects; always SHA-256 |
 //!
 //! The transcript of a guest call is its link's preimage, so hashing it needs no copy.
 
@@ -29,6 +30,7 @@ enum Tag {
     RejectedInput,
     Migration,
     FailedMigration,
+    Effects,
 }
 
 /// Returns the bytes that precede an accepted input's data.
@@ -57,6 +59,17 @@ pub fn hash_link(preimage: &[u8]) -> Digest {
     } else {
         Digest::from_content(preimage)
     }
+}
+
+pub fn hash_effects(previous: &Digest, cause: &[u8], effects: &[u8]) -> Digest {
+    let parts = [
+        &previous.0[..],
+        &[Tag::Effects as u8],
+        &(cause.len() as u32).to_le_bytes(),
+        cause,
+        effects,
+    ];
+    Digest(parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into())
 }
 
 pub fn hash_migration(

@@ -7,7 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use tailfold_module::{ValidationError, check_limits, instrument_module, verify_deployment};
+use tailfold_module::{
+    ValidationError, check_limits, check_sandbox_version, instrument_module, verify_deployment,
+};
 use tailfold_protocol::{
     DeploymentId, Digest,
     deployment::{Deployment, GuestLimits},
@@ -142,6 +144,7 @@ impl Runtime {
         let binary = wat::parse_bytes(strip_byte_order_mark(source))
             .map_err(|error| ValidationError::InvalidText(error.to_string()))?;
         let bytes = instrument_module(&binary)?;
+        check_sandbox_version(&bytes, limits)?;
         check_module_size("instrumented module", &bytes)?;
         // Instrumentation can push a function past the engine's limits on size and locals.
         Module::validate(self.0.linker.engine(), &bytes).map_err(|error| {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use tailfold_module::format::{
-    Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, MEMORY_EXPORT,
+    Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, HostFunction, MEMORY_EXPORT,
 };
 use tailfold_protocol::version::FormatVersion;
 use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc, Val};
@@ -37,6 +37,11 @@ impl CompiledModule {
             template,
             data_image: data_image.into(),
         }
+    }
+
+    /// Returns whether the module can use timers, messages or its key.
+    pub fn has_effect_imports(&self) -> bool {
+        self.template.module().imports().len() > HostFunction::BASIC_COUNT
     }
 
     pub fn has_entry(&self, entry: Entry) -> bool {

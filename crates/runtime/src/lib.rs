@@ -14,6 +14,7 @@ mod call;
 mod chain;
 mod compile_cache;
 mod data_image;
+mod effects;
 mod engine;
 mod error;
 mod instance;
@@ -25,6 +26,7 @@ mod prefetch;
 mod program;
 mod region;
 mod snapshot;
+mod timers;
 mod undo;
 mod workload;
 
@@ -38,6 +40,7 @@ pub use crate::{
     prefetch::{prefetch_range, prefetch_value},
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot},
+    timers::PendingTimers,
     workload::{InputOutcome, ReplayCost, Workload},
 };
 

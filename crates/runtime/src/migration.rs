@@ -8,6 +8,7 @@ use tailfold_protocol::{deployment::GuestLimits, version::FormatVersion};
 use crate::{
     Program, RuntimeError,
     call::{Budget, Call},
+    effects::WorkloadKey,
     instance::{CallResult, Instance},
     program::{MAX_ADDRESSABLE_BYTES, compute_state_budget, compute_v1_migration_budget},
 };
@@ -25,6 +26,7 @@ pub struct Migration<'a> {
     pub source_limits: GuestLimits,
     pub source_memory_bytes: usize,
     pub target: &'a Program,
+    pub key: &'a WorkloadKey,
 }
 
 /// A new instance after its import. It is usable only if `result` has no fault.
@@ -93,6 +95,7 @@ impl Migration<'_> {
         let budget =
             self.compute_import_budget(instance.get_memory_bytes() + state.len(), buffer_bytes);
         let mut call = Call::new(&[], state, budget)?;
+        call.effects.set_key(self.key);
         call.next_chunk_start = is_chunked.then_some(0);
         let result = instance.run_call(&mut call, entry, state.len() as u64, 0)?;
         Ok(Import { instance, result, fault_detail: call.find_abort_detail() })

@@ -64,6 +64,7 @@ pub fn compute_v1_migration_budget(limits: &GuestLimits, state_bytes: usize) -> 
 struct ProgramData {
     deployment: Deployment,
     module: Arc<CompiledModule>,
+    has_effect_imports: bool,
     /// The memory after the start function. `None` is a zero page.
     initial_pages: Vec<Option<Box<[u8]>>>,
     initial_globals: Vec<u128>,
@@ -86,6 +87,7 @@ impl Program {
         let initial_globals = instance.read_globals(&module);
         let recycled_instances = Mutex::default();
         Ok(Self(Arc::new(ProgramData {
+            has_effect_imports: module.has_effect_imports(),
             deployment,
             module,
             initial_pages,
@@ -104,9 +106,18 @@ impl Program {
         self.0.initial_pages.len() * PAGE_BYTES
     }
 
+    pub fn has_timer_handler(&self) -> bool {
+        self.0.module.has_entry(tailfold_module::format::Entry::HandleTimer)
+    }
+
     /// Returns whether each instantiation runs guest code, with the full gas limit.
     pub fn has_start_function(&self) -> bool {
         self.0.module.has_entry(tailfold_module::format::Entry::Start)
+    }
+
+    #[inline]
+    pub(crate) fn has_effect_imports(&self) -> bool {
+        self.0.has_effect_imports
     }
 
     pub(crate) fn get_module(&self) -> &CompiledModule {

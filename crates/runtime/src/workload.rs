@@ -3,7 +3,8 @@
 //! # Invariants
 //!
 //! - Each input is one guest call, so the state does not depend on batching.
-//! - A rejected input, a query and a failed migration leave the state bit for bit unchanged.
+//! - A rejected input, a query and a failed migration leave the memory bit for bit unchanged.
+//! - A rejected input has no effects. A timer whose input faults stays pending, so a redrive runs it.
 
 use std::time::Duration;
 
@@ -13,15 +14,18 @@ use tailfold_protocol::{
     Digest,
     codec::encode_into,
     deployment::MigrationVerdict,
+    effect::{InputCause, TimerId},
+    fault::FaultKind,
     pause::Skip,
     records::{InputRecord, OutputBody},
     step::{Position, SnapshotManifest, StepOutput},
 };
 
 use crate::{
-    CapturedSnapshot, Program, QueryError, RuntimeError,
+    CapturedSnapshot, PendingTimers, Program, QueryError, RuntimeError,
     call::{Call, Fault},
     chain,
+    effects::WorkloadKey,
     instance::Instance,
     migration::Migration,
     program::{compute_input_budget, compute_state_budget},
@@ -55,6 +59,16 @@ impl ReplayCost {
 /// A rejection unwinds the guest and copies pages, which takes as long as this much gas.
 const ROLLBACK_GAS: u64 = 10_000;
 
+/// What folds an input.
+enum Handler {
+    Apply,
+    Timer(TimerId),
+    /// The guest is not called. A cancelled or replaced timer has no rejection.
+    Host {
+        rejection: Option<String>,
+    },
+}
+
 /// One workload's instance and position.
 pub struct Workload {
     instance: Instance,
@@ -66,6 +80,10 @@ pub struct Workload {
     fault_detail: Option<Box<str>>,
     /// The skips that the position has not passed, the next one last.
     skips: Vec<Skip>,
+    key: WorkloadKey,
+    timers: PendingTimers,
+    /// Those of the last input.
+    effects: Vec<u8>,
 }
 
 impl Workload {
@@ -81,8 +99,8 @@ impl Workload {
         manifest: &SnapshotManifest,
         chunks: &[Bytes],
     ) -> Result<Self, RuntimeError> {
-        let instance = restore_instance(program, manifest, chunks)?;
-        Ok(Self::from_instance(instance, program, manifest.position))
+        let (instance, timers) = restore_instance(program, manifest, chunks)?;
+        Ok(Self { timers, ..Self::from_instance(instance, program, manifest.position) })
     }
 
     fn from_instance(instance: Instance, program: &Program, position: Position) -> Self {
@@ -96,6 +114,9 @@ impl Workload {
             fault_detail: None,
             query_gas: 0,
             skips: Vec::new(),
+            key: WorkloadKey::default(),
+            timers: PendingTimers::default(),
+            effects: Vec::new(),
         }
     }
 
@@ -120,6 +141,21 @@ impl Workload {
     pub fn set_skips(&mut self, skips: &[Skip]) {
         let is_ahead = |skip: &&Skip| skip.offset >= self.position.next_input_offset;
         self.skips = skips.iter().rev().take_while(is_ahead).cloned().collect();
+    }
+
+    /// Sets what the guest's `read_key` returns. Without a key, that call is a [`RuntimeError`].
+    pub fn set_key(&mut self, key: impl Into<WorkloadKey>) {
+        self.key = key.into();
+    }
+
+    pub fn get_timers(&self) -> &PendingTimers {
+        &self.timers
+    }
+
+    /// Removes the concatenated `Effect` encodings of the last input.
+    #[inline]
+    pub fn take_effects(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.effects)
     }
 
     /// Starts loading the memory that the next input probably touches.
@@ -158,14 +194,35 @@ impl Workload {
         let full = compute_input_budget(&self.program.get_deployment().limits);
         let budget = full.apply_allowance(gas_allowance, self.get_memory_bytes());
         let mut call = Call::new(&header, input.data, budget)?;
-        if let Some(skip) = self.skips.pop_if(|skip| skip.offset == actual) {
-            self.fault_detail = None;
-            reject_input(&mut call, &skip.reason, input_index, outputs);
-            let outcome = InputOutcome { output_count: 1, is_rejected: true, gas_used: 0 };
-            return Ok(Some(self.advance_position(&call, outcome)));
+        let cause = input
+            .cause
+            .decode()
+            .map_err(|error| RuntimeError::Host(format!("the cause of input {actual}: {error}")))?;
+        self.effects.clear();
+        let (entry, fired_timer) = match self.select_handler(input, cause) {
+            Handler::Apply => (Entry::Apply, None),
+            Handler::Timer(timer_id) => (Entry::HandleTimer, Some(timer_id)),
+            Handler::Host { rejection } => {
+                self.fault_detail = None;
+                if let Some(reason) = &rejection {
+                    reject_input(&mut call, reason, input_index, outputs);
+                }
+                let is_rejected = rejection.is_some();
+                let outcome =
+                    InputOutcome { output_count: is_rejected.into(), is_rejected, gas_used: 0 };
+                return Ok(Some(self.advance_position(&call, input, outcome)));
+            }
+        };
+        if self.program.has_effect_imports() {
+            call.effects.begin_input(&self.program, &self.key, cause);
         }
-        let result =
-            self.instance.run_call(&mut call, Entry::Apply, actual.0, input.timestamp.0)?;
+        let mut result = self.instance.run_call(&mut call, entry, actual.0, input.timestamp.0)?;
+        if call.effects.count > 0
+            && result.fault.is_none()
+            && self.timers.exceeds_limit(fired_timer, &call.effects.encoded, full.memory_bytes)
+        {
+            result.fault = Some(Fault::Memory(full.memory_bytes));
+        }
 
         let outcome = if let Some(fault) = result.fault {
             self.instance.roll_back(&mut call)?;
@@ -173,12 +230,13 @@ impl Workload {
                 return Ok(None);
             }
             self.fault_detail = call.find_abort_detail().map(Into::into);
-            reject_input(
-                &mut call,
-                &fault.describe_rejection(budget.sandbox_version),
-                input_index,
-                outputs,
-            );
+            let reason = fault.describe_rejection(budget.sandbox_version);
+            reject_input(&mut call, &reason, input_index, outputs);
+            if let Some(timer_id) = fired_timer
+                && FaultKind::from_reason(&reason).is_none()
+            {
+                self.timers.set_deadline(timer_id, None);
+            }
             self.replay_cost.gas += ROLLBACK_GAS;
             InputOutcome { output_count: 1, is_rejected: true, gas_used: result.gas_used }
         } else {
@@ -186,6 +244,13 @@ impl Workload {
             if let Some(capture) = self.capture.as_mut().filter(|capture| !capture.is_complete()) {
                 self.instance.flush_undo_log(&mut call)?;
                 capture.preserve_pages(&call.undo_log);
+            }
+            if let Some(timer_id) = fired_timer {
+                self.timers.set_deadline(timer_id, None);
+            }
+            if call.effects.count > 0 {
+                self.effects.clone_from(&call.effects.encoded);
+                self.timers.apply_effects(&self.effects);
             }
             for data in call.list_outputs() {
                 encode_into(&StepOutput { input_index, body: OutputBody::Data(data) }, outputs);
@@ -196,13 +261,44 @@ impl Workload {
                 gas_used: result.gas_used,
             }
         };
-        Ok(Some(self.advance_position(&call, outcome)))
+        Ok(Some(self.advance_position(&call, input, outcome)))
+    }
+
+    #[inline]
+    fn select_handler(
+        &mut self,
+        input: &InputRecord<'_>,
+        cause: Option<InputCause<'_>>,
+    ) -> Handler {
+        if let Some(skip) = self.skips.pop_if(|skip| skip.offset == input.offset) {
+            return Handler::Host { rejection: Some(skip.reason) };
+        }
+        let Some(InputCause::Timer { timer_id, deadline, .. }) = cause else {
+            return Handler::Apply;
+        };
+        if self.timers.get_deadline(timer_id) != Some(deadline) {
+            Handler::Host { rejection: None }
+        } else if self.program.has_timer_handler() {
+            Handler::Timer(timer_id)
+        } else {
+            let fault = Fault::Trap("the module does not export `handle_timer`");
+            Handler::Host { rejection: Some(fault.to_string()) }
+        }
     }
 
     /// Passes the input whose link is the transcript of `call`.
     #[inline]
-    fn advance_position(&mut self, call: &Call, outcome: InputOutcome) -> InputOutcome {
+    fn advance_position(
+        &mut self,
+        call: &Call,
+        input: &InputRecord<'_>,
+        outcome: InputOutcome,
+    ) -> InputOutcome {
         self.position.chain_hash = chain::hash_link(&call.transcript);
+        if !input.cause.0.is_empty() || !self.effects.is_empty() {
+            self.position.chain_hash =
+                chain::hash_effects(&self.position.chain_hash, input.cause.0, &self.effects);
+        }
         self.position.next_input_offset.0 += 1;
         self.position.output_tail.0 += u64::from(outcome.output_count);
         self.replay_cost.input_count += 1;
@@ -242,7 +338,8 @@ impl Workload {
             Ok(None) => target.copy_instance(&mut self.instance)?,
             Err(reason) => return Ok(Err(reason)),
         };
-        Ok(Ok(Self::from_instance(instance, target, self.position)))
+        let (key, timers) = (self.key.clone(), self.timers.clone());
+        Ok(Ok(Self { key, timers, ..Self::from_instance(instance, target, self.position) }))
     }
 
     /// Drops the workload and lets its program reuse the instance, which saves the system calls
@@ -257,9 +354,11 @@ impl Workload {
         &mut self,
         target: &Program,
     ) -> Result<Result<Option<Instance>, String>, RuntimeError> {
+        let key = self.key.clone();
         let migration = Migration {
             source_limits: self.program.get_deployment().limits,
             source_memory_bytes: self.get_memory_bytes(),
+            key: &key,
             target,
         };
         self.fault_detail = None;
@@ -299,6 +398,7 @@ impl Workload {
         budget: crate::call::Budget,
     ) -> Result<Result<Vec<u8>, Fault>, RuntimeError> {
         let mut call = Call::new(&[], argument, budget)?;
+        call.effects.set_key(&self.key);
         let result = self.instance.run_call(&mut call, entry, 0, 0)?;
         self.instance.roll_back(&mut call)?;
         self.query_gas = result.gas_used;
@@ -357,7 +457,8 @@ impl Workload {
     }
 
     fn copy_state(&mut self) -> CapturedSnapshot {
-        let mut capture = Capture::new(&mut self.instance, &self.program, self.position);
+        let mut capture =
+            Capture::new(&mut self.instance, &self.program, self.position, self.timers.clone());
         capture.scan_pages(self.instance.get_memory(), usize::MAX);
         capture.into_snapshot()
     }
@@ -378,15 +479,19 @@ impl Workload {
     pub fn estimate_snapshot_duration(&self) -> Duration {
         // A small memory is mostly stack, constants and unused heap, which a scan skips quickly.
         let dense_bytes = self.get_memory_bytes().saturating_sub(192 << 10) as u64;
-        Duration::from_nanos(50_000 + 3 * dense_bytes)
+        Duration::from_nanos(50_000 + 3 * dense_bytes + 100 * self.timers.get_count() as u64)
     }
 
     /// Starts a copy-on-write capture of the current position and resets the replay cost. Inputs
     /// may be applied during the capture. Replaces a capture in progress.
     pub fn begin_snapshot(&mut self) {
         self.replay_cost = ReplayCost::default();
-        self.capture =
-            Some(Box::new(Capture::new(&mut self.instance, &self.program, self.position)));
+        self.capture = Some(Box::new(Capture::new(
+            &mut self.instance,
+            &self.program,
+            self.position,
+            self.timers.clone(),
+        )));
     }
 
     /// Scans up to `budget_bytes` of memory and returns the capture when it is complete. Returns

@@ -12,8 +12,12 @@ fn reports_a_failed_allocation_as_a_node_error() {
     let runtime = Runtime::new(RuntimeConfig { cache_directory: None }).unwrap();
     let limits = GuestLimits { memory_bytes: 2 << 30, ..Default::default() };
     let program = runtime.load_source(GROWING_MODULE, DeploymentId(1), limits).unwrap();
-    let input =
-        InputRecord { offset: Default::default(), timestamp: Default::default(), data: b"" };
+    let input = InputRecord {
+        offset: Default::default(),
+        timestamp: Default::default(),
+        data: b"",
+        cause: Default::default(),
+    };
     let apply_input = || Workload::new(&program).unwrap().apply_input(&input, 0, &mut Vec::new());
 
     // The first call maps the thread's guest stack.

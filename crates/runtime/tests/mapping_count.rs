@@ -45,6 +45,7 @@ fn instances_share_data_privately_and_return_their_mappings() {
                 offset: Default::default(),
                 timestamp: Default::default(),
                 data: b"z",
+                cause: Default::default(),
             };
             let mut outputs = Vec::new();
             workload.apply_input(&input, 0, &mut outputs).unwrap();

@@ -23,6 +23,7 @@ mod replication_tests;
 mod scenarios;
 mod simulation;
 mod traffic;
+mod transfers;
 mod variant;
 mod verification;
 mod world;
@@ -97,7 +98,9 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.verify_histories()
 }
 
-fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunSummary {
+fn summarize_run(
+    Simulation { world, history, faults, transfer_totals, .. }: &Simulation,
+) -> RunSummary {
     let acknowledged =
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
     let totals = [
@@ -115,6 +118,8 @@ fn summarize_run(Simulation { world, history, faults, .. }: &Simulation) -> RunS
         ("replays from a snapshot", history.restored_snapshot_count),
         ("simulated seconds", world.scheduler.now.0 / 1_000_000),
         ("step verdicts", world.monitor.step_verdict_count),
+        ("delivered messages", transfer_totals.received_count as u64),
+        ("fired timers", transfer_totals.fired_timer_count as u64),
         ("tasks", world.step_count),
     ];
     let fault_counts =

@@ -35,7 +35,11 @@ fn build_directive(key: Option<String>, action: DirectiveAction) -> Change {
 }
 
 fn build_options(on_trap: FaultAction, canary: Option<Canary>) -> ReleaseOptions {
-    ReleaseOptions { fault_policy: FaultPolicy { on_limit: None, on_trap: Some(on_trap) }, canary }
+    ReleaseOptions {
+        fault_policy: FaultPolicy { on_limit: None, on_trap: Some(on_trap) },
+        canary,
+        send_to: None,
+    }
 }
 
 impl Simulation {

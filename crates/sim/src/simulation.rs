@@ -33,6 +33,7 @@ pub struct Simulation {
     pub history: History,
     pub traffic: Traffic,
     pub faults: FaultSchedule,
+    pub transfer_totals: tailfold_transfer_guest::Totals,
 }
 
 impl Simulation {
@@ -53,10 +54,19 @@ impl Simulation {
         }
         let history = History::new(profile.workload_count, profile.get_retention().audit_horizon);
         let traffic = Traffic::new(profile.workload_count);
-        let mut simulation =
-            Self { profile, world, history, traffic, faults: FaultSchedule::default() };
+        let mut simulation = Self {
+            profile,
+            world,
+            history,
+            traffic,
+            faults: FaultSchedule::default(),
+            transfer_totals: Default::default(),
+        };
         let request = simulation.build_deploy_request();
         simulation.require_response(GroupId::METADATA, request)?;
+        if simulation.profile.variant == crate::Variant::Transfers {
+            simulation.deploy_transfers()?;
+        }
         Traffic::CLIENTS.into_iter().try_for_each(|client| simulation.start_node(client))?;
         Ok(simulation)
     }

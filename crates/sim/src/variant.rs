@@ -1,4 +1,4 @@
-//! Variants of a run: a rolling upgrade, and agents with a planted defect.
+//! Variants of a run: a rolling upgrade, timers and messages, and agents with a planted defect.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ pub enum Variant {
     Plain,
     /// The cluster starts in format version 1, and each node uses wire version 1 until it restarts
     Upgrade,
+    /// A second application moves money with messages and timers
+    Transfers,
     /// Agents keep an instance that folded an uncommitted input
     KeepsInstance,
     /// Agents keep such an instance if it is in a job
@@ -33,7 +35,7 @@ pub enum Variant {
 impl Variant {
     pub(crate) fn get_agent_defect(self) -> Option<SpeculationDefect> {
         match self {
-            Self::Plain | Self::Upgrade => None,
+            Self::Plain | Self::Upgrade | Self::Transfers => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),
             Self::KeepsInstanceInJob => Some(SpeculationDefect::KeepsInstanceInJob),
             Self::KeepsQueuedInputs => Some(SpeculationDefect::KeepsQueuedInputs),

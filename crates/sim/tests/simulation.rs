@@ -36,3 +36,18 @@ fn an_old_disk_and_a_lagging_replica_form_no_majority() {
         assert_eq!(run_old_disk_scenario(seed), Ok(()), "seed={seed}");
     }
 }
+
+#[test]
+fn conserves_transfers_under_random_faults() {
+    let (mut message_count, mut timer_count) = (0, 0);
+    for seed in 0..60 {
+        let summary = run_variant(seed, Variant::Transfers)
+            .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
+        message_count += summary.counts["delivered messages"];
+        timer_count += summary.counts["fired timers"];
+    }
+    assert!(
+        message_count > 1000 && timer_count > 1000,
+        "message_count={message_count}, timer_count={timer_count}"
+    );
+}

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tailfold_protocol::{
     InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     codec::{DecodeError, decode_stored, decode_value},
+    effect::EncodedCause,
     records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
 };
 
@@ -42,7 +43,13 @@ impl History<'_> {
                 self.scan_batch(workload.0, Stream::Inputs, Bound::Key(from.0), limit, |record| {
                     let offset = InputOffset(record.id.key);
                     let timestamp = Timestamp(record.id.order.cast_signed());
-                    batch.push(&InputRecord { offset, timestamp, data: record.payload });
+                    let (cause, data) = record.payload.split_at(record.sequence as usize);
+                    batch.push(&InputRecord {
+                        offset,
+                        timestamp,
+                        data,
+                        cause: EncodedCause(cause),
+                    });
                     Ok(batch.get_size_bytes() < max_bytes)
                 })?;
                 Ok(ReadResult::Inputs(batch))

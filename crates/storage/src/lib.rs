@@ -41,4 +41,4 @@ pub use store::{
     CheckpointExport, CheckpointImport, GroupStore, KeyFiles, KeySearch, LoadedImport, PieceId,
     ReadPlan,
 };
-pub use workloads::WorkloadVisitor;
+pub use workloads::{FIRST_AUXILIARY_ROW, WorkloadVisitor};

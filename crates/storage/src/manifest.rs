@@ -130,7 +130,9 @@ impl Manifest {
             .zip(self.tails.iter())
             .for_each(|(workload, tails)| table.set_tails(workload, *tails));
         WorkloadRun::scan_runs(&self.workload_runs, |row| {
-            table.set_tails(row.workload, row.tails);
+            if row.workload < crate::FIRST_AUXILIARY_ROW {
+                table.set_tails(row.workload, row.tails);
+            }
             visit(WorkloadIndex(row.workload), row.state).map_err(StorageError::Malformed)
         })?;
         Ok(table)

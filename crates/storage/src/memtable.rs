@@ -34,7 +34,9 @@ struct Entry {
     workload: u32,
     /// The workload's previous entry.
     previous: u32,
-    page_index: u32,
+    page_index: u16,
+    /// The size of the cause with which an input's payload starts.
+    cause_bytes: u16,
     payload_start: u32,
     payload_end: u32,
     /// An earlier entry of the workload, by which a search skips those in between.
@@ -177,7 +179,9 @@ impl StreamBuffer {
         let page = &self.pages[entry.page_index as usize];
         Record {
             id: RecordId { workload: entry.workload, key: entry.key, order: entry.order },
-            sequence: self.first_sequence.map_or(0, |first| first + u64::from(*index)),
+            sequence: self
+                .first_sequence
+                .map_or(entry.cause_bytes.into(), |first| first + u64::from(*index)),
             payload: &page[entry.payload_start as usize..entry.payload_end as usize],
         }
     }
@@ -188,6 +192,8 @@ pub(crate) struct Memtable {
     /// By workload index. Only the workloads that changed have a slot.
     slots: hashbrown::HashMap<u32, Slot>,
     workload_states: Vec<u8>,
+    /// The index of each auxiliary row, and its range in `workload_states`.
+    auxiliary_rows: Vec<(u32, Range<usize>)>,
     pub keys: hashbrown::HashMap<u128, KeyRecord>,
     pub blobs: BTreeMap<Digest, Bytes>,
     size_bytes: usize,
@@ -202,7 +208,16 @@ impl Memtable {
             ..StreamBuffer::default()
         });
         let (slots, workload_states, keys, blobs, size_bytes) = Default::default();
-        Self { streams, slots, workload_states, keys, blobs, size_bytes, pools: pools.clone() }
+        Self {
+            auxiliary_rows: Vec::new(),
+            streams,
+            slots,
+            workload_states,
+            keys,
+            blobs,
+            size_bytes,
+            pools: pools.clone(),
+        }
     }
 
     /// Returns the next memtable, with room for as many keys, which avoids rehashing on the lane.
@@ -278,6 +293,20 @@ impl Memtable {
         slot.state_bounds = (start, self.workload_states.len());
     }
 
+    pub fn put_auxiliary_row(&mut self, index: u32, write_state: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.workload_states.len();
+        write_state(&mut self.workload_states);
+        self.auxiliary_rows.push((index, start..self.workload_states.len()));
+    }
+
+    pub fn list_auxiliary_rows(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
+        self.auxiliary_rows.iter().map(|(index, range)| Row {
+            workload: *index,
+            tails: Tails::default(),
+            state: &self.workload_states[range.clone()],
+        })
+    }
+
     pub fn insert_blob(&mut self, digest: Digest, content: Bytes) {
         self.size_bytes += content.len();
         self.blobs.insert(digest, content);
@@ -290,7 +319,7 @@ impl Memtable {
         &mut self,
         stream: Stream,
         id: RecordId,
-        capacity_bytes: usize,
+        (capacity_bytes, cause_bytes): (usize, u16),
         get_previous_tails: impl FnOnce() -> Tails,
         write_payload: impl FnOnce(&mut Vec<u8>),
     ) {
@@ -316,7 +345,8 @@ impl Memtable {
             order: id.order,
             workload: id.workload,
             previous: slot.last_entries[stream as usize],
-            page_index: page_index as u32,
+            page_index: page_index.try_into().expect("a memtable has fewer than 65,536 pages"),
+            cause_bytes,
             payload_start: payload_start as u32,
             payload_end: page.len() as u32,
             skip_target: skip_targets[usize::from(id.key.is_multiple_of(SKIP_INTERVALS[0]))],
@@ -351,7 +381,7 @@ mod tests {
         let mut memtable = Memtable::new(&Arc::new(MemtablePools::new(1 << 20)), 0);
         for (key, workload) in KEYS.flat_map(|key| [(key, 0), (key, 1)]) {
             let id = RecordId { workload, key, order: key / 3 };
-            memtable.append_record(Stream::Inputs, id, 0, Tails::default, |_| ());
+            memtable.append_record(Stream::Inputs, id, (0, 0), Tails::default, |_| ());
         }
         for start in [0, 2000, 2047, 2048, 2049, 4128, 6999, 7000] {
             for (bound, first_key) in

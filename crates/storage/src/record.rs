@@ -2,7 +2,7 @@
 //!
 //! | Stream | `key` | `order` | Payload |
 //! |---|---|---|---|
-//! | Inputs | offset | timestamp | data |
+//! | Inputs | offset | timestamp | cause and data |
 //! | Outputs | offset | input offset | chain check and body |
 //! | Chunks | offset | 0 | data |
 //! | Snapshots | `next_input_offset` | chunk tail at the commit | `SnapshotRecord` |
@@ -34,7 +34,7 @@ pub(crate) struct RecordId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Record<'a> {
     pub id: RecordId,
-    /// The output sequence; 0 in the other streams.
+    /// An output's sequence, or the size of an input's cause; 0 in the other streams.
     pub sequence: u64,
     pub payload: &'a [u8],
 }

@@ -18,7 +18,10 @@ use crate::{
     record::Tails,
 };
 
-/// Receives the stored state of each workload, in index order.
+/// Rows from this index on hold other state of the service than workloads, and have no tails.
+pub const FIRST_AUXILIARY_ROW: u32 = 1 << 31;
+
+/// Receives the stored state of each workload and of each auxiliary row, in index order.
 pub type WorkloadVisitor<'a> = dyn FnMut(WorkloadIndex, &[u8]) -> Result<(), DecodeError> + 'a;
 type RowWriter<'a> = dyn FnMut(Row<'_>) -> Result<(), StorageError> + 'a;
 
@@ -51,12 +54,15 @@ impl WorkloadRun {
         (first_index, last_index): (LogIndex, LogIndex),
         write_rows: impl FnOnce(&mut RowWriter<'_>) -> Result<(), StorageError>,
     ) -> Result<Self, StorageError> {
-        let (mut row_count, mut workload_end) = (0, 0);
+        let (mut row_count, mut row_end, mut workload_end) = (0, 0, 0);
         let (file, root) = FileWriter::write_file(directory, FileKind::Workloads, |writer| {
             let (mut handles, mut block) = (Vec::new(), Vec::new());
             write_rows(&mut |row| {
-                assert!(row.workload >= workload_end, "the rows of a run are sorted by workload");
-                (row_count, workload_end) = (row_count + 1, row.workload + 1);
+                assert!(row.workload >= row_end, "the rows of a run are sorted by workload");
+                (row_count, row_end) = (row_count + 1, row.workload + 1);
+                if row.workload < FIRST_AUXILIARY_ROW {
+                    workload_end = row_end;
+                }
                 if block.len() >= directory.storage.config.block_size_bytes {
                     handles.push(writer.write_block(&block)?);
                     block.clear();

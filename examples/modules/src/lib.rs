@@ -7,3 +7,5 @@ pub const FRAUD_SCORER: &[u8] = include_bytes!("../fraud-scorer.wasm");
 /// The C guest in `examples/counter`. It emits its input and byte counts as JSON for each input,
 /// and rejects an empty input.
 pub const COUNTER: &[u8] = include_bytes!("../counter.wasm");
+/// The accounts with timers and messages in `examples/marketplace`.
+pub const MARKETPLACE: &[u8] = include_bytes!("../marketplace.wasm");

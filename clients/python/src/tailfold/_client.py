@@ -100,6 +100,7 @@ class Client:
         on_trap: FaultAction | None = None,
         canary_percent: float | None = None,
         canary_key: str | None = None,
+        send_to: str | list[str] | None = None,
         **limits: int,
     ) -> int:
         """Deploys a WebAssembly module, in binary or text format. Returns the deployment id.
@@ -110,6 +111,8 @@ class Client:
         """
         query: dict[str, object] = {"allow_state_change": allow_state_change or None, **limits}
         query |= {"on_limit": on_limit, "on_trap": on_trap}
+        if send_to is not None:
+            query["send_to"] = (send_to if isinstance(send_to, str) else ",".join(send_to)) or app
         path = _build_path(app, None, "", canary=canary_percent, canary_key=canary_key, **query)
         response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S)
         return int(json.loads(response)["deployment"])

@@ -142,7 +142,7 @@ impl Shard {
             AgentMessage::Deployments(deployments) if is_main => {
                 let mut latest = std::collections::BTreeMap::new();
                 for (app, deployment) in deployments {
-                    let (id, key) = (deployment.id, deployment.compute_digest());
+                    let (id, key) = (deployment.id, deployment.compute_program_key());
                     scope.catalog.insert((app, id), (deployment, key));
                     latest.insert(app, id);
                 }

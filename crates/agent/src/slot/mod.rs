@@ -20,7 +20,7 @@ mod restore;
 mod revision;
 mod snapshot;
 
-use std::{fmt::Display, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
     AppId, DeploymentId, Digest, InputOffset, MonotonicTime, Timestamp, WorkloadIndex,
@@ -141,6 +141,7 @@ pub struct Slot {
     boundaries: Vec<Boundary>,
     revision: Revision,
     skips: Box<[Skip]>,
+    key: Arc<str>,
 }
 
 impl Slot {
@@ -179,6 +180,7 @@ impl Slot {
             boundaries: Vec::new(),
             revision: assignment.revision,
             skips: assignment.skips.as_slice().into(),
+            key: assignment.key.as_str().into(),
         }
     }
 
@@ -190,12 +192,15 @@ impl Slot {
     /// Verdicts may have been lost before an assignment, so an owner resends from its position.
     pub fn handle_assignment(&mut self, scope: &mut Scope<'_>, assignment: Assignment) {
         let offset = assignment.position.next_input_offset;
-        // Only a forced confirmation of a log replica can move a workload backward.
+        // Only a forced confirmation of a log replica can move a workload backward. A leader of
+        // wire version 1 sends no key.
         if offset < self.committed_offset
             || assignment.input_tail < self.input_tail
             || assignment.app != self.app
+            || *assignment.key != *self.key
         {
             self.close_account(scope);
+            self.key = assignment.key.as_str().into();
         }
         self.adopt_revision(scope, &assignment);
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);

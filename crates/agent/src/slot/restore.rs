@@ -93,13 +93,14 @@ impl Slot {
         }
         let (offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
         let chunks: Vec<_> = restore.chunks.drain(..).flatten().collect();
-        let skips = self.skips.clone();
+        let (skips, key) = (self.skips.clone(), self.key.clone());
         let create_instance = move || {
             let mut workload = match snapshot {
                 Some(snapshot) => Workload::restore(&program, &snapshot.manifest, &chunks)?,
                 None => Workload::new(&program)?,
             };
             workload.set_skips(&skips);
+            workload.set_key(key);
             Ok::<_, tailfold_runtime::RuntimeError>(Box::new(WorkloadInstance::new(workload)))
         };
         // A takeover uses all cores, and leaves the event loop to the workloads that are running.

@@ -55,12 +55,11 @@ impl Auditor {
         source: Bytes,
         options: DryRunOptions,
     ) -> Result<DryRunReport, AuditError> {
+        let app_name = app.to_owned();
         let app = client.find_application(app).await?;
         let admission = &self.admit_scan(app).await?;
         let (runtime, limits) = (self.get_runtime(), options.limits);
-        let candidate = self
-            .run_job(move || Ok(runtime.load_source(&source, DeploymentId(u32::MAX), limits)?))
-            .await?;
+        let module = self.prepare_module(source, limits).await?;
         let mut workloads = list_workloads(client, app, &options.keys).await?;
         workloads.sort_by_key(|info| Reverse(info.position.next_input_offset));
         let mut total = DryRunReport::default();
@@ -69,6 +68,17 @@ impl Auditor {
         };
         let deployments =
             client.list_deployments(client.locate_shard(app, &newest.key), app).await?;
+        let send_to = options
+            .send_to
+            .or_else(|| Some(deployments.last()?.send_to.clone()))
+            .unwrap_or_default();
+        let deployment = Deployment {
+            app_name,
+            send_to,
+            ..module.create_deployment(DeploymentId(u32::MAX), limits)
+        };
+        let candidate =
+            self.run_job(move || Ok(runtime.load_program(&deployment, &module.bytes)?)).await?;
         let scan = &Scan {
             auditor: self,
             planned_deployments: plan_deployments(&deployments, &candidate),

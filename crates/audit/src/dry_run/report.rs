@@ -1,9 +1,11 @@
 //! The options and the result of a dry run.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use tailfold_protocol::{InputOffset, deployment::GuestLimits};
 
-use crate::{Output, Payload, StateChange};
+use crate::{EffectReport, Output, Payload, StateChange};
 
 /// The length of each list in a report.
 const MAX_LISTED_COUNT: usize = 100;
@@ -14,6 +16,8 @@ const MAX_DESCRIBED_COUNT: usize = 10;
 #[derive(Clone, Debug)]
 pub struct DryRunOptions {
     pub limits: GuestLimits,
+    /// `None` keeps the latest deployment's.
+    pub send_to: Option<BTreeSet<String>>,
     /// The workloads to check. If empty, all of them.
     pub keys: Vec<String>,
     /// The number of workloads, those with the most inputs, whose outputs are compared.
@@ -26,6 +30,7 @@ impl Default for DryRunOptions {
     fn default() -> Self {
         Self {
             limits: GuestLimits::default(),
+            send_to: None,
             keys: Vec::new(),
             workload_limit: 100,
             input_limit: 1000,
@@ -53,7 +58,7 @@ pub struct DryRunReport {
     pub failed_migrations: Vec<FailedMigration>,
 }
 
-/// An input whose outputs on the candidate module differ from the committed ones.
+/// An input whose outputs or effects on the candidate module differ from the committed ones.
 #[derive(Clone, Debug, Serialize)]
 pub struct OutputDifference {
     pub key: String,
@@ -61,6 +66,10 @@ pub struct OutputDifference {
     pub input: Payload,
     pub committed: Vec<Output>,
     pub candidate: Vec<Output>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub committed_effects: Vec<EffectReport>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub candidate_effects: Vec<EffectReport>,
 }
 
 /// A workload whose state cannot move to the candidate module.

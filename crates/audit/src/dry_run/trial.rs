@@ -73,6 +73,8 @@ impl Trial {
                     input: Payload(input.data.to_vec()),
                     committed: baseline.list_outputs(),
                     candidate: candidate.list_outputs(),
+                    committed_effects: baseline.list_effects(),
+                    candidate_effects: candidate.list_effects(),
                 });
             }
         }
@@ -103,7 +105,13 @@ impl Trial {
                 std::mem::replace(&mut before, migrated).recycle_instance()?;
             }
         }
-        match before.migrate_copy(&program)? {
+        let migrated = match before.get_timers().get_count() {
+            count @ 1.. if !program.has_timer_handler() => Err(format!(
+                "{count} timers are pending, and the new module does not export `handle_timer`"
+            )),
+            _ => before.migrate_copy(&program)?,
+        };
+        match migrated {
             Ok(mut after) => {
                 report_losses(key, &mut before, &mut after, &mut report)?;
                 after.recycle_instance()?;

@@ -27,8 +27,12 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
     let snapshot = workload.capture_snapshot().encode();
     let (mut inputs, mut outputs) = (InputBatch::default(), OutputBatch::default());
     for offset in 0..3 {
-        let input =
-            InputRecord { offset: InputOffset(offset), timestamp: Timestamp(9), data: b"data" };
+        let input = InputRecord {
+            offset: InputOffset(offset),
+            timestamp: Timestamp(9),
+            data: b"data",
+            cause: Default::default(),
+        };
         let mut encoded = Vec::new();
         workload.apply_input(&input, 0, &mut encoded).unwrap();
         inputs.push(&input);

@@ -24,7 +24,12 @@ pub(super) fn fold_inputs(logs: &FinalLogs) -> Reference {
         while let Some(boundary) = boundaries.next_if(|next| next.input_offset.0 == offset) {
             migration_results.push(fold.migrate_state(boundary.deployment.0));
         }
-        let record = InputRecord { offset: InputOffset(offset), timestamp: *timestamp, data };
+        let record = InputRecord {
+            offset: InputOffset(offset),
+            timestamp: *timestamp,
+            data,
+            cause: Default::default(),
+        };
         fold.apply(&record, &mut |body| {
             outputs.push(Output::new(outputs.len() as u64, offset, body))
         });

@@ -276,7 +276,12 @@ mod tests {
     fn visit_inputs(mut visit: impl FnMut(&InputRecord<'_>)) {
         for offset in 0..INPUT_COUNT {
             let data = &digest::encode_input(Operation::Mix, 2, offset);
-            visit(&InputRecord { offset: InputOffset(offset), timestamp: Timestamp(7), data });
+            visit(&InputRecord {
+                offset: InputOffset(offset),
+                timestamp: Timestamp(7),
+                data,
+                cause: Default::default(),
+            });
         }
     }
 

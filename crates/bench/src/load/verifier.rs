@@ -91,7 +91,7 @@ impl Verifier {
         let rank = input.rank as usize;
         self.workloads[rank].traffic.generate_input(offset.0, buffer);
         let times = SendTimes { scheduled_us: input.scheduled_us, sent_us };
-        let record = InputRecord { offset, timestamp, data: buffer };
+        let record = InputRecord { offset, timestamp, data: buffer, cause: Default::default() };
         self.lock_checker(rank).record_input(&record, times, findings);
     }
 

@@ -7,7 +7,10 @@ use tailfold_audit::{Auditor, DryRunOptions, DryRunReport, Output};
 use tailfold_deploy::{DeployOptions, deploy_source};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
-use super::releases::{ReleaseArguments, format_deployment};
+use super::{
+    explain::format_effect,
+    releases::{ReleaseArguments, format_deployment},
+};
 use crate::{
     connection::ClusterArguments,
     module_arguments::{LimitArguments, read_module},
@@ -59,6 +62,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.dry_run {
         let options = DryRunOptions {
             limits: limits.resolve_limits(&client, &app).await?,
+            send_to: release.send_to,
             keys: arguments.keys,
             workload_limit: arguments.workloads,
             input_limit: arguments.inputs,
@@ -83,7 +87,13 @@ fn format_dry_run(report: &DryRunReport) -> String {
     for difference in &report.differences {
         let (key, input) = (escape_controls(&difference.key), format_payload(&difference.input.0));
         text += &format!("{key}, input {}: {input}\n", difference.offset);
-        for (sign, outputs) in [('-', &difference.committed), ('+', &difference.candidate)] {
+        for (sign, outputs, effects) in [
+            ('-', &difference.committed, &difference.committed_effects),
+            ('+', &difference.candidate, &difference.candidate_effects),
+        ] {
+            for (label, effect) in effects.iter().map(format_effect) {
+                text += &format!("  {sign} {label} {}\n", escape_controls(&effect));
+            }
             for output in outputs {
                 text += &match output {
                     Output::Data(payload) => format!("  {sign} {}\n", format_payload(&payload.0)),
@@ -131,6 +141,8 @@ pub async fn list_deployments(arguments: HistoryArguments) -> anyhow::Result<()>
                     (None, Some(canary)) => format!("canary for {canary}"),
                     (None, None) => "all keys".into(),
                 } + &format!(", on-limit {}, on-trap {}", deployment.on_limit, deployment.on_trap);
+            let release =
+                deployment.send_to.iter().fold(release, |text, app| text + ", send-to " + app);
             let [module, source] =
                 [deployment.module_hash, deployment.source_hash].map(|hash| format!("{hash:.16}"));
             [

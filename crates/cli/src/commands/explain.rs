@@ -1,7 +1,7 @@
 //! `tailfold explain`: shows each input of a period, its outputs and its effect on the state.
 
 use serde_json::value::RawValue;
-use tailfold_audit::{Auditor, ExplainedInput, Explanation, Output};
+use tailfold_audit::{Auditor, CauseReport, EffectReport, ExplainedInput, Explanation, Output};
 use tailfold_protocol::origin::InputOrigin;
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
@@ -36,7 +36,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.cluster.connect_client().await?;
     let spinner = create_spinner("Replaying");
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
-    let explanation = auditor.explain_period(&client, app, key, period, *limit).await?;
+    let mut explanation = auditor.explain_period(&client, app, key, period, *limit).await?;
+    // The log nodes refuse the receivers that the token does not cover.
+    auditor.follow_messages(&client, (app, key), &mut explanation, |_, _| true).await?;
     drop(spinner);
     arguments.output.print_result(&explanation, format_explanation)
 }
@@ -75,12 +77,25 @@ fn format_input(input: &ExplainedInput) -> String {
     if let Some(InputOrigin::Redrive { original_offset }) = input.origin {
         add_line("origin", &format!("a redrive of input {original_offset}"));
     }
-    add_line("data", &format_payload(&input.data.0));
+    if let Some(cause) = &input.cause {
+        let note = if input.is_cancelled {
+            "; ignored, because it was cancelled or replaced since"
+        } else {
+            ""
+        };
+        add_line("cause", &format!("{cause}{note}"));
+    }
+    if !matches!(input.cause, Some(CauseReport::Timer { .. })) {
+        add_line("data", &format_payload(&input.data.0));
+    }
     for output in &input.outputs {
         match output {
             Output::Data(payload) => add_line("output", &format_payload(&payload.0)),
             Output::Rejected { reason } => add_line("rejected", reason),
         }
+    }
+    for (label, effect) in input.effects.iter().map(format_effect) {
+        add_line(label, &effect);
     }
     if let Some(detail) = &input.rejection_detail {
         add_line("detail", detail);
@@ -97,4 +112,20 @@ fn format_input(input: &ExplainedInput) -> String {
         }),
     }
     lines.join("\n")
+}
+
+/// Returns a label and a description.
+pub fn format_effect(effect: &EffectReport) -> (&'static str, String) {
+    match effect {
+        EffectReport::SetTimer { timer_id, deadline } => {
+            ("timer", format!("{} set for {deadline}", timer_id.0))
+        }
+        EffectReport::CancelTimer { timer_id } => ("timer", format!("{} cancelled", timer_id.0)),
+        EffectReport::Send { app, key, data, received_as } => {
+            let receipt = received_as
+                .map(|offset| format!(", where it is input {offset}"))
+                .unwrap_or_default();
+            ("message", format!("to {app}/{key}{receipt}: {}", format_payload(&data.0)))
+        }
+    }
 }

@@ -9,7 +9,7 @@ use crate::output::{OutputArguments, escape_controls};
 
 const MANIFEST_TEMPLATE: &str = include_str!("../../templates/guest/Cargo.toml.template");
 /// The project has its own copy of the SDK, so it builds without this repository.
-const FILES: [(&str, &str); 14] = [
+const FILES: [(&str, &str); 15] = [
     (".cargo/config.toml", include_str!("../../templates/guest/config.toml")),
     (".gitignore", "/target\n"),
     ("inputs.jsonl", include_str!("../../templates/guest/inputs.jsonl")),
@@ -19,6 +19,7 @@ const FILES: [(&str, &str); 14] = [
     ("sdk/src/lib.rs", include_str!("../../../guest/src/lib.rs")),
     ("sdk/src/allocator.rs", include_str!("../../../guest/src/allocator.rs")),
     ("sdk/src/redaction.rs", include_str!("../../../guest/src/redaction.rs")),
+    ("sdk/src/effects.rs", include_str!("../../../guest/src/effects.rs")),
     ("sdk/src/state/access.rs", include_str!("../../../guest/src/state/access.rs")),
     ("sdk/src/state/decoder.rs", include_str!("../../../guest/src/state/decoder.rs")),
     ("sdk/src/state/encoder.rs", include_str!("../../../guest/src/state/encoder.rs")),

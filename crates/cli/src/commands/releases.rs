@@ -26,6 +26,10 @@ pub struct ReleaseArguments {
     /// Deploy to this key only, or in addition to --canary; can be repeated
     #[arg(long = "canary-key", value_name = "KEY")]
     canary_keys: Vec<String>,
+    /// Permit messages to this other application; can be repeated, and '' permits none
+    /// [default: those of the latest deployment]
+    #[arg(long, value_name = "APP")]
+    send_to: Vec<String>,
 }
 
 impl ReleaseArguments {
@@ -33,6 +37,7 @@ impl ReleaseArguments {
         Ok(ReleaseOptions {
             fault_policy: FaultPolicy { on_limit: self.on_limit, on_trap: self.on_trap },
             canary: Canary::parse(self.canary.as_deref(), &self.canary_keys)?,
+            send_to: ReleaseOptions::parse_send_to(&self.send_to)?,
         })
     }
 }

@@ -91,7 +91,12 @@ impl Merchant {
         for program in self.pending_programs.drain(..) {
             self.reference.migrate_to(&program)?;
         }
-        let input = InputRecord { offset: receipt.offset, timestamp: receipt.timestamp, data };
+        let input = InputRecord {
+            offset: receipt.offset,
+            timestamp: receipt.timestamp,
+            data,
+            cause: Default::default(),
+        };
         self.reference.apply_input(&input, 0, &mut Vec::new())?;
         self.states.push((
             self.reference.compute_state_digest(),

@@ -4,6 +4,7 @@ use std::io::Write;
 
 use base64::Engine;
 use serde::{Deserialize, Serialize};
+use tailfold_audit::CauseReport;
 use tailfold_client::{Cursor, Receipt};
 use tailfold_protocol::{
     InputOffset, OutputOffset, Timestamp,
@@ -58,6 +59,9 @@ impl LineEncoder {
         self.write_integer(r#""offset":"#, record.offset.0);
         self.write_timestamp(record.timestamp);
         self.write_payload(record.data);
+        if let Some(cause) = CauseReport::from_input(record) {
+            self.write_value(r#","cause":"#, &cause);
+        }
         if let Some(origin) = origin {
             self.write_value(r#","origin":"#, origin);
         }
@@ -184,8 +188,15 @@ mod tests {
         let mut encoder = LineEncoder::new(Encoding::Text);
         for (offset, data) in [(0, &b"a\"\n"[..]), (1, &[0xff, 0])] {
             let timestamp = Timestamp(offset as i64);
-            encoder
-                .write_input(&InputRecord { offset: InputOffset(offset), timestamp, data }, None);
+            encoder.write_input(
+                &InputRecord {
+                    offset: InputOffset(offset),
+                    timestamp,
+                    data,
+                    cause: Default::default(),
+                },
+                None,
+            );
         }
         assert_eq!(
             String::from_utf8(encoder.take_lines()).unwrap(),

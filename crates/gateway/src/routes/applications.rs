@@ -16,7 +16,7 @@ use super::openapi::Binary;
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, NoParameters, Path, Query},
+    extract::{AppPath, NoParameters, Path, Query, SendTo},
     status::{ApplicationReport, list_application_reports},
 };
 
@@ -61,7 +61,11 @@ pub(super) struct DeployParameters {
 }
 
 impl DeployParameters {
-    fn into_options(self, actor: Option<String>) -> Result<DeployOptions, ApiError> {
+    fn into_options(
+        self,
+        SendTo(send_to): SendTo,
+        actor: Option<String>,
+    ) -> Result<DeployOptions, ApiError> {
         let limits = LimitOverrides {
             gas_per_input: self.gas_per_input,
             memory_bytes: self.memory_bytes,
@@ -72,6 +76,7 @@ impl DeployParameters {
         let release = ReleaseOptions {
             fault_policy: FaultPolicy { on_limit: self.on_limit, on_trap: self.on_trap },
             canary: Canary::parse(self.canary.as_deref(), self.canary_key.as_slice())?,
+            send_to,
         };
         Ok(DeployOptions {
             limits,
@@ -86,7 +91,8 @@ impl DeployParameters {
 ///
 /// Creates or upgrades the application. The module governs every input appended after the response.
 #[utoipa::path(
-    put, path = "/v1/apps/{app}", tag = "applications", params(AppPath, DeployParameters),
+    put, path = "/v1/apps/{app}", tag = "applications", params(AppPath, DeployParameters,
+        ("send_to" = Option<Vec<String>>, Query, description = "Another application that the module may send to. If absent, the latest deployment's are kept")),
     request_body(content = Binary, content_type = "application/wasm", description = "A module in binary or text format"),
     responses(
         (status = 200, body = DeployReport, description = "Installed in every shard"),
@@ -97,13 +103,18 @@ impl DeployParameters {
 pub(super) async fn deploy_module(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
+    send_to: SendTo,
     Query(parameters): Query<DeployParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.grant.authorize_action(Action::Administer, Scope::Application(&app))?;
     let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
-    let (gateway, options) = (&caller.gateway, parameters.into_options(caller.get_actor())?);
+    let (gateway, options) =
+        (&caller.gateway, parameters.into_options(send_to, caller.get_actor())?);
+    for app in options.release.list_receivers() {
+        caller.grant.authorize_action(Action::Append, Scope::Workloads { app, key_prefix: "" })?;
+    }
     Ok(Json(
         deploy_source(&gateway.audit_client, &caller.get_auditor(), &app, source, options).await?,
     ))
@@ -148,13 +159,15 @@ pub(super) struct DryRunParameters {
 
 /// Replay real inputs on a candidate module, without deploying it
 #[utoipa::path(
-    post, path = "/v1/apps/{app}/dry-run", tag = "applications", params(AppPath, DryRunParameters),
+    post, path = "/v1/apps/{app}/dry-run", tag = "applications", params(AppPath, DryRunParameters,
+        ("send_to" = Option<Vec<String>>, Query, description = "Another application that the module may send to. If absent, the latest deployment's are kept")),
     request_body(content = Binary, content_type = "application/wasm", description = "A module in binary or text format"),
     responses((status = 200, body = Object, description = "The outputs that would differ and the migrations that would fail"))
 )]
 pub(super) async fn run_candidate(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
+    SendTo(send_to): SendTo,
     Query(parameters): Query<DryRunParameters>,
     request: Request,
 ) -> Result<Json<DryRunReport>, ApiError> {
@@ -164,6 +177,7 @@ pub(super) async fn run_candidate(
     let (client, defaults) = (&caller.gateway.audit_client, DryRunOptions::default());
     let options = DryRunOptions {
         limits: LimitOverrides::default().resolve_limits(client, &app).await?,
+        send_to,
         keys: parameters.key.into_iter().collect(),
         workload_limit: parameters.workload_limit.unwrap_or(defaults.workload_limit),
         input_limit: parameters.input_limit.unwrap_or(defaults.input_limit),

@@ -14,7 +14,11 @@ use axum::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tailfold_audit::{Explanation, Period, StatePoint, StateReport, Verification};
-use tailfold_protocol::{InputOffset, Timestamp, access::Action, text::parse_time};
+use tailfold_protocol::{
+    InputOffset, Timestamp,
+    access::{Action, Scope},
+    text::parse_time,
+};
 use tokio::sync::mpsc;
 
 use super::{openapi::Binary, streams::end_at_interruption};
@@ -145,12 +149,14 @@ pub(super) async fn explain_inputs(
     let period = parameters.parse_period()?;
     let limit =
         parameters.limit.unwrap_or(DEFAULT_EXPLAINED_INPUT_COUNT).min(MAX_EXPLAINED_INPUT_COUNT);
-    Ok(Json(
-        caller
-            .get_auditor()
-            .explain_period(&gateway.audit_client, &path.app, &path.key, period, limit)
-            .await?,
-    ))
+    let (auditor, client) = (caller.get_auditor(), &gateway.audit_client);
+    let mut explanation =
+        auditor.explain_period(client, &path.app, &path.key, period, limit).await?;
+    let can_audit = |app: &str, key_prefix: &str| {
+        caller.grant.authorize_action(Action::Audit, Scope::Workloads { app, key_prefix }).is_ok()
+    };
+    auditor.follow_messages(client, (&path.app, &path.key), &mut explanation, can_audit).await?;
+    Ok(Json(explanation))
 }
 
 /// Replay a workload and compare its outputs, chain hashes and snapshots

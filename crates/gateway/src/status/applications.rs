@@ -10,6 +10,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     fault::FaultKind,
     pause::{ApplicationStatus, Incident, Pause, PauseCause},
+    relay::UndeliveredMessage,
     shard::{ShardRequest, ShardResponse, WorkloadInfo},
 };
 use utoipa::ToSchema;
@@ -48,6 +49,11 @@ pub struct ApplicationHealth {
     pub redriven_input_count: u64,
     /// The workloads that run an earlier module because their migration failed.
     pub unmigrated_workload_count: u64,
+    pub pending_timer_count: u64,
+    /// The messages that the application has sent and whose receipt has not committed.
+    pub pending_message_count: u64,
+    /// For each receiving application, the oldest message that is refused or overdue.
+    pub undelivered_messages: Vec<UndeliveredReport>,
 }
 
 impl From<ApplicationStatus> for ApplicationHealth {
@@ -63,7 +69,39 @@ impl From<ApplicationStatus> for ApplicationHealth {
             open_fault_count: status.open_fault_count,
             redriven_input_count: status.redriven_input_count,
             unmigrated_workload_count: status.unmigrated_workload_count,
+            pending_timer_count: status.effects.pending_timer_count,
+            pending_message_count: status.effects.pending_message_count,
+            undelivered_messages: status.effects.undelivered.into_iter().map(Into::into).collect(),
         }
+    }
+}
+
+/// A message that waits in its sender's shard.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct UndeliveredReport {
+    pub sender_key: String,
+    /// The offset of the sender's input.
+    pub sent_by: u64,
+    pub sent_at: String,
+    pub receiver_app: String,
+    pub receiver_key: String,
+    pub reason: String,
+    /// This message and those that wait behind it.
+    pub waiting_count: u64,
+}
+
+impl From<UndeliveredMessage> for UndeliveredReport {
+    fn from(message: UndeliveredMessage) -> Self {
+        let UndeliveredMessage {
+            sender_key,
+            receiver_app,
+            receiver_key,
+            reason,
+            waiting_count,
+            ..
+        } = message;
+        let (sent_by, sent_at) = (message.sent_by.0, message.sent_at.to_string());
+        Self { sender_key, sent_by, sent_at, receiver_app, receiver_key, reason, waiting_count }
     }
 }
 
@@ -150,6 +188,14 @@ pub(super) fn diagnose_application(report: &ApplicationReport) -> Vec<Problem> {
         ));
     }
     problems.extend(diagnose_faults(name, health.open_fault_count));
+    for message in &health.undelivered_messages {
+        let UndeliveredReport { sender_key, sent_by, receiver_app, reason, waiting_count, .. } =
+            message;
+        problems.push(Problem::new(
+format!("{waiting_count} messages from {name} to {receiver_app} are undelivered: {reason}."),
+format!("They are kept and retried. `tailfold explain {name} {sender_key:?} --from {sent_by}` shows the oldest."),
+));
+    }
     if health.unmigrated_workload_count > 0 {
         problems.push(Problem::new(
             format!("The migration of {} workloads of {name} failed, so they run an older module.", health.unmigrated_workload_count),

@@ -43,12 +43,17 @@ const SHARD_FAMILIES: [(&str, &str, GetValue); 12] = [
 
 type GetCount = fn(&ApplicationHealth) -> u64;
 
-const APPLICATION_FAMILIES: [(&str, &str, GetCount); 7] = [
+const APPLICATION_FAMILIES: [(&str, &str, GetCount); 10] = [
     ("paused", "Whether an operator paused the application.", |app| app.is_paused.into()),
     ("paused_workloads", "Paused workloads.", |app| app.paused_workload_count),
     ("paused_inputs", "Inputs that wait in paused workloads.", |app| app.paused_input_count),
     ("rejections_total", "Inputs that a guest rejected deliberately.", |app| app.rejection_count),
     ("open_faults", "Faults neither redriven nor dismissed.", |app| app.open_fault_count),
+    ("pending_timers", "Timers that have not fired.", |app| app.pending_timer_count),
+    ("pending_messages", "Sent messages without a receipt.", |app| app.pending_message_count),
+    ("undelivered_messages", "Sent messages that are refused or overdue.", |app| {
+        app.undelivered_messages.iter().map(|message| message.waiting_count).sum()
+    }),
     ("redriven_inputs_total", "Inputs appended again.", |app| app.redriven_input_count),
     ("unmigrated_workloads", "Workloads whose migration failed.", |app| {
         app.unmigrated_workload_count

@@ -93,6 +93,10 @@ impl Applications {
             let earlier = releases.0.last().and_then(|last| last.fault_policy).unwrap_or_default();
             deployment.fault_policy = Some(options.fault_policy.inherit_from(earlier));
             deployment.canary = options.canary.clone();
+            deployment.app_name = name.to_owned();
+            let earlier = releases.0.last().map(|last| &last.send_to);
+            deployment.send_to = options.send_to.as_ref().or(earlier).cloned().unwrap_or_default();
+            deployment.send_to.remove(name);
             deployment.withdraws = releases.select_withdrawals(&deployment);
         }
         let is_unchanged = releases.0.last().is_some_and(|last| {
@@ -191,6 +195,9 @@ impl Applications {
         }
         if let Some(canary) = &deployment.canary {
             description += &format!(", for {canary}");
+        }
+        if !deployment.send_to.is_empty() {
+            description += &format!("; it may send to {:?}", deployment.send_to);
         }
         for withdrawn in &deployment.withdraws {
             description += &format!("; withdrew deployment {withdrawn}");

@@ -178,7 +178,12 @@ impl Metadata {
 
     fn append_admin_record(&mut self, actor: &str, description: &str) {
         let (offset, data) = (self.state.admin_log_tail, encode_value(&(actor, description)));
-        let record = InputRecord { offset, timestamp: self.state.time, data: &data };
+        let record = InputRecord {
+            offset,
+            timestamp: self.state.time,
+            data: &data,
+            cause: Default::default(),
+        };
         self.store.append_input(ADMIN_LOG, &record);
         self.state.admin_log_tail = offset + 1;
     }
@@ -249,7 +254,7 @@ impl Metadata {
                     unreachable!("Query::Inputs returns Inputs");
                 };
                 let records = inputs.iter().map(|input| {
-                    let InputRecord { offset, timestamp, data } = input?;
+                    let InputRecord { offset, timestamp, data, .. } = input?;
                     let (actor, description) = decode_value(data)?;
                     Ok(AdminLogRecord { offset: offset.0, timestamp, actor, description })
                 });
@@ -310,6 +315,15 @@ fn authorize_request(
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;
                 }
                 _ => session.authorize_action(map, Action::Administer, Scope::Cluster)?,
+            }
+            if let Change::Deploy { options, .. } = change {
+                for app in options.list_receivers() {
+                    session.authorize_action(
+                        map,
+                        Action::Append,
+                        Scope::Workloads { app, key_prefix: "" },
+                    )?;
+                }
             }
             return Ok(actor.clone().filter(|_| peer.role == Role::Gateway).unwrap_or(own_name));
         }

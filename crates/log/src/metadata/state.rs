@@ -44,6 +44,7 @@ impl MetadataState {
         let description = match change {
             Change::Deploy { app, module, source_hash, limits, options } => {
                 check_name("application", app)?;
+                options.list_receivers().try_for_each(|name| check_name("application", name))?;
                 let deployment = Deployment {
                     module_hash: Digest::from_content(module),
                     source_hash: *source_hash,

@@ -5,10 +5,12 @@ use tailfold_protocol::{
     access::{Action, Scope},
     cluster::ClusterMap,
     codec::encode_stored_in,
+    effect::EncodedCause,
     kafka::KafkaCommand,
     limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES, MAX_RECORD_BYTES},
     origin::Redrive,
     records::AppendBatch,
+    relay::Delivery,
     shard::{LogKind, ShardRequest, WorkloadQuery, WorkloadRef},
     version::FormatVersion,
 };
@@ -73,6 +75,9 @@ pub fn check_request(
         }
         ShardRequest::DescribeApplication { app } | ShardRequest::ListIncidents { app, .. } => {
             session.authorize_workloads(map, Action::Describe, *app, "")
+        }
+        ShardRequest::DeliverMessages(delivery) => {
+            check_delivery(context, state, session, delivery)
         }
         ShardRequest::Redrive(redrive) => check_redrive(context, state, session, redrive),
         ShardRequest::GetModule { app, deployment } => {
@@ -179,14 +184,44 @@ fn check_records(
         check_shard(context, record.app, record.key)?;
         if has_key_prefix || checked_app != Some(record.app) {
             session.authorize_workloads(map, Action::Append, record.app, record.key)?;
-            if state.list_deployments(record.app).is_empty() {
-                return Err(Error::Unavailable(format!(
-                    "application id {} is not yet installed in shard {}",
-                    record.app, context.group
-                )));
-            }
+            check_installation(context, state, record.app)?;
             checked_app = Some(record.app);
         }
+    }
+    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+}
+
+fn check_installation(context: &Context<'_>, state: &ShardState, app: AppId) -> Result<(), Error> {
+    if state.list_deployments(app).is_empty() {
+        return Err(Error::Unavailable(format!(
+            "application id {app} is not yet installed in shard {}",
+            context.group
+        )));
+    }
+    Ok(())
+}
+
+fn check_caused_input(cause: EncodedCause<'_>, data: &[u8]) -> Result<(), Error> {
+    Error::check_size("the cause", cause.0.len(), EncodedCause::MAX_BYTES)?;
+    cause.decode()?;
+    Error::check_size("the record", data.len(), MAX_RECORD_BYTES)
+}
+
+fn check_delivery(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    delivery: &Delivery,
+) -> Result<(), Error> {
+    if session.peer.role != Role::Log {
+        return Err(Error::PermissionDenied("only log nodes deliver messages".into()));
+    }
+    state.active_version.require(FormatVersion::V2, "a message")?;
+    check_installation(context, state, delivery.channel.receiver)?;
+    for message in delivery.messages.iter() {
+        let message = message?;
+        check_shard(context, delivery.channel.receiver, message.key)?;
+        check_caused_input(message.cause, message.data)?;
     }
     context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
 }
@@ -203,7 +238,8 @@ fn check_redrive(
     check_shard(context, *app, key)?;
     Error::check_size("the batch", inputs.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
     inputs.iter().try_for_each(|input| {
-        Error::check_size("the record", input?.data.len(), MAX_RECORD_BYTES)
+        let input = input?;
+        check_caused_input(input.cause, input.data)
     })?;
     context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
 }

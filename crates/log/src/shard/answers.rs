@@ -74,7 +74,7 @@ pub fn select_answer(
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
         ShardRequest::DescribeApplication { app } => {
-            ShardResponse::Application(state.describe_application(*app))
+            ShardResponse::Application(describer.describe_application(*app))
         }
         ShardRequest::ListIncidents { app, incident, start, limit } => {
             let indexes = state.list_incidents(
@@ -105,6 +105,7 @@ pub fn select_answer(
         ShardRequest::OpenProducer
         | ShardRequest::KafkaCommand(_)
         | ShardRequest::Append(_)
+        | ShardRequest::DeliverMessages(_)
         | ShardRequest::Redrive(_)
         | ShardRequest::AddCredit { .. }
         | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),

@@ -5,9 +5,10 @@
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
-    Error, InputOffset, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
+    AppId, Error, InputOffset, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
+    effect::EncodedCause,
     input_digest::InputDigest,
     kafka::{KafkaCommand, KafkaResponse},
     origin::InputOrigin,
@@ -15,6 +16,7 @@ use tailfold_protocol::{
         AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
         hash_payload,
     },
+    relay::DeliveryReceipt,
     release::Releases,
     shard::{Append, AppendResult},
     step::{SnapshotPart, Step, StepBatch, StepVerdict},
@@ -37,6 +39,7 @@ pub enum CommandResult<'a> {
     Appended(Result<&'a AppendResult, Error>),
     Kafka(Result<KafkaResponse, Error>),
     Redriven(Result<Vec<(InputOffset, InputOrigin)>, Error>),
+    Delivered(DeliveryReceipt),
 }
 
 /// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
@@ -77,7 +80,10 @@ pub trait ApplyObserver {
 
     fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {}
 
-    /// Called once for each `AdvanceTime`, `OpenProducer`, `Append`, `Kafka` and `Redrive` command.
+    /// Called once for each `FireTimers` command.
+    fn handle_fired_timers(&mut self, app: AppId) {}
+
+    /// Called once for each command that has a [`CommandResult`].
     fn handle_result(&mut self, result: CommandResult<'_>) {}
 }
 
@@ -153,6 +159,24 @@ impl ShardState {
                         self.apply_retention(store);
                     }
                 }
+                Command::FireTimers { app, timers } => {
+                    self.fire_timers(&timers, store, observer);
+                    observer.handle_fired_timers(app);
+                }
+                Command::DeliverMessages(delivery) => {
+                    let receipt = self.apply_delivery(&delivery, store, observer);
+                    observer.handle_result(CommandResult::Delivered(receipt));
+                }
+                Command::RemoveMessages { receipts, .. } => {
+                    let chunks = &mut self.workloads.effect_rows.messages;
+                    for (channel, last_id) in receipts {
+                        self.channels.outbox.remove_messages(chunks, channel, last_id);
+                    }
+                }
+                Command::SetDirectory(directory) => {
+                    let chunks = &mut self.workloads.effect_rows.messages;
+                    self.channels.outbox.set_directory(chunks, directory, self.time);
+                }
                 Command::SetPlacement(placement) => self.placement = placement,
                 Command::BeginBranch { nonce } => {
                     let first = self.output_times.find_first_unexpired(self.horizon_start);
@@ -168,6 +192,7 @@ impl ShardState {
             }
         }
         if self.active_version >= FormatVersion::V2 {
+            store.set_changed_auxiliary_count(self.workloads.effect_rows.count_changes());
             self.output_times.record_tail(self.time, self.next_output_sequence, self.horizon_start);
         }
         Ok(())
@@ -319,7 +344,9 @@ impl ShardState {
                     .record_key(record.idempotency_key, self.time);
             }
         }
-        Ok(AppendOutcome::Saved { offset: self.save_input(index, record.data, store, observer) })
+        let offset =
+            self.save_input(index, (EncodedCause::default(), record.data), store, observer);
+        Ok(AppendOutcome::Saved { offset })
     }
 
     /// Appends `data` to a workload's input log.
@@ -327,7 +354,7 @@ impl ShardState {
     pub(super) fn save_input(
         &mut self,
         index: WorkloadIndex,
-        data: &[u8],
+        (cause, data): (EncodedCause<'_>, &[u8]),
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> InputOffset {
@@ -336,7 +363,7 @@ impl ShardState {
         let releases = Releases(&self.deployments[workload.app.0 as usize]);
         workload.add_boundaries(releases, self.active_version);
         let offset = workload.add_input(self.time);
-        let input = InputRecord { offset, timestamp: self.time, data };
+        let input = InputRecord { offset, timestamp: self.time, data, cause };
         store.append_input(index, &input);
         if self.active_version >= FormatVersion::V2 {
             let stall = self.time.duration_since(workload.last_progress_at);
@@ -430,6 +457,9 @@ impl ShardState {
         observer.handle_step(agent, step, StepVerdict::Committed, workload);
         if has_rejection_or_migration {
             self.record_step_result(step);
+        }
+        if !step.effects.0.is_empty() {
+            self.apply_effects(step);
         }
     }
 

@@ -10,7 +10,7 @@ use tailfold_protocol::{
     },
     version::FormatVersion,
 };
-use tailfold_storage::GroupStore;
+use tailfold_storage::{FIRST_AUXILIARY_ROW, GroupStore};
 
 use super::{checkpoint_v1::CheckpointV1, state::ShardState, workload_table::WorkloadTable};
 
@@ -32,6 +32,7 @@ impl ShardState {
                 self.workloads.drain_changes(|index, workload| {
                     store.put_workload(index, |buffer| write_value(version, workload, buffer));
                 });
+                self.workloads.effect_rows.store_changes(store);
                 write_value(version, self, &mut bytes);
             }
         }
@@ -56,8 +57,13 @@ impl WorkloadTable {
     /// Adds the next workload that a store passes to its visitor. An undecodable one does not fail
     /// the store, whose files are intact, but [`ShardState::decode_checkpoint`].
     pub fn load_workload(&mut self, index: WorkloadIndex, state: &[u8]) -> Result<(), DecodeError> {
+        if self.load_error.is_some() {
+            return Ok(());
+        } else if index.0 >= FIRST_AUXILIARY_ROW {
+            self.load_error = self.effect_rows.load_row(index.0, state).err();
+            return Ok(());
+        }
         match decode_stored(state) {
-            _ if self.load_error.is_some() => {}
             Ok(workload) => {
                 assert_eq!(self.push_stored(workload), index, "a checkpoint has every workload")
             }

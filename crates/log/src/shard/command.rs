@@ -3,23 +3,31 @@
 //! An entry is a version marker, a proposed timestamp and concatenated [`Command`] encodings. The
 //! first entry in a version activates that version in the shard.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, DeploymentId, DirectiveId, NodeId, WorkloadIndex,
+    AppId, DeploymentId, DirectiveId, NodeId, Timestamp, WorkloadIndex,
     agent::Placement,
     cluster::Retention,
     deployment::Deployment,
+    effect::TimerId,
     input_digest::InputDigest,
     kafka::KafkaCommand,
     origin::Redrive,
     pause::{Directive, Revision},
     records::AppendBatch,
+    relay::{Delivery, MessageId},
     shard::Append,
     step::{SnapshotPart, StepBatch},
 };
 
-use super::{keys::FoundKeys, workload_limit::WorkloadLimit};
+use super::{
+    effects::{Directory, OutboundChannel},
+    keys::FoundKeys,
+    workload_limit::WorkloadLimit,
+};
 
 /// One change to a shard's replicated state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +103,19 @@ pub enum Command {
         reason: String,
     },
     Redrive(Redrive),
+    /// Saves an input for each of `timers` that is pending and due.
+    FireTimers {
+        app: AppId,
+        timers: Vec<(WorkloadIndex, TimerId)>,
+    },
+    /// The leader has checked each message's encoding, limits, shard and application.
+    DeliverMessages(Delivery),
+    /// Removes each channel's messages up to an id, which other shards had saved by `receipt_time`.
+    RemoveMessages {
+        receipts: BTreeMap<OutboundChannel, MessageId>,
+        receipt_time: Timestamp,
+    },
+    SetDirectory(Directory),
 }
 
 impl Command {
@@ -103,6 +124,16 @@ impl Command {
         match self {
             Self::Append(append) | Self::RetriedAppend { append, .. } => Some(&append.records),
             Self::Kafka(KafkaCommand::AppendPart(part)) => Some(&part.records),
+            _ => None,
+        }
+    }
+
+    /// Returns the time of the other group's entry that caused the command. The command's entry is
+    /// stamped later, so that the entries up to any time form a consistent state of the cluster.
+    pub fn get_cause_time(&self) -> Option<Timestamp> {
+        match self {
+            Self::DeliverMessages(delivery) => Some(delivery.last_id.sent_at),
+            Self::RemoveMessages { receipt_time, .. } => Some(*receipt_time),
             _ => None,
         }
     }
@@ -116,6 +147,8 @@ impl Command {
                 }
                 Self::Snapshot { part: SnapshotPart::Chunk(bytes), .. }
                 | Self::Deploy { module: bytes, .. } => bytes.len(),
+                Self::DeliverMessages(delivery) => delivery.messages.get_size_bytes(),
+                Self::FireTimers { timers, .. } => size_of_val(timers.as_slice()),
                 Self::Redrive(redrive) => redrive.inputs.get_size_bytes(),
                 _ => self.get_records().map_or(0, AppendBatch::get_size_bytes),
             }

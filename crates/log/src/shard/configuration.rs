@@ -13,7 +13,8 @@ use tailfold_protocol::{
 use tailfold_storage::GroupStore;
 
 use super::{
-    command::Command, proposals::Proposals, recovery_report::RecoveryReport, state::ShardState,
+    command::Command, effects::Directory, proposals::Proposals, recovery_report::RecoveryReport,
+    state::ShardState,
 };
 use crate::service::Context;
 
@@ -35,6 +36,8 @@ pub struct ConfigurationSync {
     /// The shard time at which a review of pauses was last proposed.
     review_proposed_at: Timestamp,
     proposed_retention_version: u64,
+    /// The map version and the count of stored applications with which the directory was compared.
+    compared_directory: (u64, usize),
     /// The map version and the epoch at which there was nothing to install or to report.
     synchronized_versions: (u64, Option<Timestamp>),
     next_report_at: MonotonicTime,
@@ -52,6 +55,7 @@ impl ConfigurationSync {
         if map.active_version > state.active_version {
             proposals.activate_version(map.active_version);
         }
+        self.replicate_directory(context, state, proposals);
         let known_version = state.retention_map_version.max(self.proposed_retention_version);
         if map.retention != state.retention && map.version > known_version {
             self.proposed_retention_version = map.version;
@@ -105,6 +109,29 @@ impl ConfigurationSync {
             self.start_fetch(context, request);
         }
         Some(self.deadline)
+    }
+
+    fn replicate_directory(
+        &mut self,
+        context: &Context<'_>,
+        state: &ShardState,
+        proposals: &mut Proposals,
+    ) {
+        let map = context.cluster_map;
+        let compared = (map.version, context.stored_application_count);
+        if state.active_version < FormatVersion::V2
+            || std::mem::replace(&mut self.compared_directory, compared) == compared
+        {
+            return;
+        }
+        let stored = map.applications.iter().take(context.stored_application_count);
+        let applications =
+            stored.map(|application| application.name.clone()).zip((0..).map(AppId)).collect();
+        let directory = Directory { shard_count: map.shards.len() as u32, applications };
+        // This node's map can be older than that of the previous leader.
+        if directory.applications.len() > state.channels.outbox.get_directory().applications.len() {
+            proposals.push_command(Command::SetDirectory(directory));
+        }
     }
 
     fn start_fetch(&mut self, context: &mut Context<'_>, request: MetadataRequest) {

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use tailfold_protocol::{
-    ConnectionId, Error, MonotonicTime, NodeId, OutputSequence, Term, Timestamp, WorkloadIndex,
+    AppId, ConnectionId, Error, MonotonicTime, NodeId, OutputSequence, Term, Timestamp,
+    WorkloadIndex,
     agent::AgentMessage,
     kafka::KafkaCommand,
     message::{Message, Request},
@@ -29,10 +30,12 @@ use super::{
     live_queries::LiveQueries,
     proposals::{Admission, Proposals, Waiter, append_queue::QueuedAppend},
     reads::{PendingRead, Reads, WaitCondition},
+    relay::Relay,
     scans::{Listings, SummaryScanner},
     state::ShardState,
     status::Describer,
     subscriptions::Subscriptions,
+    timer_scheduler::TimerScheduler,
     workload::{SnapshotRefusal, Workload},
     workload_limit::WorkloadLimit,
 };
@@ -63,6 +66,8 @@ pub struct Leader {
     live_queries: LiveQueries,
     subscriptions: Subscriptions,
     configuration: ConfigurationSync,
+    relay: Relay,
+    timer_scheduler: TimerScheduler,
     latency: LatencyRecorder,
     last_entry_at: MonotonicTime,
 }
@@ -90,6 +95,8 @@ impl Leader {
             live_queries: LiveQueries::default(),
             subscriptions: Subscriptions::new(isolation.clone()),
             configuration: ConfigurationSync::default(),
+            relay: Relay::default(),
+            timer_scheduler: TimerScheduler::default(),
             latency: LatencyRecorder::default(),
             last_entry_at: context.now.monotonic,
         }
@@ -125,7 +132,8 @@ impl Leader {
                 let shard = ShardAccess { state, store, proposals };
                 self.dispatcher.handle_message(context, shard, session, message);
             }
-            Message::Response { result, .. } => {
+            Message::Response { id, result } => {
+                self.relay.handle_response(context, (session.connection, id), &result);
                 self.configuration.handle_response(context, session.connection, result, proposals);
             }
             _ => {}
@@ -162,6 +170,9 @@ impl Leader {
                 other => self.proposals.push_kafka_command(other, requester),
             },
             ShardRequest::Redrive(redrive) => push_append(Command::Redrive(redrive))?,
+            ShardRequest::DeliverMessages(delivery) => {
+                self.proposals.push_delivery(context, state, delivery, requester)
+            }
             ShardRequest::AddCredit { subscription: id, credit_bytes } => {
                 self.subscriptions.add_credit(
                     context,
@@ -235,6 +246,7 @@ impl Leader {
     pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
         self.dispatcher.handle_disconnection(context, connection);
         self.configuration.handle_disconnection(context, connection);
+        self.relay.handle_disconnection(context, connection);
         self.subscriptions.handle_disconnection(connection);
         self.proposals.handle_disconnection(connection);
         self.key_queries.handle_disconnection(connection);
@@ -266,8 +278,7 @@ impl Leader {
                 requester.send_error(context, self.branch_start.defer_refusal(state, error));
             }
         }
-        let is_store_full =
-            store.is_backlogged() || (store.is_flushing() && self.isolation.is_memory_exhausted());
+        let is_store_full = self.proposals.is_store_full(store);
         self.replicate_workload_limit(context, state);
         let deadlines = [
             self.reads.poll_queries(context, store, &self.isolation),
@@ -276,6 +287,8 @@ impl Leader {
             self.live_queries.poll(context, state, &mut self.dispatcher),
             self.subscriptions.deliver_outputs(context, state),
             self.configuration.poll(context, state, store, &mut self.proposals),
+            self.relay.poll(context, state, &mut self.proposals),
+            self.timer_scheduler.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
             self.proposals.propose_entry(context, state, store, |app| match app {
                 Some(_) if is_store_full => Admission::Closed,
@@ -328,9 +341,9 @@ impl Leader {
         context: &'a Context<'b>,
         state: &'a ShardState,
     ) -> Describer<'a, 'b> {
-        let Self { dispatcher, latency, subscriptions, isolation, .. } = self;
+        let Self { relay, dispatcher, latency, subscriptions, isolation, .. } = self;
         let summary = self.summary_scanner.get_summary();
-        Describer { context, state, dispatcher, latency, summary, subscriptions, isolation }
+        Describer { relay, context, state, dispatcher, latency, summary, subscriptions, isolation }
     }
 
     fn replicate_workload_limit(&mut self, context: &Context<'_>, state: &ShardState) {
@@ -420,6 +433,7 @@ impl Leader {
     pub fn close(mut self, context: &mut Context<'_>) {
         self.dispatcher.close(context);
         self.configuration.close_connection(context);
+        self.relay.close(context);
         self.proposals.fail_waiters(context);
         let requesters = (self.reads.into_requesters())
             .chain(self.subscriptions.into_requesters())
@@ -509,10 +523,15 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         self.leader.dispatcher.handle_chunk(agent, workload, size_bytes);
     }
 
+    fn handle_fired_timers(&mut self, app: AppId) {
+        self.leader.timer_scheduler.record_applied_batch(app);
+    }
+
     fn handle_result(&mut self, result: CommandResult<'_>) {
         let response = match result {
             CommandResult::TimeAdvanced => None,
             CommandResult::Kafka(result) => Some(result.map(Box::new).map(ShardResponse::Kafka)),
+            CommandResult::Delivered(receipt) => Some(Ok(ShardResponse::Delivered(receipt))),
             CommandResult::Redriven(result) => Some(result.map(ShardResponse::Origins)),
             CommandResult::ProducerOpened(producer) => Some(Ok(ShardResponse::Producer(producer))),
             CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),

@@ -14,6 +14,7 @@ pub mod command;
 mod configuration;
 mod control;
 pub mod dispatch;
+mod effects;
 pub mod history;
 pub mod input_digests;
 mod job_results;
@@ -27,6 +28,7 @@ mod producers;
 pub mod proposals;
 mod reads;
 mod recovery_report;
+mod relay;
 mod scans;
 mod speculative_inputs;
 pub mod state;
@@ -35,6 +37,7 @@ pub mod store_reader;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+mod timer_scheduler;
 pub mod workload;
 mod workload_limit;
 mod workload_map;
@@ -185,8 +188,12 @@ impl Service for Shard {
 
     fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let queued_bytes = self.leader.as_ref().map_or(0, Leader::get_size_bytes);
-        let sizes =
-            [self.state.workloads.get_size_bytes(), self.store.get_buffered_bytes() + queued_bytes];
+        let sizes = [
+            self.state.workloads.get_size_bytes(),
+            self.store.get_buffered_bytes()
+                + self.state.channels.outbox.get_size_bytes()
+                + queued_bytes,
+        ];
         for (charge, size_bytes) in self.memory_charges.iter_mut().zip(sizes) {
             if charge.get_size_bytes().abs_diff(size_bytes) >= CHARGE_RESOLUTION_BYTES {
                 charge.resize(size_bytes);

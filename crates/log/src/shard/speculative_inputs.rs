@@ -12,8 +12,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tailfold_protocol::{
     InputOffset, ProducerId, Timestamp, WorkloadIndex,
+    effect::{EncodedCause, TimerId},
     kafka::{KafkaCommand, Part},
     records::{AppendBatch, InputRecord, hash_payload},
+    relay::{Delivery, InboundChannel},
     shard::Append,
 };
 
@@ -29,6 +31,8 @@ use super::{
 enum ProposedAppend {
     Session(Append),
     Kafka(Part),
+    Delivery(Delivery),
+    Timers(Vec<(WorkloadIndex, TimerId)>),
 }
 
 struct ProposedEntry {
@@ -51,12 +55,15 @@ pub(super) struct SpeculativeInputs {
     inputs: VecDeque<(WorkloadIndex, InputOffset, Timestamp)>,
     /// The input tail after the speculative inputs, by workload index.
     input_tails: hashbrown::HashMap<WorkloadIndex, InputOffset>,
-    /// The fingerprints of the workloads that unapplied entries can create, and the last such entry's
-    /// time. Their inputs are skipped, because they change no other workload's offsets.
-    new_workloads: hashbrown::HashMap<u64, Timestamp>,
+    /// The fingerprints of the workloads that unapplied entries can create or give an unpredicted
+    /// input, and the last such entry's time.
+    /// Their inputs are skipped, because they change no other workload's offsets.
+    unpredicted_workloads: hashbrown::HashMap<u64, Timestamp>,
     /// The sequence after each producer's last speculative append, and the time of that append.
     next_sequences: BTreeMap<ProducerId, (u64, Timestamp)>,
     kafka_streams: SpeculativeStreams,
+    /// The time of each channel's last unapplied delivery.
+    delivery_times: BTreeMap<InboundChannel, Timestamp>,
     /// The fingerprints of the speculative inputs' idempotency keys, and the time of each input.
     key_fingerprints: hashbrown::HashMap<u64, Timestamp>,
 }
@@ -87,6 +94,12 @@ impl SpeculativeInputs {
             Command::Kafka(KafkaCommand::AppendPart(part)) if entry.is_certain => {
                 entry.appends.push((ProposedAppend::Kafka(part), FoundKeys::new()))
             }
+            Command::DeliverMessages(delivery) if entry.is_certain => {
+                entry.appends.push((ProposedAppend::Delivery(delivery), FoundKeys::new()))
+            }
+            Command::FireTimers { timers, .. } if entry.is_certain => {
+                entry.appends.push((ProposedAppend::Timers(timers), FoundKeys::new()))
+            }
             Command::Kafka(KafkaCommand::ResumeStream { epoch: 1.., .. }) => {
                 entry.is_certain = false
             }
@@ -109,6 +122,10 @@ impl SpeculativeInputs {
             | Command::Snapshot { .. }
             | Command::RetriedAppend { .. }
             | Command::SetWorkloadLimit(_)
+            | Command::DeliverMessages(_)
+            | Command::FireTimers { .. }
+            | Command::RemoveMessages { .. }
+            | Command::SetDirectory(_)
             | Command::SetPlacement(_) => {}
         }
     }
@@ -121,8 +138,20 @@ impl SpeculativeInputs {
     ) -> bool {
         let input_count = self.inputs.len();
         while let Some(entry) = self.entries.pop_front_if(|_| self.blocked_until <= state.time) {
-            let predict_append =
-                |append| self.predict_append(state, entry.time, append, &mut visit);
+            let predict_append = |append: &(ProposedAppend, FoundKeys)| match &append.0 {
+                ProposedAppend::Delivery(delivery) => {
+                    self.predict_delivery(state, entry.time, delivery, &mut visit)
+                }
+                // An unapplied step can cancel a timer.
+                ProposedAppend::Timers(timers) => {
+                    let workloads = timers.iter().map(|(index, _)| &state.workloads[*index]);
+                    self.unpredicted_workloads.extend(workloads.map(|workload| {
+                        (fingerprint_workload(workload.app, &workload.key), entry.time)
+                    }));
+                    true
+                }
+                _ => self.predict_append(state, entry.time, append, &mut visit),
+            };
             if !(entry.appends.iter().all(predict_append) && entry.is_certain) {
                 self.blocked_until = entry.time;
             }
@@ -149,6 +178,7 @@ impl SpeculativeInputs {
             ProposedAppend::Kafka(part) => {
                 self.kafka_streams.predict_part(&state.kafka, part, time).then_some(&part.records)
             }
+            ProposedAppend::Delivery(_) | ProposedAppend::Timers(_) => None,
         }
     }
 
@@ -169,9 +199,10 @@ impl SpeculativeInputs {
         let key_expiry = state.key_expiry.max(timestamp.saturating_sub(lifetime));
         for (record_index, record) in (0..).zip(records.iter()) {
             let record = record.expect("the leader validated the records before proposing them");
-            let get_fingerprint = || fingerprint_workload(record.app, record.key);
+
             let Some(index) = state.find_workload(record.app, record.key) else {
-                self.new_workloads.insert(get_fingerprint(), timestamp);
+                self.unpredicted_workloads
+                    .insert(fingerprint_workload(record.app, record.key), timestamp);
                 continue;
             };
             if let Some(found) =
@@ -182,23 +213,69 @@ impl SpeculativeInputs {
                 }
                 continue;
             }
-            let workload = &state.workloads[index];
             let is_repeated = |key| self.key_fingerprints.insert(key, timestamp).is_some();
-            if workload.input_deployment
-                != state.get_releases(record.app).select_target(record.key).id
-                || (!self.new_workloads.is_empty()
-                    && self.new_workloads.contains_key(&get_fingerprint()))
-                || fingerprint_key(&record).is_some_and(is_repeated)
+            if fingerprint_key(&record).is_some_and(is_repeated)
+                || !self.predict_input(
+                    state,
+                    (index, timestamp),
+                    (EncodedCause::default(), record.data),
+                    visit,
+                )
             {
                 return false;
             }
-            let input_tail = self.input_tails.entry(index).or_insert(workload.input_tail);
-            let offset = *input_tail;
-            *input_tail = offset + 1;
-            self.inputs.push_back((index, offset, timestamp));
-            if !state.is_paused_by_operator(workload) {
-                visit(index, workload, &InputRecord { offset, timestamp, data: record.data });
-            }
+        }
+        true
+    }
+
+    /// Returns whether the effect of `delivery` on later inputs is known.
+    fn predict_delivery(
+        &mut self,
+        state: &ShardState,
+        timestamp: Timestamp,
+        delivery: &Delivery,
+        visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
+    ) -> bool {
+        let (channel, last_id) =
+            (delivery.channel, state.channels.get_last_saved(delivery.channel));
+        let mut messages =
+            delivery.messages.iter().flatten().filter(|message| message.id > last_id);
+        // The refusal of a new workload ends a delivery.
+        self.delivery_times.insert(channel, timestamp) <= Some(state.time)
+            && messages.all(|message| {
+                state.find_workload(channel.receiver, message.key).is_some_and(|index| {
+                    self.predict_input(
+                        state,
+                        (index, timestamp),
+                        (message.cause, message.data),
+                        visit,
+                    )
+                })
+            })
+    }
+
+    /// Predicts an input that is certain to be saved. Returns false if its offset or deployment is not.
+    #[inline]
+    fn predict_input(
+        &mut self,
+        state: &ShardState,
+        (index, timestamp): (WorkloadIndex, Timestamp),
+        (cause, data): (EncodedCause<'_>, &[u8]),
+        visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
+    ) -> bool {
+        let workload @ Workload { app, key, .. } = &state.workloads[index];
+        if workload.input_deployment != state.get_releases(*app).select_target(key).id
+            || (!self.unpredicted_workloads.is_empty()
+                && self.unpredicted_workloads.contains_key(&fingerprint_workload(*app, key)))
+        {
+            return false;
+        }
+        let input_tail = self.input_tails.entry(index).or_insert(workload.input_tail);
+        let offset = *input_tail;
+        *input_tail = offset + 1;
+        self.inputs.push_back((index, offset, timestamp));
+        if !state.is_paused_by_operator(workload) {
+            visit(index, workload, &InputRecord { offset, timestamp, data, cause });
         }
         true
     }
@@ -220,9 +297,9 @@ impl SpeculativeInputs {
         self.next_sequences.retain(|_, (_, append_time)| *append_time > time);
         self.kafka_streams.record_applied_entry(time);
         self.key_fingerprints.retain(|_, input_time| *input_time > time);
-        self.new_workloads.retain(|_, input_time| *input_time > time);
+        self.unpredicted_workloads.retain(|_, input_time| *input_time > time);
         // `retain` takes time in proportion to the capacity.
-        for map in [&mut self.key_fingerprints, &mut self.new_workloads] {
+        for map in [&mut self.key_fingerprints, &mut self.unpredicted_workloads] {
             map.shrink_to(4 * map.len().max(64));
         }
         let unsaved = self.inputs.front().filter(|(.., timestamp)| *timestamp <= time);

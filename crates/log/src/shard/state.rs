@@ -9,6 +9,7 @@ use tailfold_storage::GroupStore;
 
 use super::{
     control::ApplicationControl,
+    effects::Channels,
     history::{History, OutputRange},
     input_digests::InputDigests,
     kafka::KafkaState,
@@ -49,6 +50,7 @@ pub struct ShardState {
     pub active_version: FormatVersion,
     /// By application id. An application without an entry has the default.
     pub(super) applications: Vec<ApplicationControl>,
+    pub(super) channels: Channels,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

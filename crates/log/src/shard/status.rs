@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use tailfold_protocol::{
     AppId, Timestamp, WorkloadIndex,
+    pause::ApplicationStatus,
     shard::{ShardStatus, WorkloadInfo},
     throttle::{Throttle, ThrottledResource},
 };
 
 use super::{
-    dispatch::Dispatcher, latency::LatencyRecorder, scans::WorkloadSummary, state::ShardState,
-    subscriptions::Subscriptions,
+    dispatch::Dispatcher, latency::LatencyRecorder, relay::Relay, scans::WorkloadSummary,
+    state::ShardState, subscriptions::Subscriptions,
 };
 use crate::{
     isolation::{Isolation, Tenant},
@@ -25,6 +26,7 @@ pub struct Describer<'a, 'b> {
     pub isolation: &'a Isolation,
     pub state: &'a ShardState,
     pub dispatcher: &'a Dispatcher,
+    pub relay: &'a Relay,
 }
 
 impl Describer<'_, '_> {
@@ -67,6 +69,11 @@ impl Describer<'_, '_> {
         })
     }
 
+    pub fn describe_application(&self, app: AppId) -> ApplicationStatus {
+        let effects = self.relay.describe_effects(self.context, self.state, app);
+        ApplicationStatus { effects, ..self.state.describe_application(app) }
+    }
+
     pub fn describe_shard(&self) -> ShardStatus {
         let (state, counters) = (self.state, self.state.counters);
         let apps = (0..state.deployments.len() as u32).map(AppId);
@@ -75,7 +82,7 @@ impl Describer<'_, '_> {
             shard_time: state.time,
             horizon_start: state.horizon_start,
             retention: state.retention,
-            applications: apps.clone().map(|app| state.describe_application(app)).collect(),
+            applications: apps.clone().map(|app| self.describe_application(app)).collect(),
             deployments: apps.map(|app| state.get_latest_deployment(app)).collect(),
             workload_count: state.workloads.len() as u64,
             input_count: counters.input_count,

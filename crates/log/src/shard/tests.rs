@@ -243,6 +243,7 @@ impl TestShard {
             chain_hash,
             is_snapshot_point: false,
             outputs: &[],
+            effects: Default::default(),
             input_digest: digests.take(input_count as usize).copied().sum(),
         }
     }

@@ -21,7 +21,7 @@ use tailfold_protocol::{
     step::{Position, SnapshotManifest, SnapshotRecord, Step, StepVerdict},
 };
 
-use super::{control::WorkloadControl, input_digests::InputDigests};
+use super::{control::WorkloadControl, effects::has_valid_effects, input_digests::InputDigests};
 
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
 const MAX_PENDING_CHUNKS: usize = 16_384;
@@ -158,7 +158,11 @@ impl Workload {
         let pending = self.get_pending_boundaries();
         let starting_count = pending.iter().take_while(|b| b.input_offset == start).count();
         let limit = pending.get(starting_count).map_or(self.input_tail, |b| b.input_offset);
-        if end == start || end > limit || step.migrations.len() != starting_count {
+        if end == start
+            || end > limit
+            || step.migrations.len() != starting_count
+            || (!step.effects.0.is_empty() && !has_valid_effects(step))
+        {
             return Err(StepVerdict::Invalid);
         }
         let mut previous_index = 0;

@@ -28,7 +28,9 @@ impl WorkloadLimit {
     /// Returns why `app` cannot have another workload in `table`.
     pub fn find_refusal(&self, table: &WorkloadTable, app: AppId) -> Option<WorkloadRefusal> {
         let count = table.count_workloads(app);
-        if count >= self.quota.div_ceil(self.shard_count) || table.len() >= u32::MAX as usize {
+        if count >= self.quota.div_ceil(self.shard_count)
+            || table.len() >= tailfold_storage::FIRST_AUXILIARY_ROW as usize
+        {
             return Some(WorkloadRefusal::Quota(self.quota));
         }
         // An application with a small part of the table did not fill the memory.

@@ -10,6 +10,7 @@ use tailfold_protocol::{AppId, WorkloadIndex, codec::DecodeError};
 
 use super::{
     control::IncidentIndex,
+    effects::EffectRows,
     workload::{SnapshotState, Workload},
 };
 
@@ -40,6 +41,8 @@ pub struct WorkloadTable {
     /// By application id.
     application_counts: Vec<u64>,
     pub(super) incidents: IncidentIndex,
+    /// The workloads' timers and messages, which a checkpoint stores with them.
+    pub(super) effect_rows: EffectRows,
     changed: Vec<WorkloadIndex>,
     key_bytes: usize,
     /// Why a stored workload did not decode. The table lacks that workload and all later ones.
@@ -52,6 +55,7 @@ impl Default for WorkloadTable {
         let key_index = vec![HashTable::new(); KEY_INDEX_PART_COUNT];
         Self {
             incidents: IncidentIndex::default(),
+            effect_rows: EffectRows::default(),
             pages,
             len,
             key_index,
@@ -89,6 +93,7 @@ impl WorkloadTable {
         const EXTERNAL_BYTES: usize = 176;
         self.len * (size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES)
             + self.key_bytes
+            + self.effect_rows.timers.get_size_bytes()
     }
 
     pub fn get_largest_application_count(&self) -> u64 {
@@ -103,6 +108,14 @@ impl WorkloadTable {
     pub fn get(&self, index: WorkloadIndex) -> Option<&Workload> {
         let (page_index, slot) = split_index(index);
         self.pages.get(page_index)?.workloads.get(slot)
+    }
+
+    pub(super) fn get_workload_and_effect_rows(
+        &mut self,
+        index: WorkloadIndex,
+    ) -> (&Workload, &mut EffectRows) {
+        let (page_index, slot) = split_index(index);
+        (&self.pages[page_index].workloads[slot], &mut self.effect_rows)
     }
 
     /// Marks the workload as changed, so that the next checkpoint stores it. The caller must not

@@ -122,7 +122,12 @@ fn a_stored_value_states_the_oldest_version_that_holds_it() {
 fn a_batch_is_transcoded_up_to_its_first_malformed_item() {
     let sample = find_sample("Step");
     let old_step: Step<'_> = codec::decode_value_in(V1, &sample).unwrap();
-    let input = InputRecord { offset: InputOffset(0), timestamp: Timestamp(0), data: b"input" };
+    let input = InputRecord {
+        offset: InputOffset(0),
+        timestamp: Timestamp(0),
+        data: b"input",
+        cause: Default::default(),
+    };
     let mut batch = StepBatch::default();
     batch.push(&Step { input_digest: InputDigest::from_input(&input), ..old_step.clone() });
     assert_eq!(encode_v1(&batch), encode_v1(&sample));

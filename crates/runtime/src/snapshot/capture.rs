@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use tailfold_protocol::step::Position;
 
 use super::format::{CapturedSnapshot, Header, PAGES_PER_CHUNK, PageGroup};
-use crate::{PAGE_BYTES, Program, instance::Instance, region::is_zero_page, undo::UndoLog};
+use crate::{
+    PAGE_BYTES, PendingTimers, Program, instance::Instance, region::is_zero_page, undo::UndoLog,
+};
 
 pub struct Capture {
     snapshot: CapturedSnapshot,
@@ -21,7 +23,12 @@ pub struct Capture {
 }
 
 impl Capture {
-    pub fn new(instance: &mut Instance, program: &Program, position: Position) -> Self {
+    pub fn new(
+        instance: &mut Instance,
+        program: &Program,
+        position: Position,
+        timers: PendingTimers,
+    ) -> Self {
         let header = Header {
             module_hash: program.get_deployment().module_hash,
             memory_bytes: instance.get_memory_bytes() as u64,
@@ -29,7 +36,13 @@ impl Capture {
         };
         let running_deployment = program.get_deployment().id;
         Self {
-            snapshot: CapturedSnapshot { position, running_deployment, header, groups: Vec::new() },
+            snapshot: CapturedSnapshot {
+                position,
+                running_deployment,
+                header,
+                groups: Vec::new(),
+                timers,
+            },
             program: program.clone(),
             next_page: 0,
             overwritten_pages: BTreeMap::new(),

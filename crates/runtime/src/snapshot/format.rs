@@ -3,25 +3,30 @@
 //! A chunk is [`FORMAT_VERSION`], then a Zstandard frame of an optional [`Header`] and an optional
 //! [`PageGroup`] in the protocol's codec. The first chunk has the header. The state digest is the
 //! BLAKE3 hash of the header and the groups before compression.
+//!
+//! Pending timers follow in chunks that start with [`TIMER_CHUNK_TAG`], and the digest covers them too.
 
 use std::cell::RefCell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    DeploymentId, Digest,
+    DeploymentId, Digest, Timestamp,
     codec::{decode_value, encode_into, encode_value},
+    effect::TimerId,
     limits::MAX_CHUNK_BYTES,
     step::{Position, SnapshotManifest},
 };
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{
-    PAGE_BYTES, Program, RuntimeError, WASM_PAGE_BYTES, instance::Instance,
+    PAGE_BYTES, PendingTimers, Program, RuntimeError, WASM_PAGE_BYTES, instance::Instance,
     migration::compute_max_memory_bytes,
 };
 
 const FORMAT_VERSION: u8 = 1;
+const TIMER_CHUNK_TAG: u8 = 2;
+const TIMERS_PER_CHUNK: usize = 8192;
 /// Leaves room within `MAX_CHUNK_BYTES` for the largest header and for incompressible pages.
 pub const PAGES_PER_CHUNK: usize = 56;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -93,7 +98,10 @@ impl StateHasher {
         self.0.update(&encode_value(&(group.index, group.page_mask, pages_hash)));
     }
 
-    fn finish(&self) -> Digest {
+    fn finish(mut self, timers: &PendingTimers) -> Digest {
+        let mut encoded = Vec::new();
+        timers.list_timers().for_each(|timer| encode_into(&timer, &mut encoded));
+        self.0.update(&encoded);
         Digest(self.0.finalize().into())
     }
 }
@@ -105,6 +113,7 @@ pub struct CapturedSnapshot {
     pub(super) header: Header,
     /// In index order.
     pub(super) groups: Vec<PageGroup>,
+    pub(super) timers: PendingTimers,
 }
 
 /// Chunks cover fixed address ranges, so an unchanged range has the same hash in every snapshot.
@@ -123,7 +132,7 @@ impl CapturedSnapshot {
     pub fn compute_state_digest(&self) -> Digest {
         let mut hasher = StateHasher::new(&self.header);
         self.groups.iter().for_each(|group| hasher.add_group(group));
-        hasher.finish()
+        hasher.finish(&self.timers)
     }
 
     /// Hashes and compresses the pages. Run it in a job.
@@ -134,13 +143,16 @@ impl CapturedSnapshot {
         let mut encode_chunk = |header: Option<&Header>, group: Option<PageGroup>| {
             content.clear();
             encode_into(&(header, group), &mut content);
-            let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&content));
-            Bytes::from(
-                [&[FORMAT_VERSION], &frame.expect("compression into memory succeeds")[..]].concat(),
-            )
+            compress_chunk(FORMAT_VERSION, &content)
         };
         let mut chunks = vec![encode_chunk(Some(&self.header), groups.next())];
         chunks.extend(groups.map(|group| encode_chunk(None, Some(group))));
+        let timers: Vec<_> = self.timers.list_timers().collect();
+        chunks.extend(
+            timers
+                .chunks(TIMERS_PER_CHUNK)
+                .map(|timers| compress_chunk(TIMER_CHUNK_TAG, &encode_value(timers))),
+        );
         let manifest = SnapshotManifest {
             position: self.position,
             running_deployment: self.running_deployment,
@@ -151,15 +163,21 @@ impl CapturedSnapshot {
     }
 }
 
-fn decode_chunk(
+fn compress_chunk(tag: u8, content: &[u8]) -> Bytes {
+    let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(content));
+    [&[tag], &frame.expect("compression into memory succeeds")[..]].concat().into()
+}
+
+fn decode_chunk<T: serde::de::DeserializeOwned>(
+    tag: u8,
     chunk: &[u8],
     expected_hash: &Digest,
-) -> Result<(Option<Header>, Option<PageGroup>), String> {
+) -> Result<T, String> {
     if Digest::from_content(chunk) != *expected_hash {
         return Err(format!("a chunk does not have its hash {expected_hash}"));
     }
-    let Some((&FORMAT_VERSION, frame)) = chunk.split_first() else {
-        return Err(format!("version={:?}, supported_version={FORMAT_VERSION}", chunk.first()));
+    let Some(frame) = chunk.strip_prefix(&[tag]) else {
+        return Err(format!("version={:?}, supported_version={tag}", chunk.first()));
     };
     let content = DECOMPRESSOR
         .with_borrow_mut(|decompressor| decompressor.decompress(frame, MAX_CHUNK_BYTES))
@@ -191,7 +209,7 @@ pub fn restore_instance(
     program: &Program,
     manifest: &SnapshotManifest,
     chunks: &[Bytes],
-) -> Result<Instance, RuntimeError> {
+) -> Result<(Instance, PendingTimers), RuntimeError> {
     use RuntimeError::InvalidSnapshot;
     let (expected, actual) = (manifest.running_deployment, program.get_deployment().id);
     if actual != expected {
@@ -205,8 +223,17 @@ pub fn restore_instance(
             "expected_chunk_count={expected}, actual_chunk_count={actual}"
         )));
     }
-    let mut decoded =
-        chunks.iter().zip(&manifest.chunk_hashes).map(|(chunk, hash)| decode_chunk(chunk, hash));
+    let (timer_chunks, page_chunks): (Vec<_>, Vec<_>) = (chunks.iter().zip(&manifest.chunk_hashes))
+        .partition(|(chunk, _)| chunk.starts_with(&[TIMER_CHUNK_TAG]));
+    let mut timers = PendingTimers::default();
+    for (chunk, hash) in timer_chunks {
+        let decoded: Vec<(TimerId, Timestamp)> =
+            decode_chunk(TIMER_CHUNK_TAG, chunk, hash).map_err(InvalidSnapshot)?;
+        decoded.into_iter().for_each(|(id, deadline)| timers.set_deadline(id, Some(deadline)));
+    }
+    let mut decoded = page_chunks.into_iter().map(|(chunk, hash)| {
+        decode_chunk::<(Option<Header>, Option<PageGroup>)>(FORMAT_VERSION, chunk, hash)
+    });
     let Some((Some(header), first_group)) = decoded.next().transpose().map_err(InvalidSnapshot)?
     else {
         return Err(InvalidSnapshot("the header is missing".into()));
@@ -219,9 +246,9 @@ pub fn restore_instance(
             group.write_pages(instance.get_memory_mut(), program).map_err(InvalidSnapshot)?;
         }
     }
-    let (expected, actual) = (manifest.state_digest, hasher.finish());
+    let (expected, actual) = (manifest.state_digest, hasher.finish(&timers));
     if actual != expected {
         return Err(InvalidSnapshot(format!("expected_digest={expected}, actual_digest={actual}")));
     }
-    Ok(instance)
+    Ok((instance, timers))
 }

@@ -50,7 +50,12 @@ fn create_workload(source: impl AsRef<[u8]>) -> Workload {
 /// Returns the outputs of `data`, or the reason for its rejection.
 fn apply_data(workload: &mut Workload, data: &[u8]) -> Result<Vec<Vec<u8>>, String> {
     let offset = workload.get_position().next_input_offset;
-    let input = InputRecord { offset, timestamp: Timestamp(offset.0 as i64 * 1000), data };
+    let input = InputRecord {
+        offset,
+        timestamp: Timestamp(offset.0 as i64 * 1000),
+        data,
+        cause: Default::default(),
+    };
     let mut encoded = Vec::new();
     let outcome = workload.apply_input(&input, 7, &mut encoded).unwrap();
     let outputs: Vec<StepOutput<'_>> = decode_sequence(&encoded).map(Result::unwrap).collect();

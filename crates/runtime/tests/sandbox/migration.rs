@@ -80,19 +80,21 @@ fn applies_new_limits_to_the_same_module_without_export_state() {
 
 #[test]
 fn chain_hash_covers_each_part_of_the_history() {
-    let compute_chain_hash = |source: &[u8],
-                              timestamp_us,
-                              data: &[u8],
-                              limits: Option<GuestLimits>| {
-        let mut workload = create_workload(source);
-        let input =
-            InputRecord { offset: Default::default(), timestamp: Timestamp(timestamp_us), data };
-        workload.apply_input(&input, 0, &mut Vec::new()).unwrap();
-        if let Some(limits) = limits {
-            workload.migrate_to(&load_deployment(source, 2, limits)).unwrap();
-        }
-        workload.get_position().chain_hash
-    };
+    let compute_chain_hash =
+        |source: &[u8], timestamp_us, data: &[u8], limits: Option<GuestLimits>| {
+            let mut workload = create_workload(source);
+            let input = InputRecord {
+                offset: Default::default(),
+                timestamp: Timestamp(timestamp_us),
+                data,
+                cause: Default::default(),
+            };
+            workload.apply_input(&input, 0, &mut Vec::new()).unwrap();
+            if let Some(limits) = limits {
+                workload.migrate_to(&load_deployment(source, 2, limits)).unwrap();
+            }
+            workload.get_position().chain_hash
+        };
     let hashes = std::collections::BTreeSet::from([
         compute_chain_hash(COUNTER, 0, b"a", None),
         compute_chain_hash(COUNTER, 1, b"a", None),

@@ -28,6 +28,8 @@ pub enum Check {
     ReplicaAgreement,
     /// A node exits only after an injected I/O error, and never panics.
     NodeExit,
+    /// Each timer fires once and not early, and each message arrives once and in order.
+    Conservation,
 }
 
 /// A broken promise or invariant, which ends a simulation.

@@ -119,6 +119,9 @@ impl Simulation {
                 "the horizon of workload {workload} is not replayable"
             );
         }
+        if self.profile.variant == crate::Variant::Transfers {
+            self.verify_transfers()?;
+        }
         let request = Request::Shard(ShardRequest::GetStatus);
         for shard in self.world.config.initial_map.list_shards() {
             if let Response::Shard(ShardResponse::Status(status)) =

@@ -171,7 +171,12 @@ fn append_payment(
     let (workload, input_offset) = (payment.workload, InputOffset(payment.offset));
     store.append_input(
         workload,
-        &InputRecord { offset: input_offset, timestamp, data: &payment.input },
+        &InputRecord {
+            offset: input_offset,
+            timestamp,
+            data: &payment.input,
+            cause: Default::default(),
+        },
     );
     let output = OutputRecord {
         offset: OutputOffset(payment.offset),

@@ -57,10 +57,11 @@ impl SealedMemtable {
             apply_tail_changes(&mut all_tails, &changed_tails);
             SegmentTails::All(&all_tails)
         };
-        let has_workload_run = is_incremental && !rows.is_empty();
+        let auxiliary_rows = memtable.list_auxiliary_rows();
+        let has_workload_run = is_incremental && rows.len() + auxiliary_rows.len() > 0;
         let write_workloads = || {
             WorkloadRun::write_run(directory, (first_index, last_index), |write_row| {
-                rows.into_iter().try_for_each(write_row)
+                rows.into_iter().chain(auxiliary_rows).try_for_each(write_row)
             })
         };
         let write_segment = || {

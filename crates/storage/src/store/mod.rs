@@ -53,6 +53,8 @@ use crate::{
 const MAX_SEALED_COUNT: usize = 3;
 /// Bounds the time for which a seal occupies the lane.
 const MAX_CHANGED_WORKLOAD_COUNT: usize = 16_384;
+/// This many auxiliary rows take as long to encode as one workload.
+const AUXILIARY_ROWS_PER_WORKLOAD: usize = 2;
 /// The advance of the shard time after which time-based jobs are considered again.
 const TIME_RESOLUTION: Duration = Duration::from_millis(250);
 
@@ -61,6 +63,7 @@ pub struct GroupStore {
     directory: Arc<Directory>,
     active: Memtable,
     seal_threshold_bytes: usize,
+    changed_auxiliary_count: usize,
     /// Oldest first.
     sealed: VecDeque<Arc<SealedMemtable>>,
     manifest: Arc<Manifest>,
@@ -85,7 +88,14 @@ impl GroupStore {
     pub fn append_input(&mut self, workload: WorkloadIndex, record: &InputRecord<'_>) {
         let order = record.timestamp.0.max(0).cast_unsigned();
         let id = RecordId { workload: workload.0, key: record.offset.0, order };
-        self.append_bytes(Stream::Inputs, id, record.data);
+        let (cause, data) = (record.cause.0, record.data);
+        let cause_bytes = cause.len().try_into().expect("the shard bounds the size of a cause");
+        let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, workload.0);
+        let sizes = (cause.len() + data.len(), cause_bytes);
+        self.active.append_record(Stream::Inputs, id, sizes, get_tails, |page| {
+            page.extend_from_slice(cause);
+            page.extend_from_slice(data);
+        });
     }
 
     /// `sequence` is dense from 0.
@@ -106,7 +116,7 @@ impl GroupStore {
         };
         let capacity_bytes = body_bytes + MAX_HEADER_BYTES;
         let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, workload.0);
-        self.active.append_record(Stream::Outputs, id, capacity_bytes, get_tails, |page| {
+        self.active.append_record(Stream::Outputs, id, (capacity_bytes, 0), get_tails, |page| {
             encode_into(&(record.chain_check, record.body), page);
         });
     }
@@ -157,6 +167,18 @@ impl GroupStore {
         self.active.put_workload(workload.0, get_tails, write_state);
     }
 
+    /// Like [`Self::put_workload`], for state that has no records. `index` is at least
+    /// [`crate::FIRST_AUXILIARY_ROW`], and ascends between two seals.
+    pub fn put_auxiliary_row(&mut self, index: u32, write_state: impl FnOnce(&mut Vec<u8>)) {
+        assert!(index >= crate::FIRST_AUXILIARY_ROW, "row {index} belongs to a workload");
+        self.active.put_auxiliary_row(index, write_state);
+    }
+
+    /// Reports how many auxiliary rows the next checkpoint will put, which counts toward a seal.
+    pub fn set_changed_auxiliary_count(&mut self, row_count: usize) {
+        self.changed_auxiliary_count = row_count;
+    }
+
     /// Call at apply, whenever the shard time changes. Each value is kept at its maximum so far.
     pub fn set_times(
         &mut self,
@@ -196,7 +218,11 @@ impl GroupStore {
     pub fn should_seal(&self) -> bool {
         self.active.get_size_bytes() >= self.seal_threshold_bytes
             || (self.version >= FormatVersion::V2
-                && self.active.count_changed_workloads() >= MAX_CHANGED_WORKLOAD_COUNT)
+                && self
+                    .active
+                    .count_changed_workloads()
+                    .max(self.changed_auxiliary_count / AUXILIARY_ROWS_PER_WORKLOAD)
+                    >= MAX_CHANGED_WORKLOAD_COUNT)
     }
 
     /// Freezes what was appended so far. Jobs then make it durable together with `checkpoint`.
@@ -207,6 +233,7 @@ impl GroupStore {
             "checkpoint out of order: index={}, sealed_index={sealed_index}",
             checkpoint.index
         );
+        self.changed_auxiliary_count = 0;
         let successor = self.active.create_successor();
         let memtable = std::mem::replace(&mut self.active, successor);
         let (first_index, times, version) = (sealed_index + 1, self.times, self.version);
@@ -246,7 +273,7 @@ impl GroupStore {
     fn append_bytes(&mut self, stream: Stream, id: RecordId, payload: &[u8]) {
         let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, id.workload);
         let write_payload = |page: &mut Vec<u8>| page.extend_from_slice(payload);
-        self.active.append_record(stream, id, payload.len(), get_tails, write_payload);
+        self.active.append_record(stream, id, (payload.len(), 0), get_tails, write_payload);
     }
 
     fn get_tails(&self, workload: u32) -> Tails {

@@ -102,6 +102,7 @@ impl GroupStore {
             flushed_tails,
             version: manifest.version,
             seal_threshold_bytes: 0,
+            changed_auxiliary_count: 0,
             sealed: Default::default(),
             times: manifest.times,
             next_scheduling_time: Timestamp::default(),

@@ -236,8 +236,12 @@ fn exercise_object_store(config: ArchiveConfig) {
     let (mut replica, workload, mut data) =
         (create_replica("large"), WorkloadIndex(0), vec![0; 1 << 20]);
     model.random.fill_bytes(&mut data);
-    let create_record =
-        |offset| InputRecord { offset: InputOffset(offset), timestamp: model.time, data: &data };
+    let create_record = |offset| InputRecord {
+        offset: InputOffset(offset),
+        timestamp: model.time,
+        data: &data,
+        cause: Default::default(),
+    };
     (0..20).for_each(|offset| replica.store.append_input(workload, &create_record(offset)));
     let mut snapshot = model.workloads[0].snapshots[0].clone();
     (snapshot.manifest.position.next_input_offset, snapshot.chunk_offsets) =

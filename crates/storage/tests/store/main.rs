@@ -188,8 +188,12 @@ fn returns_records_of_the_maximum_size_one_at_a_time() {
     let (mut replica, workload) = (Replica::new(None), WorkloadIndex(0));
     let data: Vec<u8> =
         (0..1u32 << 20).map(|index| (index.wrapping_mul(index) >> 9) as u8).collect();
-    let create_record =
-        |offset| InputRecord { offset: InputOffset(offset), timestamp: Timestamp(1), data: &data };
+    let create_record = |offset| InputRecord {
+        offset: InputOffset(offset),
+        timestamp: Timestamp(1),
+        data: &data,
+        cause: Default::default(),
+    };
     for offset in 0..4 {
         replica.store.append_input(workload, &create_record(offset));
         replica.store.seal(create_checkpoint(offset + 1));
@@ -234,6 +238,7 @@ fn grows_final_segments_with_the_history() {
                 offset: InputOffset(offset),
                 timestamp: Timestamp(1),
                 data: &[7; 1000],
+                cause: Default::default(),
             };
             replica.store.append_input(WorkloadIndex(0), &record);
             replica.store.seal(create_checkpoint(offset + 1));
@@ -258,7 +263,12 @@ fn spreads_the_merges_of_a_window_over_the_next_window() {
             replica.store.set_times(time, Timestamp(time.0 - 8 * WINDOW_MICROS), Timestamp(0));
         };
         set_step(&mut replica, -1);
-        let record = InputRecord { offset: InputOffset(0), timestamp: Timestamp(1), data: b"a" };
+        let record = InputRecord {
+            offset: InputOffset(0),
+            timestamp: Timestamp(1),
+            data: b"a",
+            cause: Default::default(),
+        };
         replica.store.append_input(WorkloadIndex(0), &record);
         replica.store.seal(create_checkpoint(1));
         replica.run_until_idle();

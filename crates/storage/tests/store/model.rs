@@ -42,7 +42,12 @@ pub struct Workload {
 impl Workload {
     pub fn get_input(&self, offset: u64) -> InputRecord<'_> {
         let input = &self.inputs[offset as usize];
-        InputRecord { offset: InputOffset(offset), timestamp: input.timestamp, data: &input.data }
+        InputRecord {
+            offset: InputOffset(offset),
+            timestamp: input.timestamp,
+            data: &input.data,
+            cause: Default::default(),
+        }
     }
 
     pub fn get_output(&self, offset: u64) -> OutputRecord<'_> {

@@ -21,8 +21,12 @@ fn writes_a_checkpoint_whose_size_does_not_depend_on_idle_workloads() {
     let measure_checkpoint_bytes = |workload_count: u32| {
         let mut replica = Replica::with_storage(|disk| Storage::new(StoreConfig::default(), disk));
         let mut write_checkpoint = |offset: u64, stride: u32| {
-            let record =
-                InputRecord { offset: InputOffset(offset), timestamp: Timestamp(1), data: b"a" };
+            let record = InputRecord {
+                offset: InputOffset(offset),
+                timestamp: Timestamp(1),
+                data: b"a",
+                cause: Default::default(),
+            };
             replica.store.activate_version(FormatVersion::V2);
             for workload in (0..workload_count).step_by(stride as usize).map(WorkloadIndex) {
                 replica.store.append_input(workload, &record);

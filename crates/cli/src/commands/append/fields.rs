@@ -14,7 +14,7 @@ use tailfold_gateway::lines::{Text, parse_json_line};
 
 /// Returns the string or the integer in each named top-level field of `record`. Without any name,
 /// `record` need not be JSON.
-pub(super) fn select_fields<'a>(
+pub fn select_fields<'a>(
     record: &'a [u8],
     names: [Option<&str>; 2],
 ) -> anyhow::Result<[Option<Cow<'a, str>>; 2]> {

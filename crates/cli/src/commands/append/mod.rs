@@ -3,7 +3,7 @@
 //! A thread parses batches, one task submits them and another collects their results. Bounded
 //! channels connect the three, so memory does not depend on the number of records.
 
-mod fields;
+pub(super) mod fields;
 mod prefix;
 mod source;
 mod wait;

@@ -100,6 +100,7 @@ impl Feed {
                 .map_or(workload.input_tail.max(routed_tail), |pause| pause.offset),
             revision: workload.revision,
             skips: workload.list_skips().to_vec(),
+            key: workload.key.to_string(),
         };
         self.push_item(
             agent_table,

@@ -12,13 +12,17 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    isolation::{FairQueue, Shares, Tenant, WorkClass, WorkSize},
+    isolation::{FairQueue, Isolation, Tenant, WorkClass, WorkSize},
     shard::{command::Command, state::ShardState},
 };
 
 /// Each queue contributes up to its budget to an entry, plus one command.
 const STEP_BUDGET_BYTES: usize = 1 << 20;
 const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
+/// An application's steps wait while its undelivered messages in the shard exceed this size.
+const MAX_OUTBOX_BYTES: usize = 64 << 20;
+/// The same while the node's memory budget is used up.
+const MIN_OUTBOX_BYTES: usize = 1 << 20;
 
 /// A command and its number in the order of arrival.
 type NumberedCommand = (Command, u64);
@@ -31,6 +35,8 @@ pub(super) struct AgentQueue {
     command_count: u64,
     steps: FairQueue<NumberedCommand>,
     snapshots: FairQueue<NumberedCommand>,
+    /// The applications whose outbox is full.
+    blocked_senders: Vec<AppId>,
 }
 
 fn get_step_tenant(app: Option<AppId>) -> Tenant {
@@ -71,6 +77,7 @@ impl AgentQueue {
 
     pub fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool {
         self.steps.is_delayed(now, get_step_tenant(Some(app)))
+            || self.blocked_senders.contains(&app)
     }
 
     /// Adds the next entry's commands to `commands`. Returns whether it stopped at a budget.
@@ -78,13 +85,20 @@ impl AgentQueue {
         &mut self,
         now: MonotonicTime,
         state: &ShardState,
-        shares: &Shares,
+        isolation: &Isolation,
         commands: &mut Vec<Command>,
     ) -> bool {
+        let (shares, outbox) = (&isolation.shares, &state.channels.outbox);
+        let limit_bytes =
+            if isolation.is_memory_exhausted() { MIN_OUTBOX_BYTES } else { MAX_OUTBOX_BYTES };
+        self.blocked_senders = outbox.list_senders_above(limit_bytes).collect();
         self.divide_arrivals(state);
+        let is_admitted = |tenant: Tenant, _: &_| {
+            tenant.app.is_none_or(|app| !self.blocked_senders.contains(&app))
+        };
         let (mut step_bytes, mut snapshot_bytes) = (0, 0);
         while step_bytes < STEP_BUDGET_BYTES
-            && let Some((_, (command, _), size)) = self.steps.pop(now, shares, |_, _| true)
+            && let Some((_, (command, _), size)) = self.steps.pop(now, shares, is_admitted)
         {
             step_bytes += size.size_bytes;
             commands.push(command);
@@ -107,8 +121,9 @@ impl AgentQueue {
         self.arrived_bytes = 0;
         // A sole application needs no share, which saves decoding its steps. They keep their order
         // when a second one is deployed.
-        let is_undivided = state.deployments.len() == 1
-            || self.steps.get_first_item(get_step_tenant(None)).is_some();
+        let has_steps = |app| self.steps.get_first_item(get_step_tenant(app)).is_some();
+        let is_undivided = self.blocked_senders.is_empty()
+            && (has_steps(None) || (state.deployments.len() == 1 && !has_steps(Some(AppId(0)))));
         for command in self.arrived.drain(..) {
             self.command_count += 1;
             let mut push_command = |class, app, command: Command, record_count| {

@@ -1,20 +1,23 @@
 //! Queues a leader's commands and packs them into Raft entries.
 //!
-//! An entry has control commands, then steps and snapshot parts, then appends. Each kind has a budget
-//! of its own, so none waits behind another.
+//! An entry has control commands, then steps and snapshot parts, then appends, then timers and
+//! messages. Each kind has a budget of its own, so none waits behind another.
 //!
 //! A replica leads only after it has applied an entry of its term, so every entry that it applies
 //! while leading is its own. Results therefore arrive in the order of `proposed_waiters`.
 
 mod agent_queue;
 pub(super) mod append_queue;
+mod caused_queue;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, MonotonicTime, Timestamp,
+    AppId, ConnectionId, Error, MonotonicTime, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_into_in, write_version_marker},
+    effect::TimerId,
     kafka::KafkaCommand,
+    relay::Delivery,
     version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
@@ -22,6 +25,7 @@ use tailfold_storage::GroupStore;
 use self::{
     agent_queue::AgentQueue,
     append_queue::{AppendQueue, QueuedAppend},
+    caused_queue::CausedQueue,
 };
 use super::{
     command::Command, reads::PendingRead, speculative_inputs::SpeculativeInputs, state::ShardState,
@@ -31,6 +35,7 @@ use crate::{isolation::Isolation, request::Requester, service::Context};
 /// Each kind contributes up to its budget to an entry, plus one command.
 const CONTROL_BUDGET_BYTES: usize = 1 << 20;
 const APPEND_BUDGET_BYTES: usize = 1 << 20;
+const CAUSED_INPUT_BUDGET_BYTES: usize = 512 << 10;
 const SERIAL_APPEND_BUDGET_BYTES: usize = 256 << 10;
 const MAX_UNAPPLIED_BYTES: usize = 8 << 20;
 const MAX_UNAPPLIED_ENTRIES: usize = 16;
@@ -87,6 +92,7 @@ pub struct Proposals {
     control_commands: VecDeque<(Command, Option<Waiter>)>,
     agent_queue: AgentQueue,
     appends: AppendQueue,
+    caused_inputs: CausedQueue,
     proposed_waiters: VecDeque<Waiter>,
     pub(super) speculative_inputs: SpeculativeInputs,
     unapplied_entries: VecDeque<UnappliedEntry>,
@@ -105,6 +111,7 @@ impl Proposals {
             control_commands: VecDeque::new(),
             agent_queue: AgentQueue::default(),
             appends: AppendQueue::default(),
+            caused_inputs: CausedQueue::default(),
             proposed_waiters: VecDeque::new(),
             speculative_inputs: SpeculativeInputs::default(),
             unapplied_entries: VecDeque::new(),
@@ -159,6 +166,28 @@ impl Proposals {
         Ok(())
     }
 
+    pub(super) fn push_timers(&mut self, app: AppId, timers: Vec<(WorkloadIndex, TimerId)>) {
+        self.caused_inputs.push_timers(app, timers);
+    }
+
+    pub(super) fn push_delivery(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        delivery: Delivery,
+        requester: Requester,
+    ) {
+        if let Some(replaced) = self.caused_inputs.push_delivery(state, delivery, requester) {
+            replaced
+                .send_error(context, Error::OutcomeUnknown("a retry replaced the delivery".into()));
+        }
+    }
+
+    /// Returns whether new inputs must wait for the disk.
+    pub(super) fn is_store_full(&self, store: &GroupStore) -> bool {
+        store.is_backlogged() || (store.is_flushing() && self.isolation.is_memory_exhausted())
+    }
+
     pub(super) fn handle_disconnection(&mut self, connection: ConnectionId) {
         self.appends.handle_disconnection(connection);
     }
@@ -169,7 +198,9 @@ impl Proposals {
     }
 
     pub(super) fn get_queued_bytes(&self) -> usize {
-        self.agent_queue.get_size_bytes() + self.appends.get_size_bytes()
+        self.agent_queue.get_size_bytes()
+            + self.appends.get_size_bytes()
+            + self.caused_inputs.get_size_bytes()
     }
 
     /// Returns whether steps of `app` wait for its share of the node.
@@ -207,6 +238,7 @@ impl Proposals {
         !self.control_commands.is_empty()
             || self.agent_queue.get_size_bytes() > 0
             || !self.appends.is_idle()
+            || self.caused_inputs.get_size_bytes() > 0
     }
 
     /// Proposes one entry if commands are due, and returns the time of the next attempt.
@@ -234,10 +266,10 @@ impl Proposals {
         let can_propose = !self.is_pipeline_full() && context.consensus.can_propose();
         if can_propose && let Some(time) = context.consensus.get_majority_time(context.now) {
             let mut content = self.take_control_commands();
-            let shares = &self.isolation.shares;
             content.is_full |=
-                self.agent_queue.take_commands(now, state, shares, &mut content.commands);
-            self.take_appends(context, (state, store), get_admission, &mut content);
+                self.agent_queue.take_commands(now, state, &self.isolation, &mut content.commands);
+            self.take_appends(context, (state, store), &get_admission, &mut content);
+            self.take_caused_inputs(context, store, &get_admission, &mut content);
             self.appends.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {
                 let entry = self.encode_entry(state, time, content.commands);
@@ -282,7 +314,8 @@ impl Proposals {
         let has_serial_entry = self.unapplied_entries.iter().any(|entry| entry.has_serial_append);
         let mut examined_bytes = 0;
         while examined_bytes < APPEND_BUDGET_BYTES {
-            let is_admitted = |app| match get_admission(app) {
+            let is_admitted = |app: Option<AppId>| match get_admission(app) {
+                _ if app.is_some_and(|app| has_excess_timers(state, &self.isolation, app)) => false,
                 Admission::Open => true,
                 Admission::Serial => {
                     !has_serial_entry && content.serial_append_bytes < SERIAL_APPEND_BUDGET_BYTES
@@ -305,12 +338,40 @@ impl Proposals {
         content.is_full = true;
     }
 
+    fn take_caused_inputs(
+        &mut self,
+        context: &Context<'_>,
+        store: &GroupStore,
+        get_admission: impl Fn(Option<AppId>) -> Admission,
+        content: &mut EntryContent,
+    ) {
+        if self.caused_inputs.get_size_bytes() == 0
+            || self.is_store_full(store)
+            || context.consensus.find_full_disk().is_some()
+        {
+            return;
+        }
+        let (now, mut size_bytes) = (context.now.monotonic, 0);
+        let admits_timers = |app| get_admission(app) != Admission::Closed;
+        while size_bytes < CAUSED_INPUT_BUDGET_BYTES
+            && let Some((command, requester)) =
+                self.caused_inputs.pop(now, &self.isolation.shares, admits_timers)
+        {
+            size_bytes += command.estimate_size_bytes();
+            self.proposed_waiters.extend(requester.map(Waiter::Request));
+            content.commands.push(command);
+        }
+        content.is_full |= size_bytes >= CAUSED_INPUT_BUDGET_BYTES;
+    }
+
     fn encode_entry(
         &mut self,
         state: &ShardState,
         time: Timestamp,
         commands: Vec<Command>,
     ) -> Vec<u8> {
+        let causes = commands.iter().filter_map(Command::get_cause_time);
+        let time = causes.fold(time, |time, cause| time.max(Timestamp(cause.0 + 1)));
         self.speculative_inputs.begin_entry(state, time);
         self.version = self.version.max(state.active_version);
         let mut entry = Vec::with_capacity(commands.iter().map(Command::estimate_size_bytes).sum());
@@ -348,9 +409,18 @@ impl Proposals {
         }
         let queued =
             self.control_commands.into_iter().filter_map(|(_, waiter)| waiter?.get_requester());
-        for requester in queued.chain(self.appends.into_requesters()) {
+        for requester in
+            queued.chain(self.appends.into_requesters()).chain(self.caused_inputs.into_requesters())
+        {
             let error = context.build_not_leader_error();
             requester.send_error(context, error);
         }
     }
+}
+
+/// Returns whether the workloads' memory is used up, mostly by the timers of `app`.
+fn has_excess_timers(state: &ShardState, isolation: &Isolation, app: AppId) -> bool {
+    let (table, memory) = (&state.workloads, &isolation.workload_memory);
+    table.effect_rows.timers.get_application_bytes(app) > table.get_size_bytes() / 2
+        && memory.get_used_bytes() > memory.get_limit_bytes()
 }

@@ -125,7 +125,12 @@ fn overlapping_redrives_append_each_input_once() {
     let mut redrive_inputs = |offsets: &[u64], end| {
         let mut inputs = InputBatch::default();
         for offset in offsets.iter().copied().map(InputOffset) {
-            inputs.push(&InputRecord { offset, timestamp: Timestamp(0), data: b"input" });
+            inputs.push(&InputRecord {
+                offset,
+                timestamp: Timestamp(0),
+                data: b"input",
+                cause: Default::default(),
+            });
         }
         let redrive = Redrive { app: APP, key: "merchant".into(), inputs, end: InputOffset(end) };
         let appended_count = cluster.shard.state.counters.input_count;

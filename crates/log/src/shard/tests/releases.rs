@@ -219,8 +219,10 @@ fn an_absent_action_keeps_the_earlier_explicit_one() {
         (None, Some(Pause), [Reject, Pause]),
         (None, None, [Reject, Pause]),
     ] {
-        let options =
-            ReleaseOptions { fault_policy: FaultPolicy { on_limit, on_trap }, canary: None };
+        let options = ReleaseOptions {
+            fault_policy: FaultPolicy { on_limit, on_trap },
+            ..Default::default()
+        };
         let deployment = cluster.release_module(1, options);
         assert_eq!(
             [FaultKind::Limit, FaultKind::Panic].map(|kind| deployment.get_fault_action(kind)),

@@ -1,0 +1,170 @@
+//! The causes and the effects of inputs in reports, and the search for a message in its receiver's log.
+
+use std::{fmt, time::Duration};
+
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use tailfold_client::Client;
+use tailfold_protocol::{
+    Error, InputOffset, Timestamp,
+    effect::{Effect, InputCause, TimerId},
+    records::InputRecord,
+};
+
+use crate::{
+    AuditError, Auditor, Explanation, Payload, report::serialize_time, source::WorkloadSource,
+};
+
+const MAX_FOLLOWED_MESSAGE_COUNT: usize = 1000;
+const CONCURRENT_SEARCH_COUNT: usize = 32;
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A search reads this many pages of a receiver's inputs, each up to twice as long as the last.
+const MAX_PAGE_COUNT: u32 = 16;
+const FIRST_PAGE_INPUT_COUNT: u32 = 64;
+
+/// Why a shard, and not a producer, appended an input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CauseReport {
+    Timer {
+        timer_id: TimerId,
+        #[serde(serialize_with = "serialize_time")]
+        deadline: Timestamp,
+        set_by: InputOffset,
+    },
+    Message {
+        app: String,
+        key: String,
+        sent_by: InputOffset,
+    },
+}
+
+impl CauseReport {
+    /// Returns `None` for an input from a producer.
+    pub fn from_input(input: &InputRecord<'_>) -> Option<Self> {
+        Some(match input.cause.decode().ok()?? {
+            InputCause::Timer { timer_id, deadline, set_by } => {
+                Self::Timer { timer_id, deadline, set_by }
+            }
+            InputCause::Message { app, key, sent_by, .. } => {
+                Self::Message { app: app.into(), key: key.into(), sent_by }
+            }
+        })
+    }
+}
+
+impl fmt::Display for CauseReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Timer { timer_id: TimerId(id), deadline, set_by } => {
+                write!(formatter, "timer {id}, which input {set_by} set for {deadline}")
+            }
+            Self::Message { app, key, sent_by } => {
+                write!(formatter, "a message from input {sent_by} of {app}/{key}")
+            }
+        }
+    }
+}
+
+/// A change to a timer, or a message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EffectReport {
+    SetTimer {
+        timer_id: TimerId,
+        #[serde(serialize_with = "serialize_time")]
+        deadline: Timestamp,
+    },
+    CancelTimer {
+        timer_id: TimerId,
+    },
+    Send {
+        app: String,
+        key: String,
+        #[serde(flatten)]
+        data: Payload,
+        /// The receiver's input, if [`Auditor::follow_messages`] found it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        received_as: Option<InputOffset>,
+    },
+}
+
+impl From<Effect<'_>> for EffectReport {
+    fn from(effect: Effect<'_>) -> Self {
+        match effect {
+            Effect::SetTimer { timer_id, deadline } => Self::SetTimer { timer_id, deadline },
+            Effect::CancelTimer { timer_id } => Self::CancelTimer { timer_id },
+            Effect::Send { app, key, data } => Self::Send {
+                app: app.into(),
+                key: key.into(),
+                data: Payload(data.into()),
+                received_as: None,
+            },
+        }
+    }
+}
+
+impl Auditor {
+    /// Adds the receiver's input offset to the messages in the `explanation` of `app`/`key`. Omits those
+    /// that have not arrived, or whose receiver is unavailable or is refused by `can_audit`.
+    pub async fn follow_messages(
+        &self,
+        client: &Client,
+        (app, key): (&str, &str),
+        explanation: &mut Explanation,
+        can_audit: impl Fn(&str, &str) -> bool,
+    ) -> Result<(), AuditError> {
+        let (_, _, admission) = &self.admit_query(client, app, key).await?;
+        let (map, client) = (client.get_cluster_map(), &client.with_timeout(SEARCH_TIMEOUT));
+        let mut searches = Vec::new();
+        for input in &mut explanation.inputs {
+            let (sent_by, sent_after) = (input.offset, input.timestamp);
+            let messages = input
+                .effects
+                .iter_mut()
+                .filter(|effect| matches!(effect, EffectReport::Send { .. }));
+            for (message_index, message) in (0..).zip(messages) {
+                if let EffectReport::Send {
+                    app: receiver_app, key: receiver_key, received_as, ..
+                } = message
+                    && searches.len() < MAX_FOLLOWED_MESSAGE_COUNT
+                    && can_audit(receiver_app, receiver_key)
+                    && let Ok(app_id) = map.find_application(receiver_app)
+                {
+                    let receiver =
+                        WorkloadSource::new(client, app_id, receiver_key.clone(), admission);
+                    let cause = InputCause::Message { app, key, sent_by, message_index };
+                    searches.push(async move {
+                        *received_as =
+                            find_input(&receiver, cause, sent_after).await.unwrap_or_default();
+                    });
+                }
+            }
+        }
+        let searches = stream::iter(searches).buffer_unordered(CONCURRENT_SEARCH_COUNT);
+        searches.take_until(tokio::time::sleep(SEARCH_TIMEOUT)).count().await;
+        Ok(())
+    }
+}
+
+async fn find_input(
+    source: &WorkloadSource,
+    cause: InputCause<'_>,
+    sent_after: Timestamp,
+) -> Result<Option<InputOffset>, Error> {
+    let mut from = source.count_inputs(Some(sent_after)).await?;
+    for page_index in 0..MAX_PAGE_COUNT {
+        let inputs = source.read_inputs(from, FIRST_PAGE_INPUT_COUNT << page_index).await?;
+        if inputs.is_empty() {
+            break;
+        }
+        for input in inputs.iter() {
+            let input = input?;
+            if input.cause.decode()? == Some(cause) {
+                return Ok(Some(input.offset));
+            }
+            from = input.offset + 1;
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,194 @@
+//! The committed messages of a shard's workloads that have no receipt yet, by channel.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, GroupId, Timestamp,
+    cluster::locate_shard,
+    codec::decode_prefix,
+    relay::{GuestMessage, MessageBatch, MessageId},
+};
+
+use super::row_table::RowTable;
+
+/// A chunk ends with the message that reaches this size.
+const CHUNK_BYTES: usize = 4 << 10;
+
+/// What a shard needs of the cluster map to route a message while it applies an entry.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directory {
+    pub shard_count: u32,
+    pub applications: BTreeMap<String, AppId>,
+}
+
+/// Names a channel in its sending shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OutboundChannel {
+    pub sender: AppId,
+    pub receiver: AppId,
+    pub target: GroupId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Destination {
+    Channel(OutboundChannel),
+    /// The messages wait until the directory has an application named `receiver`.
+    UnknownApplication {
+        sender: AppId,
+        receiver: String,
+    },
+}
+
+impl Destination {
+    pub fn get_sender(&self) -> AppId {
+        match *self {
+            Self::Channel(OutboundChannel { sender, .. })
+            | Self::UnknownApplication { sender, .. } => sender,
+        }
+    }
+}
+
+/// Consecutive messages of one channel. There is at least one.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MessageChunk {
+    last_id: MessageId,
+    messages: MessageBatch,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Channel {
+    chunk_rows: VecDeque<u32>,
+    pub last_id: MessageId,
+    pub message_count: u64,
+}
+
+impl Channel {
+    pub fn list_messages_after<'a>(
+        &'a self,
+        chunks: &'a RowTable<MessageChunk>,
+        id: MessageId,
+    ) -> impl Iterator<Item = GuestMessage<'a>> {
+        let start = self.chunk_rows.partition_point(|row| chunks[*row].last_id <= id);
+        (self.chunk_rows.range(start..).flat_map(|row| chunks[*row].messages.iter()))
+            .map(|message| message.expect("the outbox encoded the message"))
+            .skip_while(move |message| message.id <= id)
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Outbox {
+    directory: Directory,
+    /// None of them is empty.
+    channels: BTreeMap<Destination, Channel>,
+    bytes_by_sender: BTreeMap<AppId, usize>,
+}
+
+impl Outbox {
+    pub fn get_directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn list_channels(&self) -> impl Iterator<Item = (&Destination, &Channel)> {
+        self.channels.iter()
+    }
+
+    pub fn list_senders_above(&self, limit_bytes: usize) -> impl Iterator<Item = AppId> {
+        self.bytes_by_sender
+            .iter()
+            .filter(move |(_, bytes)| **bytes > limit_bytes)
+            .map(|(app, _)| *app)
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.bytes_by_sender.values().sum()
+    }
+
+    /// Adds `message`, whose id has the shard time, and assigns the index of that id.
+    pub(super) fn push_message(
+        &mut self,
+        chunks: &mut RowTable<MessageChunk>,
+        sender: AppId,
+        receiver: &str,
+        mut message: GuestMessage<'_>,
+    ) {
+        let destination = match self.directory.applications.get(receiver) {
+            Some(&receiver) => {
+                let target = locate_shard(self.directory.shard_count, receiver, message.key);
+                Destination::Channel(OutboundChannel { sender, receiver, target })
+            }
+            None => Destination::UnknownApplication { sender, receiver: receiver.to_owned() },
+        };
+        let channel = self.channels.entry(destination).or_default();
+        if channel.last_id.sent_at == message.id.sent_at {
+            message.id.index = channel.last_id.index + 1;
+        }
+        let is_full = |row: &u32| chunks[*row].messages.get_size_bytes() >= CHUNK_BYTES;
+        if channel.chunk_rows.back().is_none_or(is_full) {
+            channel.chunk_rows.push_back(chunks.insert(MessageChunk::default()));
+        }
+        let chunk = chunks.get_mut(*channel.chunk_rows.back().expect("a chunk has room"));
+        let previous_bytes = chunk.messages.get_size_bytes();
+        chunk.messages.push(&message);
+        (chunk.last_id, channel.last_id) = (message.id, message.id);
+        channel.message_count += 1;
+        *self.bytes_by_sender.entry(sender).or_default() +=
+            chunk.messages.get_size_bytes() - previous_bytes;
+    }
+
+    /// Removes the messages of `key` up to and including `last_id`.
+    pub fn remove_messages(
+        &mut self,
+        chunks: &mut RowTable<MessageChunk>,
+        key: OutboundChannel,
+        last_id: MessageId,
+    ) {
+        let Some(channel) = self.channels.get_mut(&Destination::Channel(key)) else { return };
+        while let Some(&row) = channel.chunk_rows.front() {
+            let MessageBatch(bytes) = &mut chunks.get_mut(row).messages;
+            let (mut remainder, mut removed_bytes) = (bytes.as_slice(), 0);
+            while decode_prefix::<GuestMessage<'_>>(&mut remainder)
+                .is_ok_and(|message| message.id <= last_id)
+            {
+                removed_bytes = bytes.len() - remainder.len();
+                channel.message_count -= 1;
+            }
+            bytes.drain(..removed_bytes);
+            *self.bytes_by_sender.entry(key.sender).or_default() -= removed_bytes;
+            if !bytes.is_empty() {
+                return;
+            }
+            chunks.remove(row);
+            channel.chunk_rows.pop_front();
+        }
+        self.channels.remove(&Destination::Channel(key));
+    }
+
+    /// Also routes the messages that waited for an application of `directory`.
+    pub fn set_directory(
+        &mut self,
+        chunks: &mut RowTable<MessageChunk>,
+        directory: Directory,
+        time: Timestamp,
+    ) {
+        let is_routable = |destination: &Destination, _: &mut Channel| {
+            matches!(destination, Destination::UnknownApplication { receiver, .. }
+                if directory.applications.contains_key(receiver))
+        };
+        let routable: Vec<_> = self.channels.extract_if(.., is_routable).collect();
+        self.directory = directory;
+        for (destination, channel) in routable {
+            let Destination::UnknownApplication { sender, receiver } = destination else {
+                continue;
+            };
+            for row in channel.chunk_rows {
+                let messages = chunks.remove(row).messages;
+                *self.bytes_by_sender.entry(sender).or_default() -= messages.get_size_bytes();
+                for message in messages.iter().flatten() {
+                    let id = MessageId { sent_at: time, index: 0 };
+                    self.push_message(chunks, sender, &receiver, GuestMessage { id, ..message });
+                }
+            }
+        }
+    }
+}
