@@ -23,3 +23,4 @@ mod scenario;
 mod startup;
 mod stored_formats;
 mod support;
+mod transfers;

@@ -33,6 +33,7 @@ use super::{
 };
 use crate::{isolation::Isolation, request::Requester};
 
+mod effects;
 mod keys;
 mod pauses;
 mod releases;

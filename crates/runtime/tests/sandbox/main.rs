@@ -2,6 +2,7 @@
 
 mod compile_cache;
 mod constructors;
+mod effects;
 mod examples;
 mod instrumenter;
 mod migration;

@@ -6,6 +6,7 @@ mod calls;
 mod capacity;
 mod commands;
 mod deployments;
+mod effects;
 mod encodings;
 mod fixture;
 mod horizon;

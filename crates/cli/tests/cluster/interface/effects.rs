@@ -1,0 +1,176 @@
+//! Timers and messages through the command line and HTTP.
+
+use serde_json::{Value, json};
+use tailfold_example_modules::MARKETPLACE;
+
+use super::fixture::Fixture;
+use crate::support::wait_until;
+
+const SALES: &str = include_str!("../../../../../examples/marketplace/inputs.jsonl");
+/// Sends each input twice to its own key in `sink`.
+const FORWARDER: &str = r#"(module
+  (import "tailfold" "read" (func $read (param i32)))
+  (import "tailfold" "read_key" (func $read_key (param i32) (result i32)))
+  (import "tailfold" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
+  (memory (export "memory") 1)
+  (data (i32.const 0) "sink")
+  (func $forward (param $length i32)
+    (call $send (i32.const 0) (i32.const 4) (i32.const 16) (call $read_key (i32.const 16))
+      (i32.const 512) (local.get $length)))
+  (func (export "apply") (param $length i32) (param i64 i64)
+    (call $read (i32.const 512))
+    (call $forward (local.get $length))
+    (call $forward (local.get $length))))"#;
+/// Emits each input's sender, and traps on its first input.
+const SINK: &str = r#"(module
+  (import "tailfold" "emit" (func $emit (param i32 i32)))
+  (import "tailfold" "read_sender" (func $read_sender (param i32) (result i32)))
+  (memory (export "memory") 1)
+  (func (export "apply") (param i32) (param $offset i64) (param i64)
+    (if (i64.eqz (local.get $offset)) (then unreachable))
+    (call $emit (i32.const 0) (call $read_sender (i32.const 0)))))"#;
+
+impl Fixture {
+    async fn wait_for_inputs(&self, app: &str, key: &str, input_count: usize) -> Vec<Value> {
+        let path = format!("/v1/apps/{app}/workloads/{key}");
+        let is_processed =
+            async || self.get(&format!("{path}/state")).await.parse_json()["offset"] == input_count;
+        wait_until("the inputs are processed", is_processed).await.unwrap();
+        self.get(&format!("{path}/inputs")).await.parse_lines()
+    }
+}
+
+#[tokio::test]
+async fn audits_cover_a_marketplace_split() {
+    let fixture = Fixture::start().await;
+    fixture.write_file("marketplace.wasm", MARKETPLACE);
+    fixture.write_file("sink.wat", SINK);
+    fixture.write_file("sales.jsonl", SALES);
+    fixture.run_checked("deploy marketplace marketplace.wasm").await;
+    fixture.run_command("append marketplace --key-field account", SALES).await.get_text();
+    let inputs = fixture.wait_for_inputs("marketplace", "potter", 1).await;
+    assert_eq!(
+        inputs[0]["cause"],
+        json!({"message": {"app": "marketplace", "key": "shop", "sent_by": 2}})
+    );
+
+    let explanation = fixture.run_checked("explain marketplace shop").await;
+    assert!(
+        explanation.contains("1 cancelled")
+            && explanation.contains("to marketplace/potter, where it is input 0"),
+        "{explanation}"
+    );
+    let explanation =
+        fixture.get("/v1/apps/marketplace/workloads/shop/explain?offset=2").await.parse_json();
+    assert_eq!(explanation["inputs"][0]["effects"][2]["send"]["received_as"], 0);
+    assert!(
+        fixture
+            .run_checked("explain marketplace potter")
+            .await
+            .contains("a message from input 2 of marketplace/shop")
+    );
+    fixture.run_checked("verify marketplace").await;
+    for key in ["shop", "potter"] {
+        fixture.run_checked(&format!("export marketplace {key} {key}.export")).await;
+        fixture.run_checked(&format!("verify --file {key}.export")).await;
+    }
+    assert!(
+        fixture
+            .run_checked("deploy marketplace marketplace.wasm --dry-run")
+            .await
+            .contains("0 have other outputs")
+    );
+    fixture
+        .run_command("deploy marketplace sink.wat", "")
+        .await
+        .assert_command_failure("timers are pending");
+
+    let local = fixture
+        .run_checked("run marketplace.wasm sales.jsonl --key-field account --advance 7d")
+        .await;
+    let expected = [
+        r#"courier {"event":"paid_out","account":"courier","amount":1500}"#,
+        r#"potter {"event":"paid_out","account":"potter","amount":6000}"#,
+        r#"shop {"event":"paid_out","account":"shop","amount":2500}"#,
+        r#"shop {"event":"expired","id":2,"amount":2500}"#,
+    ];
+    assert!(local.replace('\t', " ").lines().skip(5).eq(expected), "{local}");
+}
+
+#[tokio::test]
+async fn a_message_needs_permission_and_waits_visibly_for_its_application() {
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/source", FORWARDER).await.parse_json();
+    fixture.send("POST /v1/apps/source/workloads/a/inputs?wait=30s", "data").await.parse_json();
+    assert!(fixture.run_checked("rejections source").await.contains("--send-to"));
+    let report = fixture
+        .send("PUT /v1/apps/source?send_to=sink&on_trap=reject&send_to=echo", FORWARDER)
+        .await
+        .parse_json();
+    assert_eq!(report["send_to"], json!(["echo", "sink"]));
+    assert_eq!(fixture.send("PUT /v1/apps/source", FORWARDER).await.parse_json(), report);
+    fixture.run_checked("redrive source").await;
+    fixture.wait_for_inputs("source", "a", 2).await;
+    fixture
+        .assert_problem(
+            "2 messages from source to sink are undelivered: unknown application",
+            r#"tailfold_app_undelivered_messages{app="source"} 2"#,
+        )
+        .await;
+    assert_eq!(fixture.send("PUT /v1/apps/source?send_to=", FORWARDER).await.status, 409);
+
+    fixture.send("PUT /v1/apps/sink", SINK).await.parse_json();
+    fixture.wait_for_inputs("sink", "a", 2).await;
+    fixture.run_checked("redrive sink").await;
+    fixture.send("POST /v1/apps/sink/workloads/a/inputs?wait=30s", "source/a").await.parse_json();
+    let outputs =
+        fixture.get("/v1/apps/sink/workloads/a/outputs?from=1&encoding=text").await.parse_lines();
+    assert!(
+        outputs.iter().map(|output| &output["text"]).eq(&["source/a", "source/a", ""]),
+        "{outputs:?}"
+    );
+    fixture.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn a_token_for_one_application_cannot_permit_messages_to_another() {
+    let mut fixture = Fixture::start().await;
+    fixture.write_file("forwarder.wat", FORWARDER);
+    fixture.token =
+        fixture.run_checked("token create team --role admin --app source").await.trim().into();
+    assert_eq!(fixture.send("PUT /v1/apps/source?send_to=echo", FORWARDER).await.status, 403);
+    fixture.send("PUT /v1/apps/source", FORWARDER).await.parse_json();
+    fixture
+        .run_command("deploy source forwarder.wat --send-to echo", "")
+        .await
+        .assert_command_failure("permission denied");
+}
+
+#[tokio::test]
+async fn an_exponential_loop_does_not_stop_other_applications_and_can_be_paused() {
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/sink", FORWARDER).await.parse_json();
+    fixture.send("POST /v1/apps/sink/workloads/a/inputs", "data").await.parse_json();
+    let has_grown = async || {
+        fixture.get("/v1/status").await.parse_json()["totals"]["input_count"].as_u64()
+            > Some(100_000)
+    };
+    wait_until("the loop has sent 100,000 messages", has_grown).await.unwrap();
+    for key in 0..20 {
+        assert_eq!(
+            fixture
+                .send(&format!("POST /v1/apps/echo/workloads/{key}/inputs?wait=30s"), "data")
+                .await
+                .status,
+            200
+        );
+    }
+    fixture.run_checked("pause sink").await;
+    let is_drained = async || {
+        fixture.get("/v1/status").await.parse_json()["applications"][1]["health"]["pending_message_count"]
+            == 0
+    };
+    wait_until("the outbox is empty", is_drained).await.unwrap();
+    fixture.write_file("sink.wat", FORWARDER);
+    fixture.run_command("run sink.wat", "data").await.assert_command_failure("endless loop");
+}
