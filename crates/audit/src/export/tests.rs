@@ -88,7 +88,7 @@ fn reports_an_edit_whose_checksums_were_recomputed() {
     type Edit = fn(&mut Span);
     let cases: [(Edit, &str); 6] = [
         (|span| span.inputs.0[3] ^= 1, "input 1: the chain hash differs"),
-        (|span| *span.inputs.0.last_mut().unwrap() ^= 1, "input 3: the snapshot has"),
+        (|span| *span.inputs.0.iter_mut().nth_back(1).unwrap() ^= 1, "input 3: the snapshot has"),
         (
             |span| span.outputs.as_mut().unwrap().0[10] ^= 1,
             "input 0: the outputs from offset 0 differ",

@@ -125,6 +125,7 @@ mod tests {
                 traffic.generate_input(offset, &mut data);
                 sizes.insert(data.len());
                 let input = InputRecord {
+                    cause: Default::default(),
                     offset: InputOffset(offset),
                     timestamp: Timestamp(1),
                     data: &data,

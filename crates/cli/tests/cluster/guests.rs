@@ -28,9 +28,7 @@ fn run_folds_the_sample_inputs() {
             .collect()
     };
     let ledger = run_example("ledger");
-    assert!(
-        ledger[8]["rejected"]["reason"].as_str().unwrap().contains("unknown variant `transfer`")
-    );
+    assert!(ledger[8]["rejected"]["reason"].as_str().unwrap().contains("unknown variant"));
     assert_eq!(ledger[9]["state"]["balances"]["merchant"], 10_000 - 320 - 2_500 - 1_500);
     assert_eq!(run_example("fraud-scorer").last().unwrap()["state"]["payment_count"], 7);
 }

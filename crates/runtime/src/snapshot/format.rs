@@ -25,7 +25,7 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 1;
-const TIMER_CHUNK_TAG: u8 = 2;
+const TIMER_CHUNK_TAG: u8 = b'T';
 const TIMERS_PER_CHUNK: usize = 8192;
 /// Leaves room within `MAX_CHUNK_BYTES` for the largest header and for incompressible pages.
 pub const PAGES_PER_CHUNK: usize = 56;
