@@ -339,6 +339,7 @@ impl ClusterOptions {
             url,
             endpoint: self.archive_endpoint.clone(),
             region: None,
+            restore_window_seconds: None,
             after_seconds: Some(60),
         });
         local

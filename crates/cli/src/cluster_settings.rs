@@ -2,55 +2,84 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use tailfold_cluster::ClusterSettings;
-use tailfold_protocol::{archive::ArchiveConfig, text::parse_duration};
+use tailfold_protocol::{
+    archive::ArchiveConfig,
+    text::{format_duration, parse_duration},
+};
+
+use crate::{output::print_note, restore_arguments::RestoreArguments};
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "New cluster")]
+#[command(next_help_heading = "New cluster", group = clap::ArgGroup::new("object_store").multiple(true))]
 pub struct SettingsArguments {
     /// How far back past states can be queried [default: 400d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub audit_horizon: Option<Duration>,
-    /// Raft groups that divide the workloads; cannot be changed later
-    #[arg(long, value_name = "N", default_value_t = ClusterSettings::default().shard_count)]
-    shards: u32,
+    /// Raft groups that divide the workloads; cannot be changed later [default: 24]
+    #[arg(long, value_name = "N")]
+    shards: Option<u32>,
     /// Event-loop threads for shards on each log node; cannot be changed later
     #[arg(long, value_name = "N", default_value_t = ClusterSettings::default().lane_count)]
     lanes: u16,
     /// Replicas of each shard: 1, 3 or 5 [default: 5 with five or more log nodes, otherwise 3]
     #[arg(long, value_name = "N")]
     replicas: Option<u8>,
-    /// Move old segments to s3://BUCKET/PREFIX or file:///DIRECTORY
-    #[arg(long, value_name = "URL")]
+    /// Back up, and move old segments, to s3://BUCKET/PREFIX or file:///DIRECTORY
+    #[arg(long, value_name = "URL", group = "object_store")]
     archive_url: Option<String>,
     /// The URL of an S3-compatible server other than AWS
-    #[arg(long, value_name = "URL", requires = "archive_url")]
+    #[arg(long, value_name = "URL", requires = "object_store")]
     archive_endpoint: Option<String>,
     /// The region of the archive's bucket
-    #[arg(long, value_name = "REGION", requires = "archive_url")]
+    #[arg(long, value_name = "REGION", requires = "object_store")]
     archive_region: Option<String>,
     /// The age at which a segment moves to the archive [default: 1d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "archive_url")]
     archive_after: Option<Duration>,
+    /// How far back a restore can go, within the audit horizon [default: 7d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "archive_url")]
+    restore_window: Option<Duration>,
+    #[command(flatten)]
+    pub restore: RestoreArguments,
 }
 
 impl SettingsArguments {
-    pub fn build_settings(&self, log_node_count: usize) -> ClusterSettings {
+    /// Returns the settings of a new cluster. Reads the backup that `--restore-from` names.
+    pub fn build_settings(&self, log_node_count: usize) -> anyhow::Result<ClusterSettings> {
+        let archive = ArchiveConfig {
+            url: self.archive_url.clone().unwrap_or_default(),
+            endpoint: self.archive_endpoint.clone(),
+            region: self.archive_region.clone(),
+            after_seconds: self.archive_after.map(|age| age.as_secs()),
+            restore_window_seconds: self.restore_window.map(|window| window.as_secs()),
+        };
         let mut settings = ClusterSettings {
-            shard_count: self.shards,
             lane_count: self.lanes,
             replica_count: self.replicas.unwrap_or(if log_node_count >= 5 { 5 } else { 3 }),
-            archive: self.archive_url.clone().map(|url| ArchiveConfig {
-                url,
-                endpoint: self.archive_endpoint.clone(),
-                region: self.archive_region.clone(),
-                after_seconds: self.archive_after.map(|age| age.as_secs()),
-            }),
+            restore: self.restore.prepare_restore(&archive)?,
+            archive: self.archive_url.is_some().then_some(archive),
             ..ClusterSettings::default()
         };
+        if let Some(restore) = &settings.restore {
+            let map = &restore.source_map;
+            (settings.shard_count, settings.retention) = (map.shards.len() as u32, map.retention);
+            ensure!(
+                self.audit_horizon.is_none_or(|horizon| horizon >= map.retention.audit_horizon),
+                "--audit-horizon is shorter than the backup's {}, which would delete history; omit it",
+                format_duration(map.retention.audit_horizon)
+            );
+            if settings.archive.is_none() {
+                print_note(
+                    "without --archive-url, the new cluster has no backup and copies the whole history to its disks",
+                );
+            }
+        }
+        settings.shard_count = self.shards.unwrap_or(settings.shard_count);
         if let Some(audit_horizon) = self.audit_horizon {
             settings.retention.audit_horizon = audit_horizon;
         }
-        settings
+        Ok(settings)
     }
 }

@@ -14,6 +14,7 @@ mod progress;
 mod record_printer;
 mod record_reader;
 mod registration;
+mod restore_arguments;
 mod time;
 
 use std::process::ExitCode;

@@ -149,10 +149,15 @@ impl Client {
         }
     }
 
+    /// Returns a client with the timeout of [`Self::fetch_cluster_status`].
+    pub fn with_status_timeout(&self) -> Self {
+        self.with_timeout(STATUS_TIMEOUT.min(self.retry_policy.timeout))
+    }
+
     /// Asks every shard and every log node. Returns within about two seconds, with an error for
     /// each one that did not answer.
     pub async fn fetch_cluster_status(&self) -> ClusterStatus {
-        let client = self.with_timeout(STATUS_TIMEOUT.min(self.retry_policy.timeout));
+        let client = self.with_status_timeout();
         let cluster_map = self.get_cluster_map();
         let shard_responses: Vec<_> =
             cluster_map.list_shards().map(|shard| client.fetch_shard_status(shard)).collect();

@@ -34,6 +34,7 @@ pub struct Client {
 }
 
 pub(crate) struct Shared {
+    /// Of the cluster that began the history, which a restore keeps.
     pub(crate) cluster_id: String,
     address_overrides: BTreeMap<NodeId, String>,
     /// Only its fields that never change are used: the numbers of shards and lanes.
@@ -75,7 +76,7 @@ impl Client {
         let budget_bytes = (config.max_buffered_bytes / layout.shards.len())
             .clamp(2 * MAX_APPEND_BATCH_BYTES, Semaphore::MAX_PERMITS);
         let shared = Shared {
-            cluster_id: config.node.cluster_id,
+            cluster_id: layout.origin_cluster_id.clone().unwrap_or(config.node.cluster_id),
             drivers: drivers.collect::<Result<_, _>>()?,
             append_budgets: Mutex::default(),
             append_budget_bytes: budget_bytes,

@@ -30,6 +30,7 @@ macro_rules! expect_variant {
 }
 
 mod administration;
+mod backup;
 mod batch;
 mod call;
 mod client;
@@ -51,6 +52,7 @@ mod subscription;
 mod subscription_budget;
 
 pub use administration::{ClusterStatus, LogNodeStatus, generate_token};
+pub use backup::ClusterBackup;
 pub use batch::{PendingBatch, Receipt, RecordBatch};
 pub use call::CallResult;
 pub use client::Client;

@@ -12,10 +12,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use tailfold_log::PreparedRestore;
 use tailfold_protocol::{
     NodeId, Role,
     access::Grant,
     archive::ArchiveConfig,
+    backup::RestoreConfig,
     cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
     version::FormatVersion,
@@ -47,19 +49,22 @@ pub struct ClusterSettings {
     pub replica_count: u8,
     pub retention: Retention,
     pub archive: Option<ArchiveConfig>,
+    /// The backup to create the cluster from. It determines `shard_count`.
+    pub restore: Option<PreparedRestore>,
     /// An older version lets nodes of an older release run the cluster.
     pub format_version: FormatVersion,
 }
 
 impl Default for ClusterSettings {
     fn default() -> Self {
-        let (retention, archive) = Default::default();
+        let (retention, archive, restore) = Default::default();
         Self {
             shard_count: 24,
             lane_count: 4,
             replica_count: 3,
             retention,
             archive,
+            restore,
             format_version: FormatVersion::LATEST,
         }
     }
@@ -122,8 +127,10 @@ impl ClusterDirectory {
         directory.authorities.save(&directory.path)?;
 
         let mut map_files = MapFiles::new(&map);
+        let restore = settings.restore.as_ref().map(|restore| restore.config.clone());
+        let stores = ObjectStores { archive: settings.archive.clone(), restore };
         for spec in nodes.iter().chain([&NodeSpec::new_client(ADMIN_CLIENT)]) {
-            let config = directory.write_node(&partial, spec, &settings.archive, &mut map_files)?;
+            let config = directory.write_node(&partial, spec, &stores, &mut map_files)?;
             match spec.id.role {
                 Role::Log => prepare_data_directory(&config)?,
                 Role::Client => files::replace_file(&config.directory.join(TOKEN_FILE), &token.0)?,
@@ -177,15 +184,23 @@ impl ClusterDirectory {
     /// gets the archive of the other log nodes. It never creates a cluster.
     pub fn add_node(&self, spec: &NodeSpec, map: &ClusterMap) -> Result<NodeConfig, ClusterError> {
         let mut log_nodes = map.list_nodes(Role::Log);
-        let archive = log_nodes.find_map(|(node, _)| self.load_node(node).ok()?.archive);
-        self.write_node(&self.path.join(NODES_DIRECTORY), spec, &archive, &mut MapFiles::new(map))
+        let stores = log_nodes.find_map(|(node, _)| {
+            let NodeConfig { archive, restore, .. } = self.load_node(node).ok()?;
+            (archive.is_some() || restore.is_some()).then_some(ObjectStores { archive, restore })
+        });
+        self.write_node(
+            &self.path.join(NODES_DIRECTORY),
+            spec,
+            &stores.unwrap_or_default(),
+            &mut MapFiles::new(map),
+        )
     }
 
     fn write_node(
         &self,
         parent: &Path,
         spec: &NodeSpec,
-        archive: &Option<ArchiveConfig>,
+        stores: &ObjectStores,
         map_files: &mut MapFiles<'_>,
     ) -> Result<NodeConfig, ClusterError> {
         let path = parent.join(spec.id.to_string());
@@ -194,7 +209,9 @@ impl ClusterDirectory {
             NodeConfig::new(&path, cluster_id, spec.id, &spec.zone, &spec.advertised_address);
         config.listen_address.clone_from(&spec.listen_address);
         config.metrics_address = spec.metrics_address;
-        config.archive = archive.clone().filter(|_| spec.id.role == Role::Log);
+        if spec.id.role == Role::Log {
+            (config.archive, config.restore) = (stores.archive.clone(), stores.restore.clone());
+        }
         files::create_private_directory(if spec.id.role == Role::Client {
             &path
         } else {
@@ -206,6 +223,13 @@ impl ClusterDirectory {
         config.save()?;
         Ok(config)
     }
+}
+
+/// The tables that all log nodes share.
+#[derive(Default)]
+struct ObjectStores {
+    archive: Option<ArchiveConfig>,
+    restore: Option<RestoreConfig>,
 }
 
 fn prepare_data_directory(config: &NodeConfig) -> Result<(), ClusterError> {
@@ -268,6 +292,16 @@ fn build_cluster_map(
     let lane_count = u32::from(lane_count).min(shard_count) as u16;
     let mut map = ClusterMap::new(lane_count, replica_count, retention);
     map.active_version = settings.format_version;
+    if let Some(PreparedRestore { source_map, config }) = &settings.restore {
+        if source_map.shards.len() != shard_count as usize {
+            return refuse_options(format!(
+                "shard_count={shard_count}, but the backup has {} shards",
+                source_map.shards.len()
+            ));
+        }
+        map = map.succeed_map(source_map);
+        map.origin_cluster_id.get_or_insert_with(|| config.sources[0].cluster_id.clone());
+    }
     map.nodes = nodes.iter().map(describe_node).collect();
     assign_initial_placements(&mut map, shard_count);
     Ok(map)

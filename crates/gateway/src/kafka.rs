@@ -19,10 +19,10 @@ pub(crate) struct KafkaService {
 
 impl KafkaService {
     pub(crate) fn new(gateway: Arc<Gateway>, cluster_id: &str) -> Arc<Self> {
-        let requests = gateway.limits.requests.clone();
+        let (requests, map) = (gateway.limits.requests.clone(), gateway.client.get_cluster_map());
         let server = KafkaServer::new(BrokerConfig {
             node: gateway.node,
-            cluster_id: cluster_id.to_owned(),
+            cluster_id: map.origin_cluster_id.as_deref().unwrap_or(cluster_id).to_owned(),
             client: gateway.client.clone(),
             memory: gateway.limits.kafka_memory.clone(),
             refresh_map: Box::new(move || {

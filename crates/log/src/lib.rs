@@ -25,5 +25,8 @@ pub use node::{
     HostMonitor, LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY,
     get_group_directory, list_stored_groups, read_stored_map, write_bootstrap_marker,
 };
-pub use server::{lock_directory, open_lanes, prepare_data_directory, run_node};
+pub use server::{
+    PreparedRestore, RestoreRequest, lock_directory, open_lanes, prepare_data_directory,
+    prepare_restore, read_source_map, read_source_shard, run_node,
+};
 pub use stored_inputs::visit_stored_inputs;

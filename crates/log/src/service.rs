@@ -12,6 +12,8 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{GroupStore, StorageError};
 
+use crate::shard::workload_table::WorkloadTable;
+
 /// The remote end of a connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Session {
@@ -107,6 +109,13 @@ pub trait Service: Send {
         None
     }
 
+    /// Returns the time of the last applied entry, which increases with each one. `None` before
+    /// format version 2, which has no backup.
+    fn get_backup_time(&self) -> Option<Timestamp>;
+
+    /// Makes a leader propose an entry, so that the time of an idle group advances.
+    fn request_time_advance(&mut self);
+
     /// Returns for how long this leader has been unable to reach nodes that its work needs.
     fn get_outage_duration(&self, _now: MonotonicTime) -> Duration {
         Duration::ZERO
@@ -135,4 +144,24 @@ pub trait Service: Send {
     fn poll_background(&mut self, _context: &mut Context<'_>) -> Option<MonotonicTime> {
         None
     }
+}
+
+/// The replicated state of a service, as a restore rebuilds it without a lane.
+pub(crate) trait ReplayedState: Sized {
+    fn decode_state(bytes: &[u8], workloads: WorkloadTable) -> Result<Self, DecodeError>;
+
+    /// Like [`Service::encode_state`].
+    fn encode_state(&mut self, store: &mut GroupStore) -> Vec<u8>;
+
+    /// Like [`Service::apply_entry`] on a follower.
+    fn replay_entry(&mut self, data: &[u8], store: &mut GroupStore) -> Result<(), StorageError>;
+
+    /// Replaces what names the source's nodes and tokens, for the cluster of `map` that is restored
+    /// to `time`. Returns the override count of the group's first membership.
+    fn adopt_cluster(
+        &mut self,
+        map: &Arc<ClusterMap>,
+        time: Timestamp,
+        store: &mut GroupStore,
+    ) -> u32;
 }

@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 
 /// The age at which a segment moves to the archive, unless another is configured.
 pub const DEFAULT_ARCHIVE_AFTER: Duration = Duration::from_secs(24 * 60 * 60);
+/// How far back a restore can go, unless another period is configured or the audit horizon is shorter.
+pub const DEFAULT_RESTORE_WINDOW: Duration = Duration::from_hours(7 * 24);
 
 /// S3 credentials come from `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY` only.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveConfig {
     /// `s3://BUCKET/PREFIX` or `file:///DIRECTORY`.
@@ -21,4 +23,7 @@ pub struct ArchiveConfig {
     /// The age at which a segment moves to the archive. [`DEFAULT_ARCHIVE_AFTER`] if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after_seconds: Option<u64>,
+    /// How far back a restore can go. [`DEFAULT_RESTORE_WINDOW`] if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore_window_seconds: Option<u64>,
 }

@@ -44,6 +44,9 @@ pub struct ClusterMap {
     /// The time of each group's latest recovery from a lost majority.
     #[serde(default, with = "since_v2")]
     pub recoveries: BTreeMap<GroupId, Timestamp>,
+    /// After a restore, the id of the cluster that began this history. Cursors name that one.
+    #[serde(default, with = "since_v2")]
+    pub origin_cluster_id: Option<String>,
 }
 
 /// For how long history and idempotency keys are kept.
@@ -114,6 +117,25 @@ impl ClusterMap {
             active_version: FormatVersion::LATEST,
             left_v1_at: None,
             recoveries: BTreeMap::new(),
+            origin_cluster_id: None,
+        }
+    }
+
+    /// Returns the first map of a cluster that is restored from the one of `source`. It has this
+    /// map's nodes, placements, tokens and retention.
+    pub fn succeed_map(self, source: &Self) -> Self {
+        let Self { lane_count, replica_count, retention, nodes, removed_nodes, .. } = self;
+        Self {
+            version: source.version + 1,
+            lane_count,
+            replica_count,
+            retention,
+            nodes,
+            removed_nodes,
+            shards: self.shards,
+            metadata_group: self.metadata_group,
+            tokens: self.tokens,
+            ..source.clone()
         }
     }
 

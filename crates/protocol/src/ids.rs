@@ -95,6 +95,11 @@ define_integer_id!(
 impl GroupId {
     /// The group that replicates the cluster map.
     pub const METADATA: Self = Self(u32::MAX);
+
+    /// Returns the group's name in a sentence.
+    pub fn describe_group(self) -> String {
+        if self == Self::METADATA { "the metadata group".into() } else { format!("shard {self}") }
+    }
 }
 
 /// The role that a certificate grants.

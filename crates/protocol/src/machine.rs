@@ -106,6 +106,8 @@ pub enum JobClass {
     Maintenance,
     /// Requests to the archive, which can block until a timeout.
     Archive,
+    /// Uploads and scrubs of the backup, which no read of the archive may delay.
+    Backup,
     /// Guest calls that are too expensive for an event loop.
     Guest,
     /// Guest calls that can take seconds.

@@ -96,6 +96,8 @@ pub enum Request {
     ForceConfirm,
     /// Makes this node's replica the only voter of a group whose majority is lost. Can lose data.
     ForceSoleVoter,
+    /// Returns `Backup`.
+    Backup(crate::backup::BackupRequest),
 }
 
 /// The result of a successful [`Request`].
@@ -105,4 +107,6 @@ pub enum Response {
     Metadata(MetadataResponse),
     LaneStatus(crate::replication::LaneStatus),
     Done,
+    /// `None` if the leader's node has no archive.
+    Backup(Option<Box<crate::backup::BackupStatus>>),
 }

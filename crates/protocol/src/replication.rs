@@ -377,4 +377,7 @@ pub struct ReplicaStatus {
     /// the replica's records can be exported.
     #[serde(default, with = "since_v2")]
     pub conflict_index: Option<LogIndex>,
+    /// The files that the replica still reads from the backup that its cluster was restored from.
+    #[serde(default, with = "since_v2")]
+    pub remote_file_count: u64,
 }

@@ -20,6 +20,7 @@ mod pauses;
 mod profile;
 #[cfg(test)]
 mod replication_tests;
+mod restore;
 mod scenarios;
 mod simulation;
 mod traffic;
@@ -60,10 +61,15 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
         _ => Profile::generate_targeted(&mut scheduler),
     };
     profile.variant = variant;
+    if variant == Variant::Restore {
+        profile.round_count = 3;
+    }
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
     for round_index in 0..simulation.profile.round_count {
-        if round_index > 0 {
+        if round_index > 0 && variant == Variant::Restore {
+            simulation.restore_cluster()?;
+        } else if round_index > 0 {
             simulation.stop_faults()?;
         }
         run_round(&mut simulation)?;
@@ -109,6 +115,7 @@ fn summarize_run(
             "archived objects",
             world.config.archive.iter().map(|archive| archive.objects.lock().len() as u64).sum(),
         ),
+        ("backup states restored", history.restored_backup_count),
         ("divergences", history.divergence_counts.values().sum()),
         ("elections", world.monitor.count_elections() as u64),
         (

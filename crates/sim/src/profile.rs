@@ -140,6 +140,8 @@ impl Profile {
             initial_map: Arc::new(self.create_cluster_map()),
             runtime: Guests::get_shared().runtime.clone(),
             archive: scheduler.random.random_bool(0.3).then(Arc::default),
+            recorder: None,
+            sources: None,
             agent: AgentConfig {
                 idle_timeout_ms: scheduler.draw_item(&[500, 600_000]),
                 max_instance_bytes: scheduler.draw_item(&[1 << 20, 1 << 30, 1 << 30]),

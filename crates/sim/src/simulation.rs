@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The client that the checks use. No fault affects it.
-const OBSERVER: NodeId = NodeId::new(Role::Gateway, 100);
+pub const OBSERVER: NodeId = NodeId::new(Role::Gateway, 100);
 
 /// Promise 3's limit.
 pub const MAX_STALL: Duration = Duration::from_secs(15);
@@ -44,6 +44,9 @@ impl Simulation {
         config.agent.defect_for_tests = profile.variant.get_agent_defect();
         if is_upgrade {
             std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V1;
+        }
+        if profile.variant == crate::Variant::Restore {
+            crate::restore::create_archive(&mut config, &mut scheduler);
         }
         let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
         let mut world = World::new(scheduler, config);

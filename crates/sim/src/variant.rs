@@ -30,12 +30,14 @@ pub enum Variant {
     KeepsInstanceInJob,
     /// Agents keep queued inputs that were not committed
     KeepsQueuedInputs,
+    /// After each round, a new cluster is restored from the backup as it was at a random step
+    Restore,
 }
 
 impl Variant {
     pub(crate) fn get_agent_defect(self) -> Option<SpeculationDefect> {
         match self {
-            Self::Plain | Self::Upgrade | Self::Transfers => None,
+            Self::Plain | Self::Upgrade | Self::Transfers | Self::Restore => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),
             Self::KeepsInstanceInJob => Some(SpeculationDefect::KeepsInstanceInJob),
             Self::KeepsQueuedInputs => Some(SpeculationDefect::KeepsQueuedInputs),

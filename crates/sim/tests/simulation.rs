@@ -21,6 +21,15 @@ fn keeps_every_promise_through_an_upgrade_under_random_faults() {
 }
 
 #[test]
+fn restores_the_backup_after_every_step_under_random_faults() {
+    let count_restores = |seed| match run_variant(seed, Variant::Restore) {
+        Ok(summary) => summary.counts["backup states restored"],
+        Err(violation) => panic!("seed={seed}: {violation}"),
+    };
+    assert!((0..8).map(count_restores).all(|count| count > 0));
+}
+
+#[test]
 fn a_seed_reproduces_its_run_exactly() {
     let run_seeds = || (1_000..1_030).map(run_seed).collect::<Vec<_>>();
     let (first, second) = (run_seeds(), std::thread::spawn(run_seeds).join().unwrap());

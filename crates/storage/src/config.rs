@@ -49,6 +49,14 @@ pub struct StoreConfig {
     /// lagging replicas can still read it.
     #[serde(deserialize_with = "deserialize_duration")]
     pub archive_deletion_delay: Duration,
+    /// The mean time between two uploads of a group's entries.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub backup_interval: Duration,
+    /// The size of a group's entries after which it uploads a checkpoint. A restore replays them.
+    pub backup_checkpoint_bytes: u64,
+    /// How far back a restore can go, within the audit horizon. Set by the node's `[archive]`.
+    #[serde(skip)]
+    pub restore_window: Duration,
 }
 
 impl Default for StoreConfig {
@@ -69,6 +77,9 @@ impl Default for StoreConfig {
             retry_delay: Duration::from_secs(1),
             archive_after: tailfold_protocol::archive::DEFAULT_ARCHIVE_AFTER,
             archive_deletion_delay: Duration::from_secs(24 * 60 * 60),
+            backup_interval: Duration::from_secs(2),
+            backup_checkpoint_bytes: 64 << 20,
+            restore_window: tailfold_protocol::archive::DEFAULT_RESTORE_WINDOW,
         }
     }
 }
@@ -86,6 +97,8 @@ impl StoreConfig {
             removal_step_bytes: const { NonZeroU64::new(4 << 10).unwrap() },
             scrub_interval: Duration::from_secs(5),
             retry_delay: Duration::from_millis(100),
+            backup_interval: Duration::from_millis(500),
+            backup_checkpoint_bytes: 16 << 10,
             ..Self::default()
         }
     }

@@ -35,6 +35,9 @@ pub enum StorageError {
     /// Retry later.
     #[error("{ARCHIVE_UNAVAILABLE}: object={object}: {reason}")]
     ArchiveUnavailable { object: String, reason: String },
+    /// The archive answered, and a retry does not help.
+    #[error("the backup's object {object} is damaged: {reason}")]
+    DamagedObject { object: String, reason: String },
 }
 
 impl StorageError {

@@ -79,10 +79,15 @@ pub fn inspect_store(
     });
     let segments = manifest.segments.iter().map(describe_segment);
     let contents = segments.chain(key_runs).chain(blobs).chain(workload_runs);
-    let complete_report = |(content, file): (FileReport, &Arc<StoredFile>)| {
+    let complete_report = |(mut content, file): (FileReport, &Arc<StoredFile>)| {
         let result = match names.remove(&file.get_name()) {
             true if should_verify => FileVerifier::verify_file(file),
             true => Ok(()),
+            false if manifest.find_remote_name(file).is_some() => {
+                content.description += ", not yet copied from the backup";
+                content.error = None;
+                Ok(())
+            }
             false => Err(file.report_damage("the file is missing")),
         };
         report_progress(file.size_bytes);

@@ -2,6 +2,7 @@
 //! replicated group. All I/O goes through [`fs::FileSystem`] and [`Archive`].
 
 mod archive;
+mod backup;
 mod cache;
 mod config;
 mod error;
@@ -25,6 +26,10 @@ pub mod wal;
 mod workloads;
 
 pub use archive::{Archive, MemoryArchive};
+pub use backup::{
+    BackupActions, BackupTick, GroupBackup, GroupRestore, RestoreError, RestorePlan, StampedEntry,
+    open_source_archives, select_source,
+};
 pub use config::StoreConfig;
 pub use error::StorageError;
 pub use file::STORE_FORMAT_VERSION;

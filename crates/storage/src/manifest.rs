@@ -6,7 +6,7 @@
 //!
 //! It is replaced by a rename, after every file that it references is durable.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,9 @@ pub(crate) struct Manifest {
     /// In log order.
     #[serde(default, with = "since_v2")]
     pub workload_runs: Vec<WorkloadRun>,
+    /// After a restore, the object of each inherited file by its hash, until all are on the disk.
+    #[serde(default, with = "since_v2")]
+    pub remote_files: Option<Arc<BTreeMap<u128, String>>>,
 }
 
 impl Manifest {
@@ -97,6 +100,10 @@ impl Manifest {
 
     pub fn find_blob(&self, digest: &Digest) -> Option<&Blob> {
         self.blobs.iter().find(|blob| blob.digest == *digest)
+    }
+
+    pub fn find_remote_name(&self, file: &StoredFile) -> Option<&str> {
+        self.remote_files.as_ref()?.get(&file.hash).map(String::as_str)
     }
 
     pub fn list_files(&self) -> impl Iterator<Item = &Arc<StoredFile>> {

@@ -7,6 +7,7 @@ use tailfold_protocol::archive::ArchiveConfig;
 use crate::{
     StorageError, StoreConfig,
     archive::{Archive, ArchiveIdentity, ObjectStoreArchive},
+    backup::{Registration, Sources},
     cache::Cache,
     fs::FileSystem,
     memtable::MemtablePools,
@@ -24,6 +25,9 @@ pub struct Storage {
     pub(crate) archive: Option<Arc<dyn Archive>>,
     /// `None` for an archive that was passed in, which no URL can misdirect.
     pub(crate) archive_identity: Option<Arc<ArchiveIdentity>>,
+    pub(crate) sources: Arc<Sources>,
+    /// `None` for an archive that has no URL.
+    pub(crate) registration: Option<Arc<Registration>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) memtable_pools: Arc<MemtablePools>,
     pub(crate) key_filter_quota: Arc<Quota>,
@@ -37,6 +41,8 @@ impl Storage {
             file_system,
             archive: None,
             archive_identity: None,
+            sources: Arc::default(),
+            registration: None,
             cache: Arc::new(Cache::new(config.cache_size_bytes)),
             memtable_pools: Arc::new(MemtablePools::new(config.seal_size_bytes)),
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
@@ -49,6 +55,10 @@ impl Storage {
     pub fn get_cached_bytes(&self) -> u64 {
         self.cache.get_size_bytes() + self.config.key_filter_size_bytes
             - self.key_filter_quota.get_available()
+    }
+
+    pub fn has_archive(&self) -> bool {
+        self.archive.is_some()
     }
 
     pub fn with_archive(self, archive: Arc<dyn Archive>) -> Self {
@@ -67,6 +77,9 @@ impl Storage {
     ) -> Result<Self, StorageError> {
         if let Some(seconds) = archive.after_seconds {
             config.archive_after = std::time::Duration::from_secs(seconds);
+        }
+        if let Some(seconds) = archive.restore_window_seconds {
+            config.restore_window = std::time::Duration::from_secs(seconds);
         }
         let identity = ArchiveIdentity::new(&archive.url, cluster_id, data_directory.into());
         let archive = ObjectStoreArchive::new(archive, cluster_id)?;

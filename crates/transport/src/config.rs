@@ -17,7 +17,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tailfold_protocol::{NodeId, access::Token, archive::ArchiveConfig, cluster::ClusterMap};
+use tailfold_protocol::{
+    NodeId, access::Token, archive::ArchiveConfig, backup::RestoreConfig, cluster::ClusterMap,
+};
 
 use crate::{TransportError, files};
 
@@ -50,6 +52,8 @@ pub struct NodeConfig {
     pub data_dir: PathBuf,
     /// The object store for a log node's sealed segments.
     pub archive: Option<ArchiveConfig>,
+    /// The backup from which the cluster was created. Only log nodes have it.
+    pub restore: Option<RestoreConfig>,
     /// Where a log node or an agent serves metrics and health checks.
     pub metrics_address: Option<SocketAddr>,
     /// Addresses to dial instead of those in the cluster map, such as a tunnel or a proxy.
@@ -73,6 +77,7 @@ impl NodeConfig {
             advertised_address: address.to_owned(),
             data_dir: directory.join("data"),
             archive: None,
+            restore: None,
             metrics_address: None,
             address_overrides: BTreeMap::new(),
             tuning: toml::Table::new(),

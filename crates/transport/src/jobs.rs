@@ -26,6 +26,7 @@ pub struct JobPools {
     background: Arc<Pool>,
     maintenance: Arc<Pool>,
     archive: Arc<Pool>,
+    backup: Arc<Pool>,
     guest: Arc<Pool>,
     long_guest: Arc<Pool>,
     idle_guest: Arc<Pool>,
@@ -47,6 +48,8 @@ impl JobPools {
             background: Pool::new("background", (core_count / 4).clamp(2, 8), 5),
             maintenance: Pool::new("maintenance", (core_count / 8).clamp(2, 4), 10),
             archive: Pool::new("archive", 8, 0),
+            // The leader of a group runs at most two of these jobs.
+            backup: Pool::new("backup", 64, 10),
             // The agent limits these jobs, to at least one for each application.
             guest: Pool::new("guest", 256, 5),
             long_guest: Pool::new("long-guest", 256, 10),
@@ -67,6 +70,7 @@ impl JobPools {
             JobClass::Background => &self.background,
             JobClass::Maintenance => &self.maintenance,
             JobClass::Archive => &self.archive,
+            JobClass::Backup => &self.backup,
             JobClass::Guest => &self.guest,
             JobClass::LongGuest => &self.long_guest,
             JobClass::IdleGuest => &self.idle_guest,

@@ -14,7 +14,7 @@ use tailfold_protocol::{Role, cluster::Retention, metadata::Change};
 
 use crate::{
     cluster_settings::SettingsArguments, connection::DEFAULT_CLUSTER_DIRECTORY,
-    output::OutputArguments,
+    output::OutputArguments, restore_arguments::RestoreReport,
 };
 
 const DEFAULT_BASE_PORT: u16 = 7400;
@@ -49,15 +49,21 @@ struct Summary {
     cluster_file: PathBuf,
     log_node_count: usize,
     agent_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restore: Option<RestoreReport>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let mut cluster = LocalCluster::open(&arguments.data_dir, build_options(&arguments)?)?;
+    let options = build_options(&arguments)?;
+    let restore = options.settings.restore.as_ref().map(RestoreReport::new);
+    let mut cluster = LocalCluster::open(&arguments.data_dir, options)?;
+    let log_config = cluster.get_config(cluster.list_nodes(Role::Log)[0])?;
+    arguments.settings.restore.check_existing_cluster(log_config.restore.as_ref())?;
     // Until here and during startup, a signal ends this process and the kernel kills its nodes.
     start_cluster(&mut cluster, &arguments)?;
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGCHLD])?;
     cluster.write_cluster_file()?;
-    print_summary(&cluster, &arguments)?;
+    print_summary(&cluster, restore, &arguments)?;
     let path = cluster.get_directory().get_path().to_owned();
     std::thread::spawn(move || tailfold_transport::files::sync_file_system(&path));
     loop {
@@ -78,7 +84,9 @@ fn build_options(arguments: &Arguments) -> anyhow::Result<LocalOptions> {
     options.log_node_count = arguments.log_nodes.unwrap_or(options.log_node_count);
     options.agent_count = arguments.agents.unwrap_or(options.agent_count);
     options.gateway_count = arguments.gateways.unwrap_or(options.gateway_count);
-    options.settings = arguments.settings.build_settings(options.log_node_count as usize);
+    if !ClusterDirectory::has_cluster(&arguments.data_dir) {
+        options.settings = arguments.settings.build_settings(options.log_node_count as usize)?;
+    }
     let is_default_usable = || {
         !ClusterDirectory::has_cluster(&arguments.data_dir)
             && TcpListener::bind(("127.0.0.1", DEFAULT_BASE_PORT)).is_ok()
@@ -127,7 +135,11 @@ fn set_audit_horizon(cluster: &LocalCluster, audit_horizon: Duration) -> anyhow:
     Ok(())
 }
 
-fn print_summary(cluster: &LocalCluster, arguments: &Arguments) -> anyhow::Result<()> {
+fn print_summary(
+    cluster: &LocalCluster,
+    restore: Option<RestoreReport>,
+    arguments: &Arguments,
+) -> anyhow::Result<()> {
     let pids = cluster.list_pids();
     let count_nodes = |role| pids.iter().filter(|(node, _)| node.role == role).count();
     let summary = Summary {
@@ -136,6 +148,7 @@ fn print_summary(cluster: &LocalCluster, arguments: &Arguments) -> anyhow::Resul
         cluster_file: arguments.data_dir.join("cluster.json"),
         log_node_count: count_nodes(Role::Log),
         agent_count: count_nodes(Role::Agent),
+        restore,
     };
     let cluster_option = if arguments.data_dir.as_os_str() == DEFAULT_CLUSTER_DIRECTORY {
         String::new()
@@ -144,10 +157,11 @@ fn print_summary(cluster: &LocalCluster, arguments: &Arguments) -> anyhow::Resul
     };
     arguments.output.print_result(&summary, |summary| {
         format!(
-            "Tailfold is running with {} log nodes and {} agents. Press Ctrl-C to stop it.\n\n  \
+            "{}Tailfold is running with {} log nodes and {} agents. Press Ctrl-C to stop it.\n\n  \
              HTTP API and console  {}\n  Kafka clients         {}\n  Token and pids        {}\n\n\
              Next, in another terminal:\n  tailfold deploy APP MODULE.wasm{cluster_option}\n  \
              tailfold status{cluster_option}",
+            RestoreReport::format_report(summary.restore.as_ref()),
             summary.log_node_count,
             summary.agent_count,
             summary.url,

@@ -11,6 +11,7 @@ use crate::{
     connection::DEFAULT_CLUSTER_DIRECTORY,
     node_address::{NodeAddress, VALUE_NAME},
     output::{OutputArguments, format_table},
+    restore_arguments::RestoreReport,
 };
 
 #[derive(clap::Args)]
@@ -51,12 +52,15 @@ impl CreatedNode {
 #[derive(Serialize)]
 struct CreatedNodes {
     nodes: Vec<CreatedNode>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restore: Option<RestoreReport>,
 }
 
 /// Makes the files of `nodes` durable, and prints the nodes and how to start them.
 pub fn finish_creation(
     directory: &ClusterDirectory,
     nodes: Vec<NodeSpec>,
+    restore: Option<RestoreReport>,
     output: OutputArguments,
 ) -> anyhow::Result<()> {
     tailfold_transport::files::sync_file_system(directory.get_path())?;
@@ -65,12 +69,13 @@ pub fn finish_creation(
         false => "tailfold log|agent|gateway --config DIRECTORY",
     };
     let nodes = nodes.into_iter().map(|spec| CreatedNode::new(directory, spec)).collect();
-    output.print_result(&CreatedNodes { nodes }, |created| {
+    output.print_result(&CreatedNodes { nodes, restore }, |created| {
         let rows = created.nodes.iter().map(|node| {
             let directory = node.directory.display().to_string();
             [node.id.to_string(), node.address.clone(), node.zone.clone(), directory]
         });
-        format_table(["NODE", "ADDRESS", "ZONE", "DIRECTORY"], rows)
+        RestoreReport::format_report(created.restore.as_ref())
+            + &format_table(["NODE", "ADDRESS", "ZONE", "DIRECTORY"], rows)
     })?;
     eprintln!("\nCopy each node's directory to its machine and run there:\n  {next_command}");
     Ok(())
@@ -89,12 +94,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 .map(move |(index, address)| address.build_spec(NodeId::new(role, index)))
         })
         .collect();
-    let directory = ClusterDirectory::create(
-        &arguments.directory,
-        &arguments.settings.build_settings(arguments.log_nodes.len()),
-        &nodes,
+    let settings = arguments.settings.build_settings(arguments.log_nodes.len())?;
+    let directory = ClusterDirectory::create(&arguments.directory, &settings, &nodes)?;
+    finish_creation(
+        &directory,
+        nodes,
+        settings.restore.as_ref().map(RestoreReport::new),
+        arguments.output,
     )?;
-    finish_creation(&directory, nodes, arguments.output)?;
     eprintln!(
         "Once all log nodes run:\n  tailfold status --cluster {}",
         arguments.directory.display()

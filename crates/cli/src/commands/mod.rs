@@ -2,6 +2,7 @@
 
 mod admin_log;
 mod append;
+mod backup;
 mod bench;
 mod certificates;
 mod check_promises;
@@ -98,6 +99,9 @@ pub enum Command {
     Token(token::Command),
     /// Show or change for how long history and idempotency keys are kept
     Retention(retention::Arguments),
+    /// Show, verify and wait for the continuous backup
+    #[command(subcommand)]
+    Backup(backup::Command),
     /// Print the log of administrative actions
     AdminLog(admin_log::Arguments),
     /// List, add, drain and remove nodes
@@ -162,6 +166,7 @@ impl Command {
             // Administer a cluster.
             Self::Token(command) => block_on(token::run_command(command)),
             Self::Retention(arguments) => block_on(retention::run_command(arguments)),
+            Self::Backup(command) => block_on(backup::run_command(command)),
             Self::AdminLog(arguments) => block_on(admin_log::run_command(arguments)),
             Self::Node(arguments) => block_on(node::run_command(arguments)),
             Self::Certificates(arguments) => certificates::run_command(arguments),

@@ -80,7 +80,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Add { role, addresses } => {
             let directory = ClusterDirectory::open(&cluster.cluster)?;
             let nodes = add_nodes(&client, &directory, role, &addresses).await?;
-            return finish_creation(&directory, nodes, output);
+            return finish_creation(&directory, nodes, None, output);
         }
         Command::ForceConfirm(arguments) => return force_confirm(&client, arguments, output).await,
         Command::ForceSoleVoter(arguments) => {
@@ -281,6 +281,7 @@ mod tests {
                 rejoining_voters: Vec::new(),
                 stalled_voters: Vec::new(),
                 conflict_index: None,
+                remote_file_count: 0,
             };
             let lanes = vec![LaneStatus {
                 degradations: Vec::new(),

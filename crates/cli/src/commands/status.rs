@@ -73,6 +73,7 @@ fn format_cluster(report: &ClusterReport) -> String {
         ("Agents", format_agents(&report.agents)),
         ("Gateways", format_gateways(&report.gateways)),
         ("Format", format_version(&report.format_version)),
+        ("Backup", format_backup(report)),
         ("Workloads", totals.workload_count.to_string()),
         (
             "Inputs",
@@ -121,6 +122,20 @@ fn format_cluster(report: &ClusterReport) -> String {
             &format!("\nLagging workloads:\n{}", format_workload_table(&report.lagging_workloads));
     }
     text
+}
+
+fn format_backup(report: &ClusterReport) -> String {
+    let summary = match &report.backup {
+        Some(backup) => super::backup::format_summary(backup),
+        None if report.are_nodes_healthy => "none; see docs/backup.md".into(),
+        None => "none, or unknown".into(),
+    };
+    match report.remote_file_count {
+        0 => summary,
+        file_count => format!(
+            "{summary}; {file_count} files remain to be copied from the source of the restore"
+        ),
+    }
 }
 
 fn format_version(report: &VersionReport) -> String {
@@ -206,7 +221,7 @@ fn format_workload(report: &WorkloadReport) -> String {
         ])
 }
 
-fn format_problems(problems: &[Problem], summary_without_problems: &str) -> String {
+pub fn format_problems(problems: &[Problem], summary_without_problems: &str) -> String {
     if problems.is_empty() {
         return format!("{summary_without_problems}\n\n");
     }

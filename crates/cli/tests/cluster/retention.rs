@@ -192,7 +192,7 @@ pub fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
 }
 
 fn create_archive_config(url: String, endpoint: Option<String>) -> Option<ArchiveConfig> {
-    Some(ArchiveConfig { url, endpoint, region: None, after_seconds: Some(1) })
+    Some(ArchiveConfig { url, endpoint, after_seconds: Some(1), ..ArchiveConfig::default() })
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -318,7 +318,7 @@ async fn continues_with_takeovers_while_archive_reads_hang() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_for_recent_states_while_queries_wait_for_the_archive() -> Result<()> {
     /// The number of a gateway's queries that can wait for the archive.
-    const WAITING_QUERY_COUNT: usize = 16;
+    const WAITING_QUERY_COUNT: usize = 32;
     let _permit = acquire_cluster_permit().await;
     let directory = tempfile::tempdir()?;
     let [mounted, unmounted] = ["mounted", "unmounted"].map(|name| directory.path().join(name));

@@ -12,7 +12,7 @@ use tailfold_bench::{
     load::options::BenchOptions,
 };
 use tailfold_client::Client;
-use tailfold_protocol::{AppId, Error, InputOffset, shard::WorkloadQuery};
+use tailfold_protocol::{AppId, Error, InputOffset, archive::ArchiveConfig, shard::WorkloadQuery};
 use tailfold_transport::NodeConfig;
 use tokio::{
     process::Command,
@@ -55,6 +55,10 @@ pub async fn run_json_command(arguments: &str) -> anyhow::Result<serde_json::Val
         output.status
     );
     Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+pub fn create_directory_archive(directory: &Path) -> ArchiveConfig {
+    ArchiveConfig { url: format!("file://{}", directory.display()), ..ArchiveConfig::default() }
 }
 
 /// Polls `condition` for up to a minute.

@@ -12,8 +12,9 @@ use tailfold_protocol::{
 use utoipa::ToSchema;
 
 use super::{
-    ApplicationReport, GatewayReport, Problem, VersionReport, WorkloadReport,
+    ApplicationReport, BackupReport, GatewayReport, Problem, VersionReport, WorkloadReport,
     applications::{describe_applications, diagnose_application, fetch_paused_workloads},
+    backup::count_remote_files,
     degradation::{diagnose_degradation, find_degradations},
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
     gateways::probe_gateways,
@@ -28,12 +29,17 @@ pub struct ClusterReport {
     /// When the report was requested, by the reporter's clock.
     pub time: String,
     pub is_healthy: bool,
-    /// Whether there is no problem apart from applications' pauses, faults and failed migrations.
+    /// Whether there is no problem apart from the backup's, and applications' pauses, faults and
+    /// failed migrations.
     pub are_nodes_healthy: bool,
     pub problems: Vec<Problem>,
     /// Throttling protects other work, and does not make the cluster unhealthy.
     pub throttles: Vec<ThrottleReport>,
     pub format_version: VersionReport,
+    /// Null without an archive, before format version 2, and while a group has no leader.
+    pub backup: Option<BackupReport>,
+    /// After a restore, the files that replicas have not yet copied to their disks.
+    pub remote_file_count: u64,
     /// Sums over the shards that answered.
     pub totals: Counts,
     pub applications: Vec<ApplicationReport>,
@@ -139,8 +145,12 @@ pub struct ShardReport {
 /// Returns within about two seconds, also if no node answers. Fails if the token is refused.
 pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Error> {
     let time = tailfold_transport::Clock::from_environment().read_time().wall;
-    let (status, mut gateways) =
-        tokio::join!(client.fetch_cluster_status(), probe_gateways(client));
+    let status_client = client.with_status_timeout();
+    let (status, mut gateways, backup) = tokio::join!(
+        client.fetch_cluster_status(),
+        probe_gateways(client),
+        status_client.fetch_backup_status()
+    );
     status.check_authorization()?;
     let map = &status.cluster_map;
     let answered_shards = || status.shards.iter().flatten();
@@ -172,6 +182,9 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
     let format_version = VersionReport::new(&status);
     problems.extend(format_version.diagnose_refusals());
     let are_nodes_healthy = problems.is_empty();
+    // A group that does not answer is a problem already.
+    let backup = backup.ok().flatten().map(BackupReport::from);
+    problems.extend(backup.iter().flat_map(BackupReport::diagnose_problems));
     problems.extend(applications.iter().flat_map(diagnose_application));
     let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
     Ok(ClusterReport {
@@ -180,6 +193,8 @@ pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Erro
         are_nodes_healthy,
         problems,
         format_version,
+        backup,
+        remote_file_count: count_remote_files(&status),
         throttles: describe_throttles(map, answered_shards().flat_map(|shard| &shard.throttles)),
         totals,
         applications,

@@ -209,15 +209,10 @@ fn diagnose_divergence(diverged_at: Timestamp, now: Timestamp) -> Option<Problem
     })
 }
 
-/// Returns the name of `group` in a list of groups.
-fn format_group(group: GroupId) -> String {
-    if group == GroupId::METADATA { "the metadata group".into() } else { format!("shard {group}") }
-}
-
 fn diagnose_conflicts(status: &ClusterStatus, node: NodeId) -> Option<Problem> {
     let replicas = list_replicas(status).filter(|(other, _)| *other == node);
     let groups: Vec<_> = replicas
-        .filter_map(|(_, replica)| replica.conflict_index.map(|_| format_group(replica.group)))
+        .filter_map(|(_, replica)| replica.conflict_index.map(|_| replica.group.describe_group()))
         .collect();
     (!groups.is_empty()).then(|| {
         Problem::new(
@@ -243,7 +238,7 @@ fn diagnose_stalled_voter(status: &ClusterStatus, node: NodeId) -> Option<Proble
     {
         groups.remove(&replica.group);
     }
-    let groups: Vec<_> = groups.into_iter().map(format_group).collect();
+    let groups: Vec<_> = groups.into_iter().map(GroupId::describe_group).collect();
     (!groups.is_empty()).then(|| {
         Problem::new(
             format!("{node} has stopped advancing in {}.", format_list(&groups)),

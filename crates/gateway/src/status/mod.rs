@@ -1,6 +1,7 @@
 //! Reports on the cluster and its workloads, with the cause of each problem and what to do.
 
 mod applications;
+mod backup;
 mod cluster;
 mod degradation;
 mod diagnosis;
@@ -13,6 +14,7 @@ mod workload;
 pub use applications::{
     ApplicationHealth, ApplicationReport, PauseReport, list_application_reports,
 };
+pub use backup::{BackupReport, DamagedObjectReport};
 pub use cluster::{
     AgentReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport, fetch_cluster_report,
 };

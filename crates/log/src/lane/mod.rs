@@ -206,6 +206,7 @@ impl Lane {
             }
         }
         self.charge_memory();
+        self.export_backup_metrics();
         let set_gauge = |name: &'static str, is_counted: fn(&&Replica) -> bool| {
             let count = self.replicas.values().filter(is_counted).count();
             metrics::gauge!(name, "lane" => self.state.id.to_string()).set(count as f64);
@@ -220,6 +221,18 @@ impl Lane {
         set_gauge("tailfold_unconfirmed_replicas", |replica| {
             replica.get_raft().find_unconfirmed_reason().is_some()
         });
+    }
+
+    fn export_backup_metrics(&self) {
+        let (mut age, mut damaged_count) = (Duration::ZERO, 0);
+        for replica in self.replicas.values() {
+            let status = replica.build_backup_status(self.state.now.monotonic).unwrap_or_default();
+            age = age.max(status.age);
+            damaged_count += status.damaged_objects.len();
+        }
+        let labels = [("lane", self.state.id.to_string())];
+        metrics::gauge!("tailfold_backup_age_seconds", &labels).set(age);
+        metrics::gauge!("tailfold_backup_damaged_objects", &labels).set(damaged_count as f64);
     }
 
     fn charge_memory(&mut self) {

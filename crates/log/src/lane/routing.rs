@@ -6,6 +6,7 @@ use tailfold_consensus::answer_for_absent_replica;
 use tailfold_protocol::{
     ConnectionId, Error, GroupId, NodeId, RequestId, Role,
     access::{Action, Scope},
+    backup::BackupRequest,
     machine::Network,
     message::{Message, Request, Response},
     replication::{GroupMessage, LaneStatus, ReplicationMessage},
@@ -210,6 +211,7 @@ impl Lane {
                 let replica = self.find_replica_to_override(session, group);
                 replica.and_then(Replica::force_sole_voter).map(|()| Response::Done)
             }
+            Request::Backup(request) => self.route_backup_request(session, group, request),
             request if self.replicas.contains_key(&group) => {
                 let message = Message::Request { id, group, request };
                 return self.deliver_to_service(network, group, session, message);
@@ -217,6 +219,23 @@ impl Lane {
             _ => Err(self.explain_absent_replica(group)),
         };
         network.send(session.connection, &Message::Response { id, result });
+    }
+
+    fn route_backup_request(
+        &mut self,
+        session: Session,
+        group: GroupId,
+        request: BackupRequest,
+    ) -> Result<Response, Error> {
+        let action = match request {
+            BackupRequest::GetStatus | BackupRequest::Upload { .. } => Action::Describe,
+            BackupRequest::Verify { .. } => Action::Administer,
+        };
+        session.authorize_action(&self.state.map, action, Scope::Cluster)?;
+        let Some(replica) = self.replicas.get_mut(&group) else {
+            return Err(self.explain_absent_replica(group));
+        };
+        Ok(Response::Backup(replica.handle_backup_request(&self.state, request)?.map(Box::new)))
     }
 
     fn explain_absent_replica(&self, group: GroupId) -> Error {

@@ -5,18 +5,17 @@
 
 pub(crate) mod applications;
 mod recovery;
+mod replicated;
 mod state;
 mod tokens;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    ConnectionId, DeploymentId, Digest, Error, InputOffset, LogIndex, MonotonicTime, Role,
-    Timestamp, WorkloadIndex,
+    ConnectionId, DeploymentId, Error, InputOffset, LogIndex, MonotonicTime, Role, Timestamp,
     access::{Action, Scope},
     cluster::ClusterMap,
-    codec::{decode_stored, decode_value, encode_stored, encode_stored_in, encode_value},
+    codec::{decode_stored, decode_value, encode_stored, encode_stored_in},
     limits::MAX_MODULE_BYTES,
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
@@ -24,45 +23,17 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
 
-use self::{recovery::Recovery, state::MetadataState};
+pub(crate) use self::replicated::ReplicatedState;
+use self::replicated::{ADMIN_LOG, Command};
 use crate::{
     request::Requester,
     service::{Context, RestoreError, Service, Session},
 };
 
-/// The administration log is the input log of this workload in the group's store.
-const ADMIN_LOG: WorkloadIndex = WorkloadIndex(0);
-const REMEMBERED_CHANGE_COUNT: usize = 4096;
 const MAX_PENDING_REQUESTS: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds the delay of an expiry after a jump of the clocks.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
-#[derive(Serialize, Deserialize)]
-#[serde(rename = "MetadataCommand")]
-enum Command {
-    /// Replicas can be configured with different maps, so the first one is taken from the log.
-    Initialize(Arc<ClusterMap>),
-    Change {
-        change_id: u128,
-        actor: String,
-        time: Timestamp,
-        change: Change,
-    },
-    Recover {
-        actor: String,
-        time: Timestamp,
-        recovery: Recovery,
-    },
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct ReplicatedState {
-    metadata: Option<MetadataState>,
-    recent_results: VecDeque<(u128, Result<(), Error>)>,
-    admin_log_tail: InputOffset,
-    time: Timestamp,
-}
 
 /// The [`Service`] of the metadata group.
 pub struct Metadata {
@@ -73,6 +44,7 @@ pub struct Metadata {
     /// No expiry is proposed earlier, so that one proposal has time to commit.
     next_expiry_proposal_at: MonotonicTime,
     has_unapplied_recovery: bool,
+    is_time_advance_requested: bool,
     leading_since: MonotonicTime,
     proposed: VecDeque<(LogIndex, Session, Requester)>,
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
@@ -96,6 +68,7 @@ impl Metadata {
             has_proposed_initialization: false,
             next_expiry_proposal_at: MonotonicTime(0),
             has_unapplied_recovery: false,
+            is_time_advance_requested: false,
             leading_since: MonotonicTime(0),
             proposed: VecDeque::new(),
             reads: VecDeque::new(),
@@ -167,47 +140,6 @@ impl Metadata {
             self.next_expiry_proposal_at = now + EXPIRY_CHECK_INTERVAL;
         }
         Some(now + EXPIRY_CHECK_INTERVAL)
-    }
-
-    fn advance_time(&mut self, context: &mut Context<'_>, time: Timestamp) {
-        self.state.time = self.state.time.max(time);
-        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
-        // The horizon stays at the start of time, so that nothing is trimmed.
-        self.store.set_times(self.state.time, Timestamp(0), Timestamp(0));
-    }
-
-    fn append_admin_record(&mut self, actor: &str, description: &str) {
-        let (offset, data) = (self.state.admin_log_tail, encode_value(&(actor, description)));
-        let record = InputRecord {
-            offset,
-            timestamp: self.state.time,
-            data: &data,
-            cause: Default::default(),
-        };
-        self.store.append_input(ADMIN_LOG, &record);
-        self.state.admin_log_tail = offset + 1;
-    }
-
-    fn apply_change(&mut self, change_id: u128, actor: &str, change: Change) -> Result<(), Error> {
-        let state = &mut self.state;
-        if let Some((_, result)) = state.recent_results.iter().find(|(id, _)| *id == change_id) {
-            return result.clone();
-        }
-        let metadata = state.metadata.as_mut().expect("a change follows the initialization");
-        let result = metadata.apply_change(&change, state.time).map(|description| {
-            let Some(description) = description else { return };
-            if let Change::Deploy { module, .. } | Change::RestoreDeployment { module, .. } = change
-            {
-                self.store.put_blob(Digest::from_content(&module), module);
-            }
-            self.append_admin_record(actor, &description);
-        });
-        let state = &mut self.state;
-        if state.recent_results.len() == REMEMBERED_CHANGE_COUNT {
-            state.recent_results.pop_front();
-        }
-        state.recent_results.push_back((change_id, result.clone()));
-        result
     }
 
     fn answer_read(
@@ -338,29 +270,17 @@ impl Service for Metadata {
         index: LogIndex,
         data: &[u8],
     ) -> Result<(), StorageError> {
-        match decode_stored(data).map_err(StorageError::Malformed)? {
-            Command::Initialize(map) => {
-                self.state.metadata.get_or_insert_with(|| MetadataState::new(map));
-            }
-            Command::Recover { actor, time, recovery } => {
-                self.advance_time(context, time);
-                self.has_unapplied_recovery = false;
-                let metadata = self.state.metadata.as_mut().expect("it follows the initialization");
-                if let Some(description) = metadata.apply_recovery(recovery, self.state.time) {
-                    self.append_admin_record(&actor, &description);
-                }
-            }
-            Command::Change { change_id, actor, time, change } => {
-                self.advance_time(context, time);
-                let result = self.apply_change(change_id, &actor, change);
-                let waiter =
-                    self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
-                if let Some(((_, session, requester), map)) = waiter.zip(self.get_cluster_map()) {
-                    let response =
-                        result.map(|()| MetadataResponse::Changed(session.filter_map(map)));
-                    requester.send_result(context, response.map(Response::Metadata));
-                }
-            }
+        let command = decode_stored(data).map_err(StorageError::Malformed)?;
+        self.has_unapplied_recovery &= !matches!(command, Command::Recover { .. });
+        let has_time = !matches!(command, Command::Initialize(_));
+        let result = self.state.apply_command(command, &mut self.store);
+        if has_time {
+            context.consensus.record_committed_time(context.now.monotonic, self.state.time);
+        }
+        let waiter = self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
+        if let Some(((_, session, requester), map)) = waiter.zip(self.get_cluster_map()) {
+            let response = result.map(|()| MetadataResponse::Changed(session.filter_map(map)));
+            requester.send_result(context, response.map(Response::Metadata));
         }
         Ok(())
     }
@@ -374,7 +294,15 @@ impl Service for Metadata {
     }
 
     fn get_cluster_map(&self) -> Option<&Arc<ClusterMap>> {
-        self.state.metadata.as_ref().map(|metadata| &metadata.map)
+        self.state.get_cluster_map()
+    }
+
+    fn get_backup_time(&self) -> Option<Timestamp> {
+        self.state.has_unique_times().then_some(self.state.time)
+    }
+
+    fn request_time_advance(&mut self) {
+        self.is_time_advance_requested = true;
     }
 
     fn encode_state(&mut self) -> Vec<u8> {
@@ -421,6 +349,11 @@ impl Service for Metadata {
         context.consensus.get_leading_term()?;
         if self.propose_recovery(context) {
             return Some(context.now.monotonic + RETRY_INTERVAL);
+        }
+        if std::mem::take(&mut self.is_time_advance_requested)
+            && let Some(time) = get_proposal_time(context)
+        {
+            context.consensus.propose_entry(encode_stored(&Command::AdvanceTime { time }).into());
         }
         if self.state.metadata.is_some() || self.has_proposed_initialization {
             return self.expire_tokens(context);

@@ -108,5 +108,7 @@ pub(super) fn record_shard_recovery(
 ) -> String {
     let latest = map.recoveries.entry(shard).or_default();
     *latest = time.max(*latest);
-    format!("recovered shard {shard} at {time} by an override, which can have lost records")
+    format!(
+        "recovered shard {shard} at {time} by an override or a restore, which can have lost records"
+    )
 }

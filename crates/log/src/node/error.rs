@@ -5,8 +5,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tailfold_protocol::{NodeId, codec::DecodeError};
-use tailfold_storage::{StorageError, wal::WalError};
+use tailfold_protocol::{GroupId, NodeId, codec::DecodeError};
+use tailfold_storage::{RestoreError, StorageError, wal::WalError};
 use tailfold_transport::TransportError;
 
 /// Why a log node stops or cannot start.
@@ -39,6 +39,8 @@ pub enum NodeError {
          backup, or examine it with `tailfold inspect`"
     )]
     Irreparable(WalError),
+    #[error("cannot restore {}: {cause}", group.describe_group())]
+    Restore { group: GroupId, cause: Box<RestoreError> },
     #[error(
         "the virtual machine was restored from a snapshot; start the node again, and it catches up from its peers"
     )]

@@ -243,6 +243,7 @@ impl Replica {
                 (entry.data.len() + size_of::<LogEntry>()).min(MAX_COUNTED_ENTRY_BYTES),
             );
             self.raft.advance_applied_index(index);
+            self.record_backup_entry(lane, index, &entry);
             if entry.kind == EntryKind::Seal || self.get_service().get_store().should_seal() {
                 self.seal_checkpoint(lane.now.monotonic, index, entry.term);
             }

@@ -4,6 +4,7 @@
 //! holds the policies: who leads, which nodes are members, and when checkpoints are sealed.
 
 mod apply;
+mod backup;
 mod checkpoints;
 mod clock;
 mod commit_latency;
@@ -29,7 +30,7 @@ use self::{checkpoints::CheckpointState, clock::GroupClock, leadership::Leadersh
 pub use self::{
     clock::TimeReference,
     hard_state::StoredGroup,
-    recovery::{OpenedStore, open_store},
+    recovery::{OpenedStore, build_initial_membership, open_store},
 };
 use crate::{
     lane_state::{LaneState, TICKS_PER_SECOND},
@@ -56,6 +57,7 @@ pub struct Replica {
     leadership: LeadershipState,
     succession: succession::Succession,
     clock: GroupClock,
+    backup: tailfold_storage::GroupBackup,
     apply_stall: status::ApplyStall,
     tick_count: u64,
 }
@@ -135,6 +137,7 @@ impl Replica {
         self.tick_leadership(lane);
         self.tick_succession(lane);
         self.tick_checkpoints(lane);
+        self.tick_backup(lane);
         let preferred_leader = lane.get_placement(self.group).first();
         let candidacy = match self.can_campaign(lane) {
             false if self.must_share_log(lane) => Candidacy::Normal,

@@ -103,7 +103,7 @@ pub(super) fn decode_checkpoint(
     Ok((position, decode_versioned(&checkpoint.consensus_state, describe)?))
 }
 
-fn build_initial_membership(node: &NodeState, group: GroupId) -> Membership {
+pub fn build_initial_membership(node: &NodeState, group: GroupId) -> Membership {
     let placement = node.config.initial_map.get_placement(group);
     let nodes = placement.into_iter().flat_map(|placement| &placement.replicas);
     let incarnation = ReplicaId::INITIAL_INCARNATION;
@@ -196,6 +196,7 @@ impl Replica {
             succession: Default::default(),
             leadership: Default::default(),
             clock: Default::default(),
+            backup: Default::default(),
             apply_stall: Default::default(),
             tick_count: 0,
             raft,

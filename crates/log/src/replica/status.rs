@@ -54,6 +54,7 @@ impl Replica {
                 .map(|reason| self.explain_unconfirmed_state(lane, reason)),
             corruption: self.describe_corruption(),
             decode_failure: self.checkpoints.decode_failure.clone(),
+            remote_file_count: self.get_service().get_store().count_remote_files(),
             rejoining_voters,
             stalled_voters: self.list_stalled_voters(),
             conflict_index: self.raft.get_conflict_index().filter(|_| is_exportable),

@@ -2,11 +2,15 @@
 
 mod host;
 mod open;
+mod restore;
 mod run;
 mod vm_generation;
 
 pub use self::{
     host::lock_directory,
     open::open_lanes,
+    restore::{
+        PreparedRestore, RestoreRequest, prepare_restore, read_source_map, read_source_shard,
+    },
     run::{prepare_data_directory, run_node},
 };

@@ -7,6 +7,7 @@ use tailfold_consensus::HardState;
 use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
 use tailfold_storage::wal::{Recovery, Wal, WalError};
 
+use super::restore::restore_group;
 use crate::{
     lane::Lane,
     node::{DataDirectory, LogConfig, NodeError, NodeState, Resources},
@@ -75,10 +76,11 @@ pub(super) fn open_node(
 
     let mut groups: BTreeMap<_, _> =
         directory.list_groups()?.into_iter().map(|group| (group, None)).collect();
-    let mut initial_records = Vec::new();
+    let (mut initial_records, mut restored_groups) = (Vec::new(), Vec::new());
     if recovery.groups.is_empty() && directory.has_bootstrap_marker()? {
         for (group, stored) in list_initial_groups(&config) {
             initial_records.push(stored.build_record(group));
+            restored_groups.extend(resources.storage.get_restore_time().map(|_| group));
             groups.insert(group, Some((stored, Vec::new())));
         }
     }
@@ -99,7 +101,13 @@ pub(super) fn open_node(
         let lane_groups = groups.extract_if(.., |group, _| is_assigned(*group)).collect();
         let records = is_assigned(GroupId::METADATA).then(|| std::mem::take(&mut initial_records));
         let (node, seed) = (node.clone(), random.random());
+        let restored_groups: Vec<_> =
+            restored_groups.extract_if(.., |group| is_assigned(*group)).collect();
         lanes.push(move || {
+            for group in restored_groups {
+                restore_group(&node, group)
+                    .map_err(|cause| NodeError::Restore { group, cause: cause.into() })?;
+            }
             let mut lane = Lane::open(id, node, executor, lane_groups, seed)?;
             records.into_iter().for_each(|records| lane.submit_initial_records(records));
             Ok(lane)

@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailfold_protocol::{Role, machine::JobClass, memory::MemoryBudget};
+use tailfold_protocol::{Role, backup::RestoreSource, machine::JobClass, memory::MemoryBudget};
 use tailfold_storage::{
     Storage, StoreConfig,
     fs::{OsFileSystem, open_data_file_system},
+    open_source_archives,
     wal::WalConfig,
 };
 use tailfold_transport::{
@@ -45,15 +46,25 @@ fn create_storage(config: &NodeConfig, memory: &MemoryBudget) -> Result<Storage,
         *size_bytes = u64::min(*size_bytes, memory.create_share(percent).get_limit_bytes() as u64);
     }
     let file_system = open_data_file_system();
-    Ok(match &config.archive {
+    let storage = match &config.archive {
         Some(archive) => Storage::with_archive_config(
             store_config,
             file_system,
             archive,
             &config.cluster_id,
             &config.data_dir,
-        )?,
+        )?
+        .with_registration(
+            RestoreSource { cluster_id: config.cluster_id.clone(), archive: archive.clone() },
+            config.restore.clone(),
+        ),
         None => Storage::new(store_config, file_system),
+    };
+    Ok(match &config.restore {
+        Some(restore) => {
+            storage.with_sources(restore.time, open_source_archives(&restore.sources)?)
+        }
+        None => storage,
     })
 }
 

@@ -173,7 +173,7 @@ impl ShardState {
                         self.channels.outbox.remove_messages(chunks, channel, last_id);
                     }
                 }
-                Command::SetDirectory(directory) => {
+                Command::SetDirectory { directory, .. } => {
                     let chunks = &mut self.workloads.effect_rows.messages;
                     self.channels.outbox.set_directory(chunks, directory, self.time);
                 }

@@ -115,7 +115,11 @@ pub enum Command {
         receipts: BTreeMap<OutboundChannel, MessageId>,
         receipt_time: Timestamp,
     },
-    SetDirectory(Directory),
+    /// `directory` has the applications of the cluster map `map_version`.
+    SetDirectory {
+        directory: Directory,
+        map_version: u64,
+    },
 }
 
 impl Command {
@@ -134,6 +138,13 @@ impl Command {
         match self {
             Self::DeliverMessages(delivery) => Some(delivery.last_id.sent_at),
             Self::RemoveMessages { receipt_time, .. } => Some(*receipt_time),
+            Self::Deploy { deployment, .. } => Some(deployment.created_at),
+            // From format version 2, these are at least the time of their change.
+            Self::Directives { last: DirectiveId(micros), .. }
+            | Self::SetRetention { map_version: micros, .. }
+            | Self::SetDirectory { map_version: micros, .. } => {
+                Some(Timestamp(micros.cast_signed()))
+            }
             _ => None,
         }
     }

@@ -130,7 +130,7 @@ impl ConfigurationSync {
         let directory = Directory { shard_count: map.shards.len() as u32, applications };
         // This node's map can be older than that of the previous leader.
         if directory.applications.len() > state.channels.outbox.get_directory().applications.len() {
-            proposals.push_command(Command::SetDirectory(directory));
+            proposals.push_command(Command::SetDirectory { directory, map_version: map.version });
         }
     }
 

@@ -239,6 +239,10 @@ impl Leader {
         Ok(())
     }
 
+    pub fn request_time_advance(&mut self) {
+        self.proposals.push_idle_entry();
+    }
+
     pub fn handle_read_barrier(&mut self, barrier_id: u64) {
         self.reads.complete_barrier(barrier_id);
     }

@@ -29,6 +29,7 @@ pub mod proposals;
 mod reads;
 mod recovery_report;
 mod relay;
+mod replay;
 mod scans;
 mod speculative_inputs;
 pub mod state;
@@ -46,7 +47,8 @@ pub mod workload_table;
 use std::sync::Arc;
 
 use tailfold_protocol::{
-    ConnectionId, LogIndex, MonotonicTime, memory::MemoryCharge, message::Message,
+    ConnectionId, LogIndex, MonotonicTime, Timestamp, memory::MemoryCharge, message::Message,
+    version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, StorageError};
 
@@ -136,6 +138,14 @@ impl Service for Shard {
             .as_ref()
             .map(|leader| leader.dispatcher.get_outage_duration(now))
             .unwrap_or_default()
+    }
+
+    fn get_backup_time(&self) -> Option<Timestamp> {
+        (self.state.active_version >= FormatVersion::V2).then_some(self.state.time)
+    }
+
+    fn request_time_advance(&mut self) {
+        self.leader.iter_mut().for_each(Leader::request_time_advance);
     }
 
     fn encode_state(&mut self) -> Vec<u8> {

@@ -125,7 +125,7 @@ impl SpeculativeInputs {
             | Command::DeliverMessages(_)
             | Command::FireTimers { .. }
             | Command::RemoveMessages { .. }
-            | Command::SetDirectory(_)
+            | Command::SetDirectory { .. }
             | Command::SetPlacement(_) => {}
         }
     }

@@ -63,6 +63,7 @@ pub struct History {
     pub appends: Vec<Append>,
     pub workloads: Vec<WorkloadHistory>,
     pub restored_snapshot_count: u64,
+    pub restored_backup_count: u64,
     pub has_manual_pauses: bool,
     /// The pauses that lasted until a verification, by cause.
     pub pause_counts: BTreeMap<&'static str, u64>,
@@ -79,6 +80,7 @@ impl History {
             appends: Vec::new(),
             workloads,
             restored_snapshot_count: 0,
+            restored_backup_count: 0,
             has_manual_pauses: false,
             pause_counts: BTreeMap::new(),
             divergence_counts: Default::default(),
@@ -105,6 +107,27 @@ impl History {
             min_offset: self.workloads[workload].tails.input,
             offset: None,
         });
+    }
+
+    /// Forgets the inputs after `time`, which a restore has lost. Every append with an idempotency
+    /// key is sent again, as after a real restore.
+    pub fn rewind_inputs(&mut self, time: Timestamp) {
+        for history in &mut self.workloads {
+            history.inputs.retain(|_, (_, timestamp)| *timestamp <= time);
+            history.offsets_at_times.retain(|(queried_time, _)| *queried_time <= time);
+            history.trims.clear();
+            history.tails =
+                Tails { input: InputOffset(history.inputs.len() as u64), ..Tails::default() };
+        }
+        for append in &mut self.appends {
+            let tail = self.workloads[append.workload].tails.input;
+            if append.offset.is_none_or(|offset| offset >= tail) {
+                (append.offset, append.min_offset, append.may_be_saved) = (None, tail, false);
+            }
+            if append.offset.is_none() || append.has_idempotency_key {
+                append.state = AppendState::Failed;
+            }
+        }
     }
 
     /// Returns an append that is in flight, or that failed and can be retried under its key.

@@ -140,6 +140,12 @@ pub struct FaultSchedule {
 }
 
 impl FaultSchedule {
+    /// Keeps only the counts, for a new cluster.
+    pub fn forget_hosts(&mut self) {
+        let Self { counts, trigger_counts, deployment_count, .. } = std::mem::take(self);
+        *self = Self { counts, trigger_counts, deployment_count, ..Self::default() };
+    }
+
     /// Returns whether the node's disk can hold a flipped bit that no read has found yet.
     pub fn is_damaged(&self, node: NodeId) -> bool {
         self.unreliable_nodes.contains(&node) && self.counts.contains_key(&FaultKind::BitFlip)
@@ -176,7 +182,9 @@ impl Simulation {
             self.faults.wrong_clock_nodes = nodes.clone();
         }
         // The previous round's damage has been repaired, unless it is a bit that nothing has read.
-        if !self.faults.counts.contains_key(&FaultKind::BitFlip) {
+        if self.faults.unreliable_nodes.is_empty()
+            || !self.faults.counts.contains_key(&FaultKind::BitFlip)
+        {
             self.faults.unreliable_nodes = nodes;
         }
         self.faults.next_fault_at = Some(scheduler.now);

@@ -34,6 +34,12 @@ impl Simulation {
                     self.observe_chunk(client, shard, &chunk)?
                 }
                 Completion::Chunk { client, shard, result: Err(error) } => {
+                    if let Error::PositionLost { resume, .. } = error
+                        && self.profile.variant == crate::Variant::Restore
+                        && let Some(cursor) = self.traffic.cursors.get_mut(&(client, shard))
+                    {
+                        cursor.start = resume.into();
+                    }
                     if matches!(error, Error::Trimmed { .. }) {
                         ensure!(
                             self.profile.short_audit_horizon.is_some(),

@@ -77,6 +77,13 @@ impl Traffic {
         }
     }
 
+    /// Makes subscribers that have passed `tail` expect the outputs from it again.
+    pub fn rewind_subscribers(&mut self, workload: usize, tail: OutputOffset) {
+        let offsets =
+            self.cursors.values_mut().filter_map(|cursor| cursor.next_offsets.get_mut(&workload));
+        offsets.for_each(|offset| *offset = tail.min(*offset));
+    }
+
     /// Returns whether every subscriber that has an output of `workload` has all below `tail`.
     pub fn has_delivered(&self, workload: usize, tail: OutputOffset) -> bool {
         let offsets = self.cursors.values().filter_map(|cursor| cursor.next_offsets.get(&workload));

@@ -22,7 +22,8 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::Runtime;
 use tailfold_storage::{
-    ManualExecutor, MemoryArchive, Storage, StoreConfig, fs::MemoryFileSystem, wal::WalConfig,
+    Archive, ManualExecutor, MemoryArchive, Storage, StoreConfig, fs::MemoryFileSystem,
+    wal::WalConfig,
 };
 
 use super::scheduler::{LoopId, Task};
@@ -41,6 +42,10 @@ pub struct ProcessConfig {
     pub initial_map: Arc<ClusterMap>,
     pub runtime: Runtime,
     pub archive: Option<Arc<MemoryArchive>>,
+    /// Wraps `archive`.
+    pub recorder: Option<Arc<super::RecordingArchive>>,
+    /// The time and the archives from which the cluster is restored.
+    pub sources: Option<(Timestamp, Vec<Arc<dyn Archive>>)>,
     pub agent: AgentConfig,
     pub client: CoreConfig,
     pub dispatch: DispatchConfig,
@@ -138,16 +143,21 @@ impl Host {
                     dispatch: config.dispatch,
                     replication: config.replication.clone(),
                 };
-                let storage = Storage::new(config.store.clone(), Arc::new(self.disk.clone()));
+                let mut storage = Storage::new(config.store.clone(), Arc::new(self.disk.clone()));
+                if let Some(recorder) = config.recorder.clone() {
+                    storage = storage.with_archive(recorder);
+                } else if let Some(archive) = config.archive.clone() {
+                    storage = storage.with_archive(archive);
+                }
+                if let Some((time, archives)) = config.sources.clone() {
+                    storage = storage.with_sources(time, archives);
+                }
                 let resources = Resources {
                     host: self.reboot.clone(),
                     file_system: Arc::new(self.disk.clone()),
                     isolation: Default::default(),
                     mark_file_system: Arc::new(self.mark_disk.clone()),
-                    storage: config
-                        .archive
-                        .iter()
-                        .fold(storage, |storage, archive| storage.with_archive(archive.clone())),
+                    storage,
                     executors: executors
                         .iter()
                         .map(|executor| executor.clone() as Arc<dyn Executor>)

@@ -1,5 +1,6 @@
 //! Runs the production state machines of a whole cluster on one thread, in virtual time.
 
+mod archive;
 mod events;
 mod host;
 mod network;
@@ -15,16 +16,17 @@ use tailfold_protocol::{
 };
 use tailfold_storage::fs::MemoryFileSystem;
 
+pub use self::{
+    archive::RecordingArchive,
+    events::{EventKind, ProtocolEvent},
+    host::{DATA_DIRECTORY, Host, ProcessConfig, get_true_time},
+    scheduler::Scheduler,
+};
 use self::{
     events::EventDetector,
     host::Machine,
     network::{LoopNetwork, SimulatedNetwork},
     scheduler::{LoopId, Task},
-};
-pub use self::{
-    events::{EventKind, ProtocolEvent},
-    host::{DATA_DIRECTORY, Host, ProcessConfig, get_true_time},
-    scheduler::Scheduler,
 };
 use crate::check::{ReplicaMonitor, Violation, ensure};
 

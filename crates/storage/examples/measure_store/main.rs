@@ -83,6 +83,7 @@ impl Arguments {
             url,
             endpoint: self.archive_endpoint.clone(),
             region: None,
+            restore_window_seconds: None,
             after_seconds: Some(120),
         };
         Ok(Storage::with_archive_config(

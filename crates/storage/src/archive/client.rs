@@ -6,8 +6,8 @@ use std::{io, ops::Range, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
 use object_store::{
-    ClientOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, path::Path,
+    ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    aws::AmazonS3Builder, local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
 use tailfold_protocol::archive::ArchiveConfig;
@@ -151,6 +151,17 @@ impl Archive for ObjectStoreArchive {
         send_parts().inspect_err(|_| drop(self.wait_for(upload.abort())))
     }
 
+    fn create_object(&self, name: &str, content: Bytes) -> io::Result<()> {
+        let path = self.get_path(name)?;
+        let request = self.store.put_opts(&path, content.into(), PutMode::Create.into());
+        match self.wait_for(async { Ok(request.await) })? {
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                Err(io::ErrorKind::AlreadyExists.into())
+            }
+            result => Ok(result.map(drop)?),
+        }
+    }
+
     /// After a failure, one read at a time contacts the store and the others fail at once. Reads
     /// therefore do not accumulate while the store is unresponsive.
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
@@ -160,7 +171,18 @@ impl Archive for ObjectStoreArchive {
 
         let transfer_s = (range.end - range.start) / MIN_READ_BYTES_PER_SECOND;
         let timeout = READ_TIMEOUT + Duration::from_secs(transfer_s);
-        let read = self.store.get_range(&path, range);
+        let read = async {
+            match self.store.get_range(&path, range.clone()).await {
+                // A range that starts after the end of a truncated object has no error of its own.
+                Err(error @ object_store::Error::Generic { .. }) => {
+                    match self.store.head(&path).await {
+                        Ok(object) if object.size <= range.start => Ok(Bytes::new()),
+                        _ => Err(error),
+                    }
+                }
+                result => result,
+            }
+        };
         let result = match self.wait_for(async { Ok(tokio::time::timeout(timeout, read).await) })? {
             Ok(result) => result.map_err(io::Error::from),
             Err(_) => Err(io::Error::other(format!("a read timed out after {timeout:?}"))),

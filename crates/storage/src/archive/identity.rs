@@ -18,7 +18,7 @@ use crate::{
     manifest::Manifest,
 };
 
-const MARKER_NAME: &str = "identity";
+pub(crate) const MARKER_NAME: &str = "identity";
 const MAX_MARKER_BYTES: u64 = 4096;
 /// Several objects are probed, so that the loss of one does not stop a shard's archival.
 const PROBED_OBJECT_COUNT: usize = 3;
@@ -115,10 +115,12 @@ impl Storage {
     }
 }
 
-/// Omits objects from before the horizon, which a peer can have deleted.
+/// Omits objects from before the horizon, which a peer can have deleted, and inherited ones.
 fn list_latest_objects(manifest: &Manifest) -> Vec<String> {
     let archived = manifest.segments.iter().rev().filter(|segment| {
-        segment.is_archived() && segment.extent.sealed_at >= manifest.times.horizon_start
+        segment.is_archived()
+            && !segment.is_inherited()
+            && segment.extent.sealed_at >= manifest.times.horizon_start
     });
     archived.take(PROBED_OBJECT_COUNT).map(|segment| segment.get_object_name()).collect()
 }

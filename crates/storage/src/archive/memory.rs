@@ -1,7 +1,7 @@
 //! An in-memory archive with fault injection, for tests and the simulator.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     io,
     ops::Range,
     sync::atomic::{AtomicBool, Ordering},
@@ -41,6 +41,17 @@ impl Archive for MemoryArchive {
         content[20] ^= u8::from(self.is_corrupting.load(Ordering::Relaxed));
         self.objects.lock().insert(name.to_owned(), content.into());
         Ok(())
+    }
+
+    fn create_object(&self, name: &str, content: Bytes) -> io::Result<()> {
+        self.check_availability()?;
+        match self.objects.lock().entry(name.to_owned()) {
+            Entry::Occupied(_) => Err(io::ErrorKind::AlreadyExists.into()),
+            Entry::Vacant(entry) => {
+                entry.insert(content);
+                Ok(())
+            }
+        }
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {

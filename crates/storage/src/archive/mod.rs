@@ -17,7 +17,7 @@ use std::io;
 
 use bytes::Bytes;
 pub(crate) use client::ObjectStoreArchive;
-pub(crate) use identity::ArchiveIdentity;
+pub(crate) use identity::{ArchiveIdentity, MARKER_NAME};
 use xxhash_rust::xxh3::Xxh3;
 
 pub use self::memory::MemoryArchive;
@@ -46,6 +46,9 @@ pub trait Archive: Send + Sync {
         pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()>;
 
+    /// Atomically creates an object. Fails with `AlreadyExists` if it exists.
+    fn create_object(&self, name: &str, content: Bytes) -> io::Result<()>;
+
     /// Returns `range` of an object, or its existing part. Fails with `NotFound` if the object does
     /// not exist.
     fn read_range(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<Bytes>;
@@ -54,7 +57,7 @@ pub trait Archive: Send + Sync {
     fn delete_object(&self, name: &str) -> io::Result<()>;
 }
 
-fn create_archive_error(object: &str, reason: impl ToString) -> StorageError {
+pub(crate) fn create_archive_error(object: &str, reason: impl ToString) -> StorageError {
     metrics::counter!("tailfold_archive_errors_total").increment(1);
     StorageError::ArchiveUnavailable { object: object.to_owned(), reason: reason.to_string() }
 }
@@ -74,19 +77,24 @@ pub(crate) fn read_archived_block<'a>(
             reason: "not requested".to_owned(),
         });
     }
-    let Some(archive) = &segment.file.get_directory().storage.archive else {
+    let storage = &segment.file.get_directory().storage;
+    let Some(archive) = &storage.archive else {
         return Err(create_archive_error(&object, "this node's configuration has no archive"));
     };
     let range = handle.offset..handle.get_end();
     let fetched_range =
         range.start..readahead_end.min(range.start + PIECE_SIZE_BYTES).max(range.end);
     let stored = window.get_or_read(range, fetched_range.clone(), |buffer, _| {
-        match archive.read_range(&object, fetched_range) {
+        let result = match segment.is_inherited() {
+            true => storage.read_inherited_range(&object, fetched_range),
+            false => archive.read_range(&object, fetched_range),
+        };
+        match result {
             Ok(bytes) if bytes.len() == buffer.len() => buffer.copy_from_slice(&bytes),
             Ok(_) => return Err(create_archive_error(&object, "the object is truncated")),
             // A peer trimmed the segment long ago, and its base segment replaces this trim.
             Err(error) if error.kind() == io::ErrorKind::NotFound && access == Access::Bulk => {
-                segment.file.get_directory().storage.verify_archive()?;
+                storage.verify_archive()?;
                 return Err(segment.file.report_damage(format!("the object {object} is missing")));
             }
             Err(error) => return Err(create_archive_error(&object, error)),
@@ -115,13 +123,8 @@ pub(crate) fn archive_segment(
         if is_object_intact(archive, &name, file)? {
             return Ok(());
         }
-        let mut verifier = FileVerifier::default();
-        let mut pieces = std::iter::from_fn(|| {
-            let is_complete = verifier.is_complete(file);
-            (!is_complete).then(|| {
-                verifier.verify_piece(file, Bytes::copy_from_slice).map_err(io::Error::other)
-            })
-        });
+        let mut pieces =
+            FileVerifier::read_pieces(file).map(|piece| piece.map_err(io::Error::other));
         archive.put_object(&name, &mut pieces)?;
         let is_intact = is_object_intact(archive, &name, file)?;
         is_intact

@@ -88,14 +88,10 @@ impl Directory {
 
     /// Reserves a name. The file is deleted when the result is dropped.
     pub fn allocate_file(self: &Arc<Self>, kind: FileKind) -> StoredFile {
-        StoredFile {
-            id: self.next_file_id.fetch_add(1, Ordering::Relaxed),
-            kind,
-            size_bytes: 0,
-            hash: 0,
-            directory: self.clone().into(),
-            damage: OnceLock::new(),
-        }
+        let id = self.next_file_id.fetch_add(1, Ordering::Relaxed);
+        let file = StoredFile::new(id, kind, (0, 0));
+        self.adopt_file(&file);
+        file
     }
 
     /// Attaches a file of a decoded manifest. Its id is not allocated again, even if it is missing.
@@ -153,9 +149,40 @@ pub(crate) struct StoredFile {
     directory: OnceLock<Arc<Directory>>,
     #[serde(skip)]
     damage: OnceLock<String>,
+    /// The object from which the file is read until `is_fetched`.
+    #[serde(skip)]
+    remote_name: OnceLock<String>,
+    #[serde(skip)]
+    is_fetched: AtomicBool,
 }
 
 impl StoredFile {
+    /// Returns a file that is not attached to a directory.
+    pub fn new(id: u64, kind: FileKind, (size_bytes, hash): (u64, u128)) -> Self {
+        let (directory, damage, remote_name, is_fetched) = Default::default();
+        Self { id, kind, size_bytes, hash, directory, damage, remote_name, is_fetched }
+    }
+
+    /// Makes reads use the inherited object `name`, until [`Self::mark_fetched`].
+    pub fn mark_remote(&self, name: &str) {
+        self.remote_name.get_or_init(|| name.to_owned());
+    }
+
+    pub fn mark_fetched(&self) {
+        self.is_fetched.store(true, Ordering::Release);
+    }
+
+    pub fn get_remote_name(&self) -> Option<&str> {
+        self.remote_name
+            .get()
+            .filter(|_| !self.is_fetched.load(Ordering::Acquire))
+            .map(String::as_str)
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.get_remote_name().is_some()
+    }
+
     pub fn get_directory(&self) -> &Arc<Directory> {
         self.directory.get().expect("the file is attached to a directory")
     }

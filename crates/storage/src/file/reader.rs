@@ -5,6 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailfold_protocol::codec::decode_value;
 use xxhash_rust::xxh3::Xxh3;
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::{BlockHandle, StoredFile, decode_block};
 use crate::{
     StorageError,
+    archive::create_archive_error,
     fs::{AlignedBuffer, BLOCK_SIZE_BYTES, File, WriteMode},
 };
 
@@ -70,6 +72,9 @@ impl<'a> FileReader<'a> {
             readahead_end.min(range.start + PIECE_SIZE_BYTES).clamp(range.end, file.size_bytes);
         let fetched_range = range.start - range.start % alignment..end.next_multiple_of(alignment);
         window.get_or_read(range, fetched_range, |buffer, offset| {
+            if let Some(name) = file.get_remote_name() {
+                return read_remote_range(file, name, buffer, offset);
+            }
             let mut read = || {
                 if open_file.is_none() {
                     let file_system = &file.get_directory().storage.file_system;
@@ -104,6 +109,19 @@ impl<'a> FileReader<'a> {
     }
 }
 
+fn read_remote_range(
+    file: &StoredFile,
+    name: &str,
+    buffer: &mut [u8],
+    offset: u64,
+) -> Result<(), StorageError> {
+    let range = offset..offset + buffer.len() as u64;
+    let bytes = file.get_directory().storage.read_inherited_range(name, range);
+    bytes
+        .map(|bytes| buffer.copy_from_slice(&bytes))
+        .map_err(|error| create_archive_error(name, error))
+}
+
 /// Compares a file with its hash, piece by piece, bypassing the page cache.
 #[derive(Default)]
 pub(crate) struct FileVerifier {
@@ -133,6 +151,15 @@ impl FileVerifier {
             return Err(file.report_damage(reason));
         }
         Ok(consume(piece))
+    }
+
+    /// Returns the pieces of `file`. The last one is an error unless the file is intact.
+    pub fn read_pieces(file: &StoredFile) -> impl Iterator<Item = Result<Bytes, StorageError>> {
+        let mut verifier = Self::default();
+        std::iter::from_fn(move || {
+            (!verifier.is_complete(file))
+                .then(|| verifier.verify_piece(file, Bytes::copy_from_slice))
+        })
     }
 
     pub fn verify_file(file: &StoredFile) -> Result<(), StorageError> {

@@ -94,6 +94,11 @@ impl Segment {
         matches!(self.stage, Stage::Archived(_))
     }
 
+    /// Returns whether the segment precedes a restore, so that only the source may have its object.
+    pub fn is_inherited(&self) -> bool {
+        Some(self.extent.sealed_at) <= self.file.get_directory().storage.sources.time
+    }
+
     /// Returns the segment's name in the archive, which is equal on all replicas.
     pub fn get_object_name(&self) -> String {
         let group = self.file.get_directory().group;

@@ -30,6 +30,7 @@ pub(super) enum Task {
     Trim,
     Archive,
     DeleteObjects,
+    FetchFiles,
     Scrub,
 }
 
@@ -133,6 +134,10 @@ impl GroupStore {
         Ok(self.scheduler.deadline)
     }
 
+    pub(crate) fn get_executor(&self) -> &dyn Executor {
+        &*self.scheduler.executor
+    }
+
     /// Frees a value that takes too long to free on the lane.
     pub fn drop_in_background(&self, value: impl Send + 'static) {
         self.scheduler.executor.spawn(JobClass::Maintenance, Box::new(move || drop(value)));
@@ -160,10 +165,11 @@ impl GroupStore {
 
     fn start_jobs(&mut self) {
         type StartJob = fn(&mut GroupStore) -> Option<()>;
-        let essential_tasks: [(Task, StartJob); 4] = [
+        let essential_tasks: [(Task, StartJob); _] = [
             (Task::Flush, Self::start_flush),
             (Task::WriteManifest, Self::start_manifest_write),
             (Task::RemoveFiles, Self::start_file_removal),
+            (Task::FetchFiles, Self::start_file_fetch),
             (Task::Scrub, Self::start_scrub),
         ];
         let rewriting_tasks: [(Task, StartJob); 6] = [
@@ -184,9 +190,17 @@ impl GroupStore {
     }
 
     fn start_flush(&mut self) -> Option<()> {
+        let job = self.create_flush_job()?;
+        self.scheduler.spawn_job(Task::Flush, JobClass::Background, job);
+        Some(())
+    }
+
+    pub(super) fn create_flush_job(
+        &self,
+    ) -> Option<impl FnOnce() -> Result<Completion, StorageError> + use<>> {
         let sealed = self.sealed.front()?.clone();
         let (previous, directory) = (self.manifest.clone(), self.directory.clone());
-        self.scheduler.spawn_job(Task::Flush, JobClass::Background, move || {
+        Some(move || -> Result<Completion, StorageError> {
             let files = sealed.write_files(&directory, &previous)?;
             Ok(Box::new(move |store| {
                 if store.sealed.pop_front_if(|front| Arc::ptr_eq(front, &sealed)).is_some() {
@@ -196,8 +210,7 @@ impl GroupStore {
                     store.edit_manifest(|manifest| sealed.extend_manifest(manifest, files));
                 }
             }))
-        });
-        Some(())
+        })
     }
 
     fn start_manifest_write(&mut self) -> Option<()> {

@@ -2,9 +2,9 @@
 //!
 //! Each `start_*` function returns `None` if it has nothing to start.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
-use tailfold_protocol::machine::JobClass;
+use tailfold_protocol::{GroupId, machine::JobClass};
 
 use super::{
     GroupStore,
@@ -14,6 +14,7 @@ use super::{
 use crate::{
     StorageError,
     archive::{archive_segment, delete_objects},
+    backup::Chain,
     file::{Directory, StoredFile},
     keys::KeyRun,
     manifest::{ExpiredObject, Manifest},
@@ -22,6 +23,8 @@ use crate::{
 };
 
 const MAX_DELETED_OBJECT_COUNT: usize = 64;
+/// A follower uploads an overdue segment itself, because the leader's can differ from it.
+const FOLLOWER_UPLOAD_DELAY: Duration = Duration::from_secs(10 * 60);
 
 impl GroupStore {
     pub(super) fn start_segment_merge(&mut self) -> Option<()> {
@@ -48,8 +51,13 @@ impl GroupStore {
     }
 
     pub(super) fn start_key_maintenance(&mut self) -> Option<()> {
-        let unloaded: Vec<_> =
-            self.manifest.key_runs.iter().filter(|run| !run.is_loaded()).cloned().collect();
+        let unloaded: Vec<_> = self
+            .manifest
+            .key_runs
+            .iter()
+            .filter(|run| !run.is_loaded() && !run.file.is_remote())
+            .cloned()
+            .collect();
         if !unloaded.is_empty() {
             self.scheduler.spawn_job(Task::MaintainKeys, JobClass::Maintenance, move || {
                 unloaded.iter().try_for_each(KeyRun::load_filters)?;
@@ -123,6 +131,8 @@ impl GroupStore {
     }
 
     pub(super) fn start_archival(&mut self) -> Option<()> {
+        // The metadata group's lane reads its few segments itself, and must not wait for the archive.
+        (self.directory.group != GroupId::METADATA).then_some(())?;
         let archive = self.directory.storage.archive.clone()?;
         let index = policy::select_archival(
             &self.manifest.segments,
@@ -130,7 +140,17 @@ impl GroupStore {
             &self.times,
         )?;
         let manifest = self.manifest.clone();
+        let age = self.times.shard_time.duration_since(manifest.segments[index].extent.sealed_at);
+        let config = &self.directory.storage.config;
+        let may_upload =
+            self.is_uploader || age.saturating_sub(config.archive_after) >= FOLLOWER_UPLOAD_DELAY;
+        let retry_delay = config.retry_delay;
         self.spawn_archive_job(Task::Archive, move || {
+            if !may_upload && !archive.has_object(&manifest.segments[index].get_object_name())? {
+                return Ok(Box::new(move |store| {
+                    store.scheduler.delay_task(Task::Archive, retry_delay)
+                }));
+            }
             let archived = archive_segment(&*archive, &manifest, index)?;
             Ok(Box::new(move |store| {
                 // A stub holds the latest snapshots as of `manifest`, so it fits no earlier one.
@@ -150,12 +170,22 @@ impl GroupStore {
             .expired_objects
             .iter()
             .filter(|object| object.delete_at <= self.times.shard_time);
-        let names: Vec<_> =
-            objects.take(MAX_DELETED_OBJECT_COUNT).map(|object| object.name.clone()).collect();
-        names.first()?;
-        let storage = self.directory.storage.clone();
+        let mut objects: Vec<_> = objects.take(MAX_DELETED_OBJECT_COUNT).cloned().collect();
+        objects.first()?;
+        let (storage, group) = (self.directory.storage.clone(), self.directory.group);
         self.spawn_archive_job(Task::DeleteObjects, move || {
             storage.verify_archive()?;
+            // A checkpoint of the backup from before `delete_at` can still reference the object.
+            if let Some(index) = (Chain { archive: &*archive, group }).read_index()? {
+                objects.retain(|object| object.delete_at <= index.get_start_time());
+            }
+            if objects.is_empty() {
+                let delay = storage.config.scrub_interval;
+                return Ok(Box::new(move |store| {
+                    store.scheduler.delay_task(Task::DeleteObjects, delay)
+                }));
+            }
+            let names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
             delete_objects(&*archive, &names)?;
             Ok(Box::new(move |store| {
                 store.edit_manifest(|manifest| {
@@ -166,7 +196,7 @@ impl GroupStore {
     }
 
     /// Delays `task` instead if the node runs too many jobs that use the archive.
-    fn spawn_archive_job(
+    pub(super) fn spawn_archive_job(
         &mut self,
         task: Task,
         job: impl FnOnce() -> Result<Completion, StorageError> + Send + 'static,
@@ -211,7 +241,7 @@ fn find_files<T>(
 }
 
 /// Keeps a merge, which can wait, from taking the last space from the WAL and from flushes.
-fn check_free_space<'a>(
+pub(super) fn check_free_space<'a>(
     directory: &Directory,
     inputs: impl Iterator<Item = &'a Arc<StoredFile>>,
 ) -> Result<(), StorageError> {

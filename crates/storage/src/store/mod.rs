@@ -20,6 +20,7 @@ mod maintenance;
 mod open;
 mod plan;
 mod policy;
+mod remote;
 mod removal;
 mod scrub;
 mod transfer;
@@ -81,6 +82,8 @@ pub struct GroupStore {
     removal_queue: VecDeque<PathBuf>,
     scheduler: Scheduler,
     scrubber: Scrubber,
+    /// Whether this replica uploads a segment that is due for the archive and is not there.
+    is_uploader: bool,
 }
 
 impl GroupStore {
@@ -242,6 +245,23 @@ impl GroupStore {
         self.update_seal_threshold();
         self.scheduler.request_scheduling();
         self.scheduler.wake_lane();
+    }
+
+    /// Call with false while another replica uploads the group's segments.
+    pub fn set_uploader(&mut self, is_uploader: bool) {
+        self.is_uploader = is_uploader;
+    }
+
+    pub(crate) fn get_storage(&self) -> &crate::Storage {
+        &self.directory.storage
+    }
+
+    pub(crate) fn get_group(&self) -> tailfold_protocol::GroupId {
+        self.directory.group
+    }
+
+    pub(crate) fn get_durable_manifest(&self) -> Arc<Manifest> {
+        self.durable_manifest.clone()
     }
 
     /// Returns the index of the latest durable checkpoint, or 0.

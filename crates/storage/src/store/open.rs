@@ -42,7 +42,10 @@ impl GroupStore {
         for file in manifest.list_files() {
             directory.adopt_file(file);
             if !file_names.remove(&file.get_name()) {
-                file.report_damage("the file is missing");
+                match manifest.find_remote_name(file) {
+                    Some(name) => file.mark_remote(name),
+                    None => drop(file.report_damage("the file is missing")),
+                }
             }
         }
         file_names.iter().for_each(|name| directory.add_unreferenced_path(path.join(name)));
@@ -88,7 +91,7 @@ impl GroupStore {
         Ok(())
     }
 
-    fn new(
+    pub(super) fn new(
         directory: Arc<Directory>,
         manifest: Manifest,
         flushed_tails: TailTable,
@@ -112,6 +115,7 @@ impl GroupStore {
             scheduler: Scheduler::new(executor, seed),
             removal_queue: Default::default(),
             scrubber: Scrubber::default(),
+            is_uploader: true,
         };
         store.update_seal_threshold();
         store.update_corruption();

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use tailfold_protocol::{
-    InputOffset, WorkloadIndex,
+    InputOffset, OutputOffset, WorkloadIndex,
     machine::{Executor, JobClass},
 };
 
@@ -35,8 +35,8 @@ struct DeferredRead {
     manifest: Arc<Manifest>,
     flushed_tails: Tails,
     sealed: Vec<Arc<SealedMemtable>>,
-    /// The start of the active memtable's part of the result. For inputs it saves a takeover one
-    /// round trip. For outputs it is the result if all earlier ones were trimmed.
+    /// The start of the active memtable's part of the result. It saves a read by offset one
+    /// round trip. For the outputs of inputs it is the result if all earlier ones were trimmed.
     suffix: Option<ReadResult>,
     guard: Option<Weak<()>>,
 }
@@ -112,12 +112,19 @@ impl GroupStore {
     fn copy_suffix(&self, query: Query) -> Option<ReadResult> {
         let flushed_tails =
             get_sealed_tails(&self.sealed, &self.flushed_tails, query.get_workload()?.0);
+        let find_suffix = |workload: WorkloadIndex, stream: Stream, from: u64, limit: u32| {
+            let start = flushed_tails[stream as usize].key_end;
+            let end = self.get_tails(workload.0)[stream as usize].key_end;
+            (end - start <= MAX_SUFFIX_COUNT).then_some(())?;
+            Some((start, u64::from(limit).checked_sub(start - from)? as u32))
+        };
         let suffix_query = match query {
+            Query::Outputs { workload, from, limit } => {
+                let (start, limit) = find_suffix(workload, Stream::Outputs, from.0, limit)?;
+                Query::Outputs { workload, from: OutputOffset(start), limit }
+            }
             Query::Inputs { workload, from, limit } => {
-                let start = flushed_tails[Stream::Inputs as usize].key_end;
-                let end = self.get_tails(workload.0)[Stream::Inputs as usize].key_end;
-                (end - start <= MAX_SUFFIX_COUNT).then_some(())?;
-                let limit = u64::from(limit).checked_sub(start - from.0)? as u32;
+                let (start, limit) = find_suffix(workload, Stream::Inputs, from.0, limit)?;
                 Query::Inputs { workload, from: InputOffset(start), limit }
             }
             Query::OutputsOfInputs { workload, from, limit }
@@ -201,14 +208,18 @@ impl DeferredRead {
         };
         let mut result = history.execute_query(self.query, MAX_READ_BYTES)?;
         match (&mut result, &self.suffix) {
-            // A batch below the size limit ends at the last sealed input whenever a suffix exists.
+            // A batch below the size limit ends at the last sealed record whenever a suffix exists.
             (ReadResult::Inputs(batch), Some(ReadResult::Inputs(suffix)))
                 if batch.get_size_bytes() < MAX_READ_BYTES =>
             {
                 batch.0.extend_from_slice(&suffix.0);
             }
-            (ReadResult::Outputs(batch), Some(ReadResult::Outputs(suffix))) if batch.is_empty() => {
-                batch.clone_from(suffix)
+            (ReadResult::Outputs(batch), Some(ReadResult::Outputs(suffix)))
+                if batch.is_empty()
+                    || (matches!(self.query, Query::Outputs { .. })
+                        && batch.get_size_bytes() < MAX_READ_BYTES) =>
+            {
+                batch.0.extend_from_slice(&suffix.0);
             }
             _ => {}
         }

@@ -32,7 +32,9 @@ impl GroupStore {
         let Some(file) = self.scrubber.files.pop() else { return self.start_scrub_pass() };
         self.scheduler.spawn_job(Task::Scrub, JobClass::Maintenance, move || {
             let (mut size_bytes, mut is_complete) = (0, true);
-            if let Some(file) = file.upgrade().filter(|file| file.get_damage().is_none()) {
+            if let Some(file) =
+                file.upgrade().filter(|file| file.get_damage().is_none() && !file.is_remote())
+            {
                 size_bytes = verifier.verify_piece(&file, <[u8]>::len)?;
                 is_complete = verifier.is_complete(&file);
             }

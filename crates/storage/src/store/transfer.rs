@@ -147,6 +147,7 @@ impl CheckpointImport {
     fn into_manifest(mut self, local: &Manifest) -> Manifest {
         assert!(self.missing_files.is_empty(), "the import is complete");
         self.keep_local_base(local);
+        self.manifest.remote_files.clone_from(&local.remote_files);
         self.manifest
     }
 

@@ -206,7 +206,7 @@ fn reports_a_repair_as_failed_if_the_peer_references_the_missing_object() {
 }
 
 fn create_archive_config(url: String, endpoint: Option<String>) -> ArchiveConfig {
-    ArchiveConfig { url, endpoint, region: None, after_seconds: None }
+    ArchiveConfig { url, endpoint, ..ArchiveConfig::default() }
 }
 
 /// Archives, reads and trims a history, and then a segment that needs a multipart upload.

@@ -5,6 +5,8 @@ use std::{path::PathBuf, process::Stdio, time::Duration};
 use reqwest::{RequestBuilder, Response};
 use serde_json::Value;
 use tailfold_cluster::{LocalCluster, LocalOptions};
+use tailfold_log::{RestoreRequest, prepare_restore};
+use tailfold_protocol::{NodeId, Role, Timestamp, archive::ArchiveConfig};
 use tokio::{io::AsyncWriteExt, process::Command, sync::SemaphorePermit};
 
 use crate::support::{BINARY, acquire_cluster_permit, wait_until};
@@ -49,6 +51,28 @@ impl Fixture {
             Self { token: cluster.get_token().0, cluster, http, directory, _permit: permit };
         fixture.send("PUT /v1/apps/echo", ECHO_MODULE).await.parse_json();
         fixture
+    }
+
+    /// Kills the cluster, and replaces it with one that is restored from its archive into `archive`.
+    /// Returns the old cluster.
+    pub fn restore_cluster(
+        &mut self,
+        time: Option<Timestamp>,
+        archive: Option<ArchiveConfig>,
+    ) -> LocalCluster {
+        self.cluster.kill_nodes();
+        let config = self.cluster.get_config(NodeId::new(Role::Log, 0)).unwrap();
+        let request =
+            RestoreRequest { archive: config.archive.clone().unwrap(), cluster_id: None, time };
+        let mut options = LocalOptions { agent_count: 1, ..LocalOptions::new(BINARY) };
+        (options.settings.shard_count, options.settings.lane_count) = (4, 2);
+        // The archive's client has a runtime of its own, which cannot run inside the test's.
+        let restore = std::thread::spawn(move || prepare_restore(&request)).join().unwrap();
+        (options.settings.restore, options.settings.archive) = (Some(restore.unwrap()), archive);
+        let cluster =
+            LocalCluster::start(&self.directory.path().join(&config.cluster_id), options).unwrap();
+        self.token = cluster.get_token().0;
+        std::mem::replace(&mut self.cluster, cluster)
     }
 
     /// `target` is a method and a path, such as `GET /v1/status`.
@@ -114,6 +138,10 @@ impl Fixture {
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .kill_on_drop(true);
+        let cluster_path = self.cluster.get_directory().get_path();
+        if !cluster_path.ends_with("tailfold-data") {
+            command.env("TAILFOLD_CLUSTER", cluster_path);
+        }
         let mut child = configure(&mut command).spawn().unwrap();
         if let Some(mut pipe) = child.stdin.take() {
             // A command that fails early does not read its input.

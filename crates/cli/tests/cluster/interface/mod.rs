@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod backup;
 mod calls;
 mod capacity;
 mod commands;

@@ -12,7 +12,7 @@ use tokio::process::Command;
 use super::fixture::{ECHO_MODULE, Fixture};
 use crate::support::{find_mark_directory, wait_until};
 
-const OUTPUTS: &str = "/v1/apps/echo/outputs?encoding=text";
+pub const OUTPUTS: &str = "/v1/apps/echo/outputs?encoding=text";
 
 fn list_log_nodes(fixture: &Fixture) -> [(NodeId, PathBuf); 3] {
     [0, 1, 2]
@@ -30,7 +30,7 @@ async fn append_payloads(fixture: &Fixture, payloads: &str) {
 }
 
 /// Returns the concatenated outputs after `cursor`, and the cursor after them.
-async fn read_outputs(fixture: &Fixture, cursor: &str) -> (String, String) {
+pub async fn read_outputs(fixture: &Fixture, cursor: &str) -> (String, String) {
     let lines = fixture.get(&format!("{OUTPUTS}&cursor={cursor}")).await.parse_lines();
     let text = lines.iter().filter_map(|line| line["text"].as_str()).collect();
     (text, lines.last().unwrap()["cursor"].as_str().unwrap().into())

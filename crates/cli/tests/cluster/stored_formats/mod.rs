@@ -104,7 +104,7 @@ fn create_options() -> LocalOptions {
 
 fn create_archive_config(root: &Path, after_seconds: u64) -> Option<ArchiveConfig> {
     let (url, after_seconds) = (format!("file://{}", root.display()), Some(after_seconds));
-    Some(ArchiveConfig { url, endpoint: None, region: None, after_seconds })
+    Some(ArchiveConfig { url, after_seconds, ..ArchiveConfig::default() })
 }
 
 /// Unpacks `fixture` in `directory`, with a new cluster id and new certificates.

@@ -19,10 +19,10 @@ impl TestShard {
     }
 
     fn install_directory(&mut self) {
-        self.apply_command(Command::SetDirectory(Directory {
-            shard_count: 1,
-            applications: [("app".into(), APP)].into(),
-        }));
+        self.apply_command(Command::SetDirectory {
+            map_version: 1,
+            directory: Directory { shard_count: 1, applications: [("app".into(), APP)].into() },
+        });
     }
 
     fn build_delivery(&self) -> Delivery {

@@ -13,9 +13,14 @@ use tailfold_bench::kafka_client::build_fetch_request;
 use super::support::{KEY_COUNT, Peer, SHARD_COUNT, build_batch, parse_code};
 use crate::interface::fixture::{ECHO_MODULE, Fixture};
 
-const LATEST: i64 = -1;
+pub const LATEST: i64 = -1;
 
-async fn find_offset(peer: &mut Peer, topic: &'static str, partition: i32, time_ms: i64) -> i64 {
+pub async fn find_offset(
+    peer: &mut Peer,
+    topic: &'static str,
+    partition: i32,
+    time_ms: i64,
+) -> i64 {
     let partition =
         ListOffsetsPartition::default().with_partition_index(partition).with_timestamp(time_ms);
     let topic = ListOffsetsTopic::default()

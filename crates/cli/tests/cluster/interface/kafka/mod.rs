@@ -5,4 +5,5 @@ mod consumers;
 mod groups;
 mod partial_batches;
 mod producers;
+mod restore;
 mod support;

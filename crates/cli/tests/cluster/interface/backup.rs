@@ -1,0 +1,269 @@
+//! The continuous backup, and clusters that are restored from it.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use serde_json::Value;
+use tailfold_protocol::{Role, Timestamp, archive::ArchiveConfig, text::parse_time};
+use tempfile::{TempDir, tempdir};
+
+use super::{
+    fixture::{ECHO_MODULE, Fixture, Reply, WORKLOAD},
+    rewinds::{OUTPUTS, read_outputs},
+};
+use crate::support::{create_directory_archive, wait_until};
+
+async fn start_fixture() -> (Fixture, TempDir) {
+    let directory = tempdir().unwrap();
+    let archive = Some(create_directory_archive(directory.path()));
+    (Fixture::start_with(|options| options.settings.archive = archive).await, directory)
+}
+
+/// Appends `text` with itself as the idempotency key, and waits for its output.
+async fn append_keyed(fixture: &Fixture, text: &str) -> Value {
+    let request = fixture.build_request(&format!("POST {WORKLOAD}/inputs?wait=30s"));
+    Reply::fetch(request.header("Idempotency-Key", text).body(text.to_owned())).await.parse_json()
+}
+
+pub async fn wait_for_backup(fixture: &Fixture) -> Timestamp {
+    let report = fixture.run_command("backup wait --json", "").await.parse_json();
+    parse_time(report["latest_time"].as_str().unwrap(), None).unwrap()
+}
+
+/// Omits the temporary files of uploads in progress.
+fn read_objects(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths =
+        walkdir::WalkDir::new(directory).into_iter().flatten().map(|entry| entry.into_path());
+    let paths = paths.filter(|path| !path.to_string_lossy().contains('#'));
+    paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
+}
+
+fn find_objects(directory: &Path, name_part: &str) -> Vec<PathBuf> {
+    let paths = read_objects(directory).into_keys();
+    paths.filter(|path| path.to_string_lossy().contains(name_part)).collect()
+}
+
+async fn run_init(fixture: &Fixture, archive: &Path, arguments: &str) -> Reply {
+    let url = create_directory_archive(archive).url;
+    fixture.run_command(&format!("init --log 127.0.0.1 --restore-from {url} {arguments}"), "").await
+}
+
+async fn wait_until_independent(fixture: &Fixture) {
+    wait_for_backup(fixture).await;
+    let is_independent = async || {
+        let status = fixture.run_command("status --json", "").await.parse_json();
+        status["remote_file_count"] == 0 && status["backup"]["inherited_bytes"] == 0
+    };
+    wait_until("everything is copied from the source", is_independent).await.unwrap();
+}
+
+async fn check_restore_of_everything(source: ArchiveConfig, destination: ArchiveConfig) {
+    let source =
+        ArchiveConfig { after_seconds: Some(1), restore_window_seconds: Some(8), ..source };
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(source)).await;
+    let receipt = append_keyed(&fixture, "a").await;
+    let data_directory = fixture.cluster.describe_cluster().nodes[0].data_dir.clone();
+    let is_archived = async || !crate::retention::list_files(&data_directory, "stub").is_empty();
+    wait_until("the first input is archived", is_archived).await.unwrap();
+
+    fixture.send("PUT /v1/apps/echo?on_trap=pause", ECHO_MODULE).await.parse_json();
+    append_keyed(&fixture, "b").await;
+    fixture.run_command("pause echo m2", "").await.get_text();
+    fixture.send("POST /v1/apps/echo/workloads/m2/inputs", "p").await.parse_json();
+    let describe_history = async |fixture: &Fixture| {
+        let mut texts =
+            vec![fixture.run_command("deployments echo --json", "").await.get_text().to_owned()];
+        let at_receipt = format!("state?time={}", receipt["timestamp"].as_str().unwrap());
+        for path in ["inputs", "outputs", "state", "state?offset=0", &at_receipt] {
+            texts.push(fixture.get(&format!("{WORKLOAD}/{path}")).await.get_text().to_owned());
+        }
+        texts
+    };
+    let (expected, (_, cursor)) =
+        (describe_history(&fixture).await, read_outputs(&fixture, "").await);
+    wait_for_backup(&fixture).await;
+
+    let old_token = fixture.restore_cluster(None, Some(destination)).get_token().0;
+    assert_eq!(describe_history(&fixture).await, expected);
+    let repeated = append_keyed(&fixture, "a").await;
+    assert_eq!(
+        [&repeated["offset"], &repeated["timestamp"]],
+        [&receipt["offset"], &receipt["timestamp"]]
+    );
+    assert_eq!(append_keyed(&fixture, "c").await["offset"], 2);
+    assert_eq!(read_outputs(&fixture, &cursor).await.0, "c");
+    fixture.run_command("resume echo m2", "").await.get_text();
+    fixture.wait_until_processed().await;
+    assert!(fixture.get("/v1/admin-log").await.text.contains("restored the cluster"));
+    let new_token = std::mem::replace(&mut fixture.token, old_token);
+    assert_eq!(fixture.get("/v1/apps").await.status, 401);
+    fixture.token = new_token;
+    wait_until_independent(&fixture).await;
+    fixture.run_command("backup verify", "").await.get_text();
+
+    fixture.restore_cluster(None, None);
+    let config = fixture.cluster.get_config(fixture.cluster.list_nodes(Role::Log)[0]).unwrap();
+    assert_eq!(config.restore.as_ref().unwrap().sources.len(), 1);
+    assert_eq!(read_outputs(&fixture, "").await.0.replace('p', ""), "abc");
+    fixture.run_command("verify echo", "").await.get_text();
+    fixture.run_command("backup wait", "").await.assert_command_failure("no archive");
+}
+
+#[tokio::test]
+async fn a_restore_keeps_histories_keys_deployments_and_pauses() {
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let [source, destination] =
+        directories.each_ref().map(|directory| create_directory_archive(directory.path()));
+    check_restore_of_everything(source, destination).await;
+}
+
+#[tokio::test]
+#[ignore = "needs an S3 server; run it through scripts/with-minio"]
+async fn restores_from_s3_to_the_same_url() {
+    let [url, endpoint] = ["TAILFOLD_TEST_S3_URL", "TAILFOLD_TEST_S3_ENDPOINT"]
+        .map(|name| std::env::var(name).unwrap());
+    let archive = ArchiveConfig {
+        url: url + "-restore",
+        endpoint: Some(endpoint),
+        ..ArchiveConfig::default()
+    };
+    check_restore_of_everything(archive.clone(), archive).await;
+}
+
+#[tokio::test]
+async fn an_earlier_restore_refuses_lost_cursors_and_is_isolated_from_its_source() {
+    let (mut fixture, archive) = start_fixture().await;
+    append_keyed(&fixture, "a").await;
+    let time = wait_for_backup(&fixture).await;
+    append_keyed(&fixture, "b").await;
+    fixture.send("PUT /v1/apps/lost", ECHO_MODULE).await.parse_json();
+    let (_, lost_cursor) = read_outputs(&fixture, "").await;
+    wait_for_backup(&fixture).await;
+    fixture.cluster.kill_nodes();
+    let source_objects = read_objects(archive.path());
+    for (time, message) in [
+        ("2001-01-01T00:00:00Z", "covers every time from"),
+        ("2201-01-01T00:00:00Z", "nearest earlier time"),
+    ] {
+        let reply =
+            run_init(&fixture, archive.path(), &format!("refused --restore-time {time}")).await;
+        reply.assert_command_failure(message);
+    }
+    run_init(&fixture, tempdir().unwrap().path(), "refused")
+        .await
+        .assert_command_failure("no readable backup");
+    run_init(&fixture, archive.path(), "refused --shards 5")
+        .await
+        .assert_command_failure("has 4 shards");
+    let reply = run_init(&fixture, archive.path(), &format!("planned --restore-time {time}")).await;
+    assert!(reply.get_text().contains(&format!("as of {time}")) && reply.text.contains("is lost"));
+
+    let mut old_cluster =
+        fixture.restore_cluster(Some(time), Some(create_directory_archive(archive.path())));
+    assert_eq!(append_keyed(&fixture, "c").await["offset"], 1);
+    assert_eq!(append_keyed(&fixture, "b").await["offset"], 2);
+    assert_eq!(fixture.get("/v1/apps/lost/outputs").await.status, 404);
+    let reply = fixture.get(&format!("{OUTPUTS}&cursor={lost_cursor}")).await;
+    let error = reply.assert_error(409, "history_lost", "1 of the shards");
+    assert_eq!(read_outputs(&fixture, error["resume_cursor"].as_str().unwrap()).await.0, "cb");
+    wait_until_independent(&fixture).await;
+    fixture.cluster.kill_nodes();
+    let mut new_objects = read_objects(archive.path());
+    assert!(
+        source_objects
+            .iter()
+            .all(|(path, content)| new_objects.remove(path).as_ref() == Some(content))
+    );
+
+    std::mem::swap(&mut fixture.cluster, &mut old_cluster);
+    fixture.token = fixture.cluster.get_token().0;
+    fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
+    append_keyed(&fixture, "d").await;
+    fixture.run_command("backup verify", "").await.get_text();
+    let objects = read_objects(archive.path());
+    assert!(new_objects.iter().all(|(path, content)| objects.get(path) == Some(content)));
+    let new_id = &old_cluster.get_config(old_cluster.list_nodes(Role::Log)[0]).unwrap().cluster_id;
+    run_init(&fixture, archive.path(), "refused").await.assert_command_failure(new_id);
+    run_init(&fixture, archive.path(), &format!("chosen --restore-cluster {new_id}"))
+        .await
+        .get_text();
+}
+
+#[tokio::test]
+async fn verification_reports_damage_and_repairs_what_the_leaders_have() {
+    let (fixture, archive) = start_fixture().await;
+    append_keyed(&fixture, "a").await;
+    fixture.run_command("backup verify", "").await.get_text();
+    let [file, index, batch, slot] =
+        ["metadata/files/", "shard-0/index-0", "shard-1/batches/", "clusters/"]
+            .map(|name_part| find_objects(archive.path(), name_part).pop());
+    let batch = batch.unwrap();
+    let mut content = fs::read(&batch).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(&batch, &content).unwrap();
+    fs::write(index.unwrap(), "").unwrap();
+    let removed: Vec<_> = file.into_iter().chain([slot.unwrap()]).collect();
+    removed.iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    for expected_count in [2 + removed.len(), 1] {
+        let reply = fixture.run_command("backup verify", "").await;
+        reply.assert_command_failure(&format!("found {expected_count} missing or damaged objects"));
+        assert!(reply.text.contains("shard-1/batches/"), "{reply:?}");
+    }
+    let status = fixture.run_command("status --check", "").await;
+    assert!(status.status == 1 && status.text.contains("shard-1/batches/"), "{status:?}");
+    fixture.run_command("status --check --nodes-only", "").await.get_text();
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(&batch, content).unwrap();
+    fixture.run_command("backup verify", "").await.get_text();
+}
+
+#[tokio::test]
+async fn an_outage_of_the_archive_delays_only_the_backup() {
+    let (mut fixture, archive) = start_fixture().await;
+    wait_for_backup(&fixture).await;
+    let unmounted = tempdir().unwrap();
+    fs::rename(&archive, &unmounted).unwrap();
+    fs::create_dir_all(&archive).unwrap();
+    append_keyed(&fixture, "a").await;
+    let reply = fixture.run_command("backup wait --timeout 3s", "").await;
+    reply.assert_command_failure("is not this cluster's archive");
+    let status = fixture.get("/v1/status").await.parse_json();
+    assert!(status["backup"]["age_ms"].as_u64().unwrap() >= 3000, "{status}");
+    fs::remove_dir_all(&archive).unwrap();
+    fs::rename(&unmounted, &archive).unwrap();
+    wait_for_backup(&fixture).await;
+    fixture.restore_cluster(None, None);
+    assert_eq!(read_outputs(&fixture, "").await.0, "a");
+}
+
+#[tokio::test]
+async fn deletes_the_objects_from_before_the_audit_horizon() {
+    let archive = tempdir().unwrap();
+    let mut fixture = Fixture::start_with(|options| {
+        options.settings.archive = Some(create_directory_archive(archive.path()));
+        options.settings.retention.audit_horizon = Duration::from_secs(4);
+    })
+    .await;
+    // Compression leaves this text as it is.
+    let payload = "Zq8#vK2@xW5!mB7%tJ1^nF4&";
+    let is_stored = || {
+        let has_payload = |content: &Vec<u8>| {
+            content.windows(payload.len()).any(|part| part == payload.as_bytes())
+        };
+        read_objects(archive.path()).values().any(has_payload)
+    };
+    fixture.append(payload).await;
+    wait_for_backup(&fixture).await;
+    assert!(is_stored());
+    // The guest's memory, and so its latest snapshot, holds the last input.
+    append_keyed(&fixture, &"b".repeat(payload.len())).await;
+    wait_until("no object has the input", async || !is_stored()).await.unwrap();
+    fixture.run_command("backup verify", "").await.get_text();
+    fixture.restore_cluster(None, None);
+    assert_eq!(append_keyed(&fixture, "c").await["offset"], 2);
+}

@@ -1,0 +1,140 @@
+//! The status and the verification of the cluster's backup.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use futures_timer::Delay;
+use futures_util::future::try_join_all;
+use tailfold_protocol::{
+    Error, GroupId, Timestamp,
+    backup::{BackupRequest, BackupStatus, Period, Verification},
+    message::{Request, Response},
+    version::FormatVersion,
+};
+
+use crate::{Client, core::Recipient};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The backups of all groups.
+#[derive(Clone, Debug)]
+pub struct ClusterBackup {
+    pub groups: BTreeMap<GroupId, BackupStatus>,
+}
+
+impl ClusterBackup {
+    /// Returns the latest period in which the cluster can be restored to any time.
+    pub fn get_restorable_period(&self) -> Option<Period> {
+        Period::intersect_all(self.groups.values().map(|status| status.restorable_period))
+    }
+
+    /// Returns the age of the oldest group's backup.
+    pub fn get_age(&self) -> Duration {
+        self.groups.values().map(|status| status.age).max().unwrap_or_default()
+    }
+
+    pub fn find_error(&self) -> Option<&str> {
+        self.groups.values().find_map(|status| status.error.as_deref())
+    }
+
+    fn get_latest_time(&self) -> Timestamp {
+        self.groups.values().map(|status| status.group_time).max().unwrap_or_default()
+    }
+}
+
+impl Client {
+    /// Returns `None` if the cluster has no archive.
+    pub async fn fetch_backup_status(&self) -> Result<Option<ClusterBackup>, Error> {
+        self.request_backups(BackupRequest::GetStatus).await
+    }
+
+    /// Waits until a restore would keep everything that was acknowledged before the call. Fails once
+    /// the uploads have failed for the client's timeout.
+    pub async fn wait_for_backup(&self) -> Result<ClusterBackup, Error> {
+        // A deposed leader can answer for its backup, but not these linearizable reads. A map's
+        // version is at least the time of its change.
+        let map = self.fetch_cluster_map().await?;
+        let shards = try_join_all(map.list_shards().map(|shard| self.fetch_shard_status(shard)));
+        let times = shards.await?.into_iter().map(|status| status.shard_time);
+        let time = times.fold(Timestamp(map.version.cast_signed()), Timestamp::max);
+        let time =
+            time.max(self.require_backups(BackupRequest::GetStatus).await?.get_latest_time());
+        self.poll_backups(BackupRequest::Upload { time }, |backup| {
+            backup
+                .get_restorable_period()
+                .is_some_and(|period| period.end >= time)
+                .then_some(backup)
+        })
+        .await
+    }
+
+    /// Makes each group's leader read all of its objects, and waits for the results. Fails once the
+    /// archive has been unavailable for the client's timeout.
+    pub async fn verify_backup(&self) -> Result<BTreeMap<GroupId, Verification>, Error> {
+        let time = Timestamp(self.wait_for_backup().await?.get_latest_time().0 + 1);
+        self.poll_backups(BackupRequest::Verify { time }, |backup| {
+            let find_result = |(group, status): (_, BackupStatus)| {
+                Some((group, status.verification.filter(|result| result.started_at >= time)?))
+            };
+            backup.groups.into_iter().map(find_result).collect()
+        })
+        .await
+    }
+
+    async fn poll_backups<T>(
+        &self,
+        request: BackupRequest,
+        find_result: impl Fn(ClusterBackup) -> Option<T>,
+    ) -> Result<T, Error> {
+        let mut succeeded_at = Instant::now();
+        loop {
+            let backup = self.require_backups(request).await?;
+            let error = backup.find_error().map(|error| format!("the backup fails: {error}"));
+            match (find_result(backup), error) {
+                (Some(result), _) => return Ok(result),
+                (None, None) => succeeded_at = Instant::now(),
+                (None, Some(error)) if succeeded_at.elapsed() >= self.retry_policy.timeout => {
+                    return Err(Error::Unavailable(error));
+                }
+                (None, Some(_)) => {}
+            }
+            Delay::new(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn require_backups(&self, request: BackupRequest) -> Result<ClusterBackup, Error> {
+        self.request_backups(request).await?.ok_or_else(|| {
+            Error::InvalidRequest(
+                "the cluster has no archive, and so no backup; see docs/backup.md".into(),
+            )
+        })
+    }
+
+    async fn request_backups(
+        &self,
+        request: BackupRequest,
+    ) -> Result<Option<ClusterBackup>, Error> {
+        let map = self.get_cluster_map();
+        map.active_version.require(FormatVersion::V2, "the backup")?;
+        let responses =
+            try_join_all(map.list_groups().map(|group| {
+                self.send_request(Recipient::Leader(group), Request::Backup(request))
+            }));
+        let (mut groups, mut has_archive) = (BTreeMap::new(), false);
+        for (group, response) in map.list_groups().zip(responses.await?) {
+            let status = expect_variant!(response, Response::Backup)?;
+            has_archive |= status.is_some();
+            let describe_absence = || BackupStatus {
+                error: Some(format!(
+                    "the leader of {} has no archive in its configuration",
+                    group.describe_group()
+                )),
+                ..BackupStatus::default()
+            };
+            groups.insert(group, status.map_or_else(describe_absence, |status| *status));
+        }
+        Ok(has_archive.then_some(ClusterBackup { groups }))
+    }
+}

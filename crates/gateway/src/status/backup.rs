@@ -1,0 +1,100 @@
+//! The age and the problems of the cluster's backup.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tailfold_client::{ClusterBackup, ClusterStatus};
+use tailfold_protocol::backup::DamagedObject;
+use utoipa::ToSchema;
+
+use super::{Problem, diagnosis::list_replicas, format_list};
+
+/// Three times the target, so that an election is no problem.
+const MAX_HEALTHY_AGE: Duration = Duration::from_secs(30);
+/// The same for a backup whose last upload failed.
+const MAX_FAILING_AGE: Duration = Duration::from_secs(10);
+
+/// The continuous backup to the archive.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct BackupReport {
+    /// The length of the period that a restore would lose now.
+    pub age_ms: u64,
+    /// The cluster can be restored to every time from this one to `latest_time`. Both are null
+    /// until the first backup is complete.
+    pub earliest_time: Option<String>,
+    pub latest_time: Option<String>,
+    /// The error of an upload, a deletion or a scrub that has not succeeded since.
+    pub error: Option<String>,
+    /// After a restore, the size of the objects that only the source's archive holds.
+    pub inherited_bytes: u64,
+    pub damaged_objects: Vec<DamagedObjectReport>,
+}
+
+/// An object of the backup that is missing or differs from its checksum.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct DamagedObjectReport {
+    /// Relative to the cluster's prefix.
+    pub name: String,
+    pub reason: String,
+    /// Whether a log node has uploaded it again.
+    pub is_repaired: bool,
+}
+
+impl From<DamagedObject> for DamagedObjectReport {
+    fn from(DamagedObject { name, reason, is_repaired }: DamagedObject) -> Self {
+        Self { name, reason, is_repaired }
+    }
+}
+
+impl From<ClusterBackup> for BackupReport {
+    fn from(backup: ClusterBackup) -> Self {
+        let period = backup.get_restorable_period();
+        Self {
+            age_ms: backup.get_age().as_millis() as u64,
+            earliest_time: period.map(|period| period.start.to_string()),
+            latest_time: period.map(|period| period.end.to_string()),
+            error: backup.find_error().map(str::to_owned),
+            inherited_bytes: backup.groups.values().map(|status| status.inherited_bytes).sum(),
+            damaged_objects: (backup.groups.into_values())
+                .flat_map(|status| status.damaged_objects)
+                .map(Into::into)
+                .collect(),
+        }
+    }
+}
+
+impl BackupReport {
+    pub fn diagnose_problems(&self) -> Vec<Problem> {
+        let (age, mut problems) = (Duration::from_millis(self.age_ms), Vec::new());
+        let state = match self.latest_time {
+            Some(_) => format!("The backup is {} s old", age.as_secs()),
+            None => "No complete backup is known".into(),
+        };
+        match &self.error {
+            Some(error) if age >= MAX_FAILING_AGE || self.latest_time.is_none() => {
+                problems.push(Problem::new(
+                    format!("{state}: {error}."),
+                    "Make the archive available to every log node. The backup then continues by itself.",
+                ));
+            }
+            _ if age >= MAX_HEALTHY_AGE => problems.push(Problem::new(
+                format!("{state}."),
+                "Wait while the log nodes upload their files. If it persists, check their bandwidth to the archive.",
+            )),
+            _ => {}
+        }
+        let names: Vec<_> = self.damaged_objects.iter().map(|object| &object.name).collect();
+        if !names.is_empty() {
+            problems.push(Problem::new(
+                format!("The backup has missing or damaged objects: {}.", format_list(&names)),
+                "Follow \"Damaged objects\" in docs/backup.md.",
+            ));
+        }
+        problems
+    }
+}
+
+/// Returns the number of files that replicas still read from the source of a restore.
+pub(super) fn count_remote_files(status: &ClusterStatus) -> u64 {
+    list_replicas(status).map(|(_, replica)| replica.remote_file_count).sum()
+}

@@ -1,0 +1,84 @@
+//! Connects a replica to its [`tailfold_storage::GroupBackup`].
+
+use tailfold_protocol::{
+    Error, LogIndex, MonotonicTime,
+    backup::{BackupRequest, BackupStatus},
+    replication::LogEntry,
+    version::FormatVersion,
+};
+use tailfold_storage::{BackupTick, StampedEntry};
+
+use super::Replica;
+use crate::lane_state::LaneState;
+
+/// A leader's entries wait in memory for the archive up to the lower of these limits. The second
+/// is a part of the node's memory budget, which all shards divide.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+const BUFFER_MEMORY_PERCENT: usize = 25;
+
+impl Replica {
+    pub(super) fn record_backup_entry(
+        &mut self,
+        lane: &LaneState,
+        index: LogIndex,
+        entry: &LogEntry,
+    ) {
+        if lane.node.storage.has_archive()
+            && let Some(time) = self.get_service().get_backup_time()
+        {
+            let entry = StampedEntry { index, time, entry: entry.clone() };
+            self.backup.record_entry(lane.now.monotonic, entry);
+        }
+    }
+
+    pub(super) fn tick_backup(&mut self, lane: &LaneState) {
+        if !lane.node.storage.has_archive() {
+            return;
+        }
+        let shard_count = lane.map.shards.len();
+        let share_bytes =
+            lane.node.isolation.memory.get_limit_bytes() / 100 * BUFFER_MEMORY_PERCENT;
+        let tick = BackupTick {
+            now: lane.now.monotonic,
+            leading_term: self.raft.get_leading_term(),
+            shard_count: shard_count as u32,
+            audit_horizon: lane.map.retention.audit_horizon,
+            max_buffered_bytes: MAX_BUFFERED_BYTES.min(share_bytes / shard_count) as u64,
+        };
+        let service = self.service.as_deref_mut().expect("a replica has a service between calls");
+        service.get_store().set_uploader(self.raft.is_leader());
+        let actions = self.backup.tick(&tick, service.get_store());
+        // An entry that is already proposed advances the time too.
+        if actions.should_advance_time
+            && self.raft.can_propose()
+            && self.raft.get_unapplied_bytes() == 0
+        {
+            service.request_time_advance();
+        }
+        actions.seal_index.into_iter().for_each(|index| self.propose_seal(index));
+    }
+
+    /// Returns `None` unless the replica leads and its node has an archive.
+    pub fn build_backup_status(&self, now: MonotonicTime) -> Option<BackupStatus> {
+        self.backup.build_status(now)
+    }
+
+    /// Returns `None` if the leader's node has no archive.
+    pub fn handle_backup_request(
+        &mut self,
+        lane: &LaneState,
+        request: BackupRequest,
+    ) -> Result<Option<BackupStatus>, Error> {
+        lane.map.active_version.require(FormatVersion::V2, "the backup")?;
+        if self.raft.get_leading_term().is_none() {
+            let leader = self.raft.get_leader().filter(|leader| *leader != lane.get_node_id());
+            return Err(Error::NotLeader { group: self.group, leader });
+        }
+        match self.backup.handle_request(lane.now.monotonic, request) {
+            None if lane.node.storage.has_archive() => {
+                Err(Error::Unavailable("the new leader has not started its backup".into()))
+            }
+            status => Ok(status),
+        }
+    }
+}

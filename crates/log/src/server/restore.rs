@@ -1,0 +1,143 @@
+//! Creates the initial replicas of a cluster from another cluster's backup.
+//!
+//! Every initial node replays the same entries onto the same checkpoint, and seals the result with
+//! the new membership. The replicas of a group therefore start with equal state and an empty log.
+
+use std::{path::Path, sync::Arc};
+
+use tailfold_protocol::{
+    GroupId, Timestamp,
+    archive::ArchiveConfig,
+    backup::RestoreConfig,
+    cluster::ClusterMap,
+    replication::{EntryKind, LogPosition, Membership, MembershipVersion},
+};
+use tailfold_storage::{
+    Checkpoint, GroupRestore, GroupStore, RestoreError, RestorePlan, Storage, StorageError,
+    StoreConfig, fs::MemoryFileSystem, open_source_archives, select_source,
+};
+
+use crate::{
+    metadata::ReplicatedState,
+    node::{NodeState, encode_versioned},
+    replica::build_initial_membership,
+    service::ReplayedState,
+    shard::{state::ShardState, workload_table::WorkloadTable},
+};
+
+/// Selects a backup and a time in it.
+#[derive(Clone, Debug)]
+pub struct RestoreRequest {
+    pub archive: ArchiveConfig,
+    /// Needed if several clusters use the archive.
+    pub cluster_id: Option<String>,
+    /// `None` for the latest time that all groups have reached.
+    pub time: Option<Timestamp>,
+}
+
+/// What a new cluster takes from a backup before its nodes start.
+#[derive(Clone, Debug)]
+pub struct PreparedRestore {
+    pub config: RestoreConfig,
+    /// The source's map at the restored time.
+    pub source_map: Arc<ClusterMap>,
+}
+
+/// Reads the source's backup, and changes nothing. Blocks.
+pub fn prepare_restore(request: &RestoreRequest) -> Result<PreparedRestore, RestoreError> {
+    let (shard_count, mut sources) =
+        select_source(&request.archive, request.cluster_id.as_deref(), request.time)?;
+    let archives = open_source_archives(&sources[..1])?;
+    let RestorePlan { time, source_time, needs_ancestors } =
+        RestorePlan::plan_restore(&*archives[0], shard_count, request.time)?;
+    if !needs_ancestors {
+        sources.truncate(1);
+    }
+    let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
+    let source_map = read_source_map(&storage.with_sources(time, open_source_archives(&sources)?))?;
+    Ok(PreparedRestore { config: RestoreConfig { time, source_time, sources }, source_map })
+}
+
+/// Returns the map of the source of `storage` at the restored time. Writes to the file system of
+/// `storage`, which should be in memory. Blocks.
+pub fn read_source_map(storage: &Storage) -> Result<Arc<ClusterMap>, RestoreError> {
+    let replay = Replay::<ReplicatedState>::replay_backup(
+        storage,
+        Path::new("/metadata"),
+        GroupId::METADATA,
+    )?;
+    Ok(replay.state.get_cluster_map().expect("a backup starts after the initialization").clone())
+}
+
+/// Like [`read_source_map`], for the state and the store of a shard.
+pub fn read_source_shard(
+    storage: &Storage,
+    shard: GroupId,
+) -> Result<(ShardState, GroupStore), RestoreError> {
+    Replay::replay_backup(storage, Path::new("/shard"), shard)
+        .map(|replay| (replay.state, replay.store))
+}
+
+/// Replaces the store of an initial replica with the group's restored state. Blocks.
+pub(super) fn restore_group(node: &NodeState, group: GroupId) -> Result<(), RestoreError> {
+    match group {
+        GroupId::METADATA => restore_store::<ReplicatedState>(node, group),
+        _ => restore_store::<ShardState>(node, group),
+    }
+}
+
+fn restore_store<S: ReplayedState>(node: &NodeState, group: GroupId) -> Result<(), RestoreError> {
+    let path = node.directory.get_group_path(group);
+    let mut replay = Replay::<S>::replay_backup(&node.storage, &path, group)?;
+    let time = node.storage.get_restore_time().expect("the node has a source");
+    let override_count =
+        replay.state.adopt_cluster(&node.config.initial_map, time, &mut replay.store);
+    replay.position.index = replay.position.index + 1;
+    let version = MembershipVersion { override_count, index: replay.position.index };
+    replay.store.fetch_essential_files()?;
+    replay.seal_checkpoint(&Membership { version, ..build_initial_membership(node, group) })?;
+    tracing::info!(%group, %time, index = %version.index, "restored a group from the backup");
+    Ok(())
+}
+
+struct Replay<S> {
+    state: S,
+    store: GroupStore,
+    position: LogPosition,
+}
+
+impl<S: ReplayedState> Replay<S> {
+    fn replay_backup(storage: &Storage, path: &Path, group: GroupId) -> Result<Self, RestoreError> {
+        let restore = GroupRestore::find_objects(storage, group)?;
+        let replay_entries = || {
+            let mut workloads = WorkloadTable::default();
+            let visit = &mut |index, state: &[u8]| workloads.load_workload(index, state);
+            let (store, Checkpoint { index, term, service_state, .. }) =
+                GroupStore::open_backup(storage, path, group, &restore, visit)?;
+            let state =
+                S::decode_state(&service_state, workloads).map_err(StorageError::Malformed)?;
+            let mut replay = Self { state, store, position: LogPosition { term, index } };
+            restore.visit_entries(index, |stamped| {
+                replay.position = stamped.get_position();
+                let entry = stamped.entry;
+                if entry.kind == EntryKind::Command && !entry.data.is_empty() {
+                    replay.state.replay_entry(&entry.data, &mut replay.store)?;
+                }
+                if replay.store.should_seal() {
+                    replay.seal_checkpoint(&Membership::default())?;
+                }
+                Ok(())
+            })?;
+            Ok(replay)
+        };
+        replay_entries().map_err(|cause| restore.explain_error(cause))
+    }
+
+    fn seal_checkpoint(&mut self, membership: &Membership) -> Result<(), StorageError> {
+        let LogPosition { term, index } = self.position;
+        let consensus_state = encode_versioned(membership).into();
+        let service_state = self.state.encode_state(&mut self.store).into();
+        self.store.seal(Checkpoint { index, term, consensus_state, service_state });
+        self.store.flush_checkpoints()
+    }
+}

@@ -1,0 +1,103 @@
+//! Requests about a group's backup, and the configuration of a restore.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Timestamp, archive::ArchiveConfig};
+
+/// The backup from which a cluster was created: the table `[restore]` of its log nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreConfig {
+    /// Every group keeps the entries that are stamped at or before this time.
+    #[serde(rename = "time_us")]
+    pub time: Timestamp,
+    /// The latest time in any group's backup when the restore was planned.
+    #[serde(rename = "source_time_us")]
+    pub source_time: Timestamp,
+    /// The cluster that wrote the backup, then the earlier ones whose objects it still referenced.
+    pub sources: Vec<RestoreSource>,
+}
+
+/// Another cluster's archive, which is only read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreSource {
+    pub cluster_id: String,
+    pub archive: ArchiveConfig,
+}
+
+/// A request to a group's leader. Each returns its [`BackupStatus`] at once.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum BackupRequest {
+    GetStatus,
+    /// Uploads without waiting for the interval, unless the backup has reached `time`.
+    Upload {
+        time: Timestamp,
+    },
+    /// Reads every object, unless a verification has done so that started at or after `time`.
+    Verify {
+        time: Timestamp,
+    },
+}
+
+/// The times from `start` to `end`, inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    pub start: Timestamp,
+    pub end: Timestamp,
+}
+
+/// One group's backup, as its leader knows it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The time of the last applied entry.
+    pub group_time: Timestamp,
+    /// The latest period in which the group can be restored to any time.
+    pub restorable_period: Option<Period>,
+    /// The time since the end of that period or, without one, since this leader's election.
+    pub age: Duration,
+    /// The error of a job that has not succeeded since.
+    pub error: Option<String>,
+    /// The size of the objects that are not yet copied from the source of a restore.
+    pub inherited_bytes: u64,
+    /// What scrubs and verifications have found, apart from what they repaired.
+    pub damaged_objects: Vec<DamagedObject>,
+    /// This leader's latest complete verification.
+    pub verification: Option<Verification>,
+}
+
+/// The result of reading every object of a group's backup.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verification {
+    /// The time that the backup had reached at the start.
+    pub started_at: Timestamp,
+    pub object_count: u64,
+    pub size_bytes: u64,
+    /// At most [`MAX_DAMAGED_OBJECT_COUNT`].
+    pub damaged_objects: Vec<DamagedObject>,
+}
+
+/// The limit on the damaged objects that one group reports.
+pub const MAX_DAMAGED_OBJECT_COUNT: usize = 100;
+
+/// An object that is missing or differs from its checksum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedObject {
+    /// Relative to the cluster's prefix.
+    pub name: String,
+    pub reason: String,
+    /// Whether the leader has uploaded it again.
+    pub is_repaired: bool,
+}
+
+impl Period {
+    /// Returns the times that all `periods` contain, if there are any.
+    pub fn intersect_all(periods: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+        let intersect = |left: Option<Self>, right: Option<Self>| {
+            Some(Self { start: left?.start.max(right?.start), end: left?.end.min(right?.end) })
+        };
+        periods.into_iter().reduce(intersect)?.filter(|period| period.start <= period.end)
+    }
+}

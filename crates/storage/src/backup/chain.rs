@@ -1,0 +1,203 @@
+//! Names and finds the objects of one group's backup, without listing them.
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{GroupId, Timestamp};
+
+use super::{
+    batch::{BatchHeader, CheckpointRef},
+    object::{create_damage_error, encode_frame, skip_damage, take_frame},
+};
+use crate::{Archive, StorageError};
+
+/// A search continues across fewer than this many consecutive lost objects.
+pub(super) const LOOKAHEAD_COUNT: u64 = 4;
+/// A deposed leader can replace the index with one whose `recent_batch` has since been deleted. The
+/// search for a retained batch then makes this many requests.
+const MAX_PROBE_COUNT: u64 = 64;
+const MAX_HEADER_BYTES: u64 = 256;
+
+/// The only object that is overwritten. An outdated one is still correct.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Index {
+    /// A batch that existed when the index was written.
+    pub recent_batch: u64,
+    /// The end of that batch's restorable period.
+    pub restorable_time: Timestamp,
+    /// Earlier checkpoints and their batches have expired. `None` until one has.
+    pub oldest_checkpoint: Option<CheckpointRef>,
+    /// Batches with a lower number are deleted.
+    pub deleted_batch_count: u64,
+    /// Checkpoints with a lower number are deleted, with the files that no later one names.
+    pub deleted_checkpoint_count: u64,
+}
+
+impl Index {
+    pub fn get_first_batch(&self) -> u64 {
+        self.oldest_checkpoint.map_or(0, |checkpoint| checkpoint.first_batch)
+    }
+
+    pub fn get_first_checkpoint(&self) -> u64 {
+        self.oldest_checkpoint.map_or(0, |checkpoint| checkpoint.number)
+    }
+
+    /// No earlier time can be restored.
+    pub fn get_start_time(&self) -> Timestamp {
+        self.oldest_checkpoint.map(|checkpoint| checkpoint.time).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ChainEnd {
+    pub batch_count: u64,
+    /// The latest batch whose header is intact.
+    pub header: Option<BatchHeader>,
+}
+
+/// One group's objects in one cluster's archive. Every method that returns a `Result` blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Chain<'a> {
+    pub archive: &'a dyn Archive,
+    pub group: GroupId,
+}
+
+impl Chain<'_> {
+    pub(super) fn get_name(&self, suffix: std::fmt::Arguments<'_>) -> String {
+        match self.group {
+            GroupId::METADATA => format!("backup/metadata/{suffix}"),
+            shard => format!("backup/shard-{shard}/{suffix}"),
+        }
+    }
+
+    pub(super) fn get_batch_name(&self, number: u64) -> String {
+        self.get_name(format_args!("batches/{number:012}"))
+    }
+
+    pub(super) fn get_checkpoint_name(&self, number: u64) -> String {
+        self.get_name(format_args!("checkpoints/{number:012}"))
+    }
+
+    /// There are two copies, because no batch can be found without the index.
+    pub(super) fn list_index_names(&self) -> [String; 2] {
+        [0, 1].map(|copy| self.get_name(format_args!("index-{copy}")))
+    }
+
+    /// Returns `None` before the first checkpoint.
+    pub fn read_index(&self) -> Result<Option<Index>, StorageError> {
+        let mut result = Ok(None);
+        for name in self.list_index_names() {
+            if let Some(index) = skip_damage(self.archive.fetch_value(&name))? {
+                return Ok(Some(index));
+            } else if self.archive.has_object(&name)? {
+                result = Err(create_damage_error(&name, "no copy of the index is intact"));
+            }
+        }
+        result
+    }
+
+    pub(super) fn write_index(&self, index: &Index) -> Result<(), StorageError> {
+        let write_copy =
+            |name: &String| self.archive.upload_object(name, [Ok(encode_frame(index))]);
+        self.list_index_names().iter().try_for_each(write_copy)
+    }
+
+    /// Returns the header of the first intact batch among a few of `numbers`.
+    pub(super) fn find_header(
+        &self,
+        numbers: impl Iterator<Item = u64>,
+    ) -> Result<Option<BatchHeader>, StorageError> {
+        let read_header = |number| {
+            let name = self.get_batch_name(number);
+            take_frame(&name, &mut self.archive.fetch_range(&name, 0..MAX_HEADER_BYTES)?)
+        };
+        let mut numbers = numbers.take(LOOKAHEAD_COUNT as usize);
+        numbers.find_map(|number| skip_damage(read_header(number)).transpose()).transpose()
+    }
+
+    pub(super) fn find_end(&self, index: Option<Index>) -> Result<ChainEnd, StorageError> {
+        let has_batch = |number| self.archive.has_object(&self.get_batch_name(number));
+        let mut min_count = 0;
+        if let Some(Index { recent_batch, .. }) = index {
+            let numbers = (0..MAX_PROBE_COUNT).map(|count| recent_batch + count * LOOKAHEAD_COUNT);
+            min_count = find_existing(numbers, has_batch)?.unwrap_or(recent_batch) + 1;
+        }
+        let batch_count = count_objects(min_count, has_batch)?;
+        Ok(ChainEnd { batch_count, header: self.find_header((0..batch_count).rev())? })
+    }
+
+    /// Returns the first retained batch that ends at or after `time`, or else `last`.
+    pub(super) fn find_batch_at(
+        &self,
+        index: &Index,
+        last: BatchHeader,
+        time: Timestamp,
+    ) -> Result<BatchHeader, StorageError> {
+        self.find_first_batch(index.get_first_batch(), last, |header| header.time >= time)
+    }
+
+    /// Returns the first batch from the number `start` that `is_reached` accepts, or else `last`.
+    /// `is_reached` must accept every later one too.
+    pub(super) fn find_first_batch(
+        &self,
+        start: u64,
+        last: BatchHeader,
+        is_reached: impl Fn(&BatchHeader) -> bool,
+    ) -> Result<BatchHeader, StorageError> {
+        let (mut candidates, mut found) = (start..last.number, last);
+        while !candidates.is_empty() && is_reached(&last) {
+            let middle = candidates.start.midpoint(candidates.end);
+            match self.find_header(middle..candidates.end)? {
+                Some(header) if is_reached(&header) => (candidates.end, found) = (middle, header),
+                Some(header) => candidates.start = header.number + 1,
+                None if middle + LOOKAHEAD_COUNT > candidates.end => candidates.end = middle,
+                // These batches expired after the index was read, and so did the earlier ones.
+                None => candidates.start = middle + LOOKAHEAD_COUNT,
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// Returns 1 plus the highest number of an object, given that the result is at least `min_count`.
+pub(super) fn count_objects(
+    min_count: u64,
+    has_object: impl Fn(u64) -> Result<bool, StorageError>,
+) -> Result<u64, StorageError> {
+    let mut count = min_count;
+    while let Some(mut last) = find_existing(count..count + LOOKAHEAD_COUNT, &has_object)? {
+        let mut step = 1;
+        while has_object(last + step)? {
+            (last, step) = (last + step, 2 * step);
+        }
+        count = last + 1;
+    }
+    Ok(count)
+}
+
+fn find_existing(
+    numbers: impl Iterator<Item = u64>,
+    has_object: impl Fn(u64) -> Result<bool, StorageError>,
+) -> Result<Option<u64>, StorageError> {
+    for number in numbers {
+        if has_object(number)? {
+            return Ok(Some(number));
+        }
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_objects_across_lost_ones() {
+        for count in 0..70 {
+            for first_lost in 0..count.max(LOOKAHEAD_COUNT) - LOOKAHEAD_COUNT {
+                let lost = first_lost..first_lost + LOOKAHEAD_COUNT - 1;
+                let has_object = |number| Ok(number < count && !lost.contains(&number));
+                assert_eq!(count_objects(0, has_object).unwrap(), count, "lost={lost:?}");
+            }
+            assert_eq!(count_objects(count / 2, |number| Ok(number < count)).unwrap(), count);
+        }
+    }
+}

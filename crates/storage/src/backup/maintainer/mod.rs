@@ -1,0 +1,211 @@
+//! Schedules a leader's work on the backup apart from its batches. One job runs at a time, so no
+//! deletion overlaps a verification or a copy.
+
+mod worker;
+
+use std::{
+    sync::{Arc, mpsc::Receiver},
+    time::Duration,
+};
+
+use tailfold_protocol::{LogIndex, MonotonicTime, Timestamp, backup::BackupStatus};
+
+pub(super) use self::worker::JobContext;
+use self::worker::{JobArguments, Report, Task, Worker};
+use super::{
+    BackupTick,
+    batch::{BatchHeader, CheckpointRef},
+    entry_buffer::EntryBuffer,
+};
+use crate::{GroupStore, StorageError};
+
+/// A restore reads the batches of at most this period.
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5 * 60);
+const CHECKPOINTS_PER_WINDOW: u32 = 4;
+
+/// The batch after which a checkpoint is due.
+#[derive(Clone, Copy)]
+struct CheckpointMark {
+    batch_number: u64,
+    min_index: LogIndex,
+}
+
+pub(super) struct Maintenance {
+    /// `None` while `job` owns it.
+    worker: Option<Worker>,
+    job: Option<(Task, Receiver<JobResult>)>,
+    /// The worker's report after its last job.
+    report: Report,
+    /// Cancels the worker's upload at the end of the leadership.
+    _guard: Arc<()>,
+    mark: Option<CheckpointMark>,
+    is_checkpoint_requested: bool,
+    /// A checkpoint that no batch names yet.
+    unpublished_checkpoint: Option<CheckpointRef>,
+    /// The size of the entries that this leader has uploaded since the last mark.
+    entry_bytes: u64,
+    /// A verification must start at or after this time.
+    verification_time: Option<Timestamp>,
+    /// The end of the last pass of the scrub, or the election.
+    scrubbed_at: MonotonicTime,
+    /// By [`Task`].
+    tasks: [TaskState; Task::ALL.len()],
+}
+
+/// The worker, and the delay before its task is repeated.
+type JobResult = (Worker, Result<Duration, StorageError>);
+
+#[derive(Default)]
+struct TaskState {
+    not_before: MonotonicTime,
+    error: Option<String>,
+}
+
+impl Maintenance {
+    pub fn new(now: MonotonicTime) -> Self {
+        let guard = Arc::new(());
+        Self {
+            worker: Some(Worker::new(Arc::downgrade(&guard))),
+            job: None,
+            report: Report::default(),
+            _guard: guard,
+            mark: None,
+            is_checkpoint_requested: true,
+            unpublished_checkpoint: None,
+            entry_bytes: 0,
+            verification_time: None,
+            scrubbed_at: now,
+            tasks: Default::default(),
+        }
+    }
+
+    pub fn record_entries(&mut self, size_bytes: u64) {
+        self.entry_bytes += size_bytes;
+    }
+
+    pub fn request_verification(&mut self, time: Timestamp) {
+        self.verification_time = self.verification_time.max(Some(time));
+    }
+
+    pub fn get_uploaded_checkpoint(&self) -> Option<CheckpointRef> {
+        self.unpublished_checkpoint
+    }
+
+    pub fn has_unpublished_checkpoint(&self) -> bool {
+        self.unpublished_checkpoint.is_some()
+    }
+
+    pub fn complete_status(&self, status: &mut BackupStatus) {
+        let Report { index, inherited_bytes, damaged_objects, verification, .. } = &self.report;
+        if let Some((period, index)) = status.restorable_period.as_mut().zip(*index) {
+            period.start = period.start.max(index.get_start_time());
+        }
+        let find_error = || self.tasks.iter().find_map(|task| task.error.clone());
+        status.error = status.error.take().or_else(find_error);
+        status.inherited_bytes = *inherited_bytes;
+        status.damaged_objects = damaged_objects.values().cloned().collect();
+        status.verification.clone_from(verification);
+    }
+
+    /// `batch` is the last one in the archive. Returns the index of a checkpoint that is awaited.
+    pub fn tick(
+        &mut self,
+        tick: &BackupTick,
+        store: &GroupStore,
+        batch: BatchHeader,
+        buffer: &EntryBuffer,
+    ) -> Option<LogIndex> {
+        let config = &store.get_storage().config;
+        let restore_window = config.restore_window.min(tick.audit_horizon);
+        self.collect_job(tick.now, store);
+        let published_number = batch.checkpoint.map(|checkpoint| checkpoint.number);
+        self.unpublished_checkpoint.take_if(|uploaded| Some(uploaded.number) <= published_number);
+        let interval = MAX_CHECKPOINT_INTERVAL.min(restore_window / CHECKPOINTS_PER_WINDOW);
+        let is_due = self.is_checkpoint_requested
+            || self.entry_bytes >= config.backup_checkpoint_bytes
+            || (batch.get_base_checkpoint())
+                .is_none_or(|checkpoint| batch.time.duration_since(checkpoint.time) >= interval);
+        // The batch must be of this leader's history, which a rewind can have replaced.
+        if is_due
+            && self.mark.is_none()
+            && self.unpublished_checkpoint.is_none()
+            && buffer.copy_entries_after(&batch, 0).is_some()
+        {
+            let min_index = batch.position.index;
+            self.mark = Some(CheckpointMark { batch_number: batch.number, min_index });
+            (self.is_checkpoint_requested, self.entry_bytes) = (false, 0);
+        }
+        let awaited_index =
+            self.mark.map(|mark| mark.min_index).filter(|index| store.get_durable_index() < *index);
+        if self.job.is_none() {
+            let is_ready = |task: &Task| {
+                tick.now >= self.tasks[*task as usize].not_before
+                    && match task {
+                        Task::UploadCheckpoint => self.mark.is_some() && awaited_index.is_none(),
+                        task => self.has_work(
+                            *task,
+                            batch,
+                            self.scrubbed_at + config.scrub_interval <= tick.now,
+                        ),
+                    }
+            };
+            if let Some(task) = Task::ALL.into_iter().find(is_ready) {
+                let arguments = JobArguments {
+                    batch,
+                    shard_count: tick.shard_count,
+                    restore_window,
+                    first_batch: self.mark.map_or(0, |mark| mark.batch_number),
+                    verification_time: self.verification_time.unwrap_or_default(),
+                };
+                let mut worker = self.worker.take().expect("no job is running");
+                let receiver = JobContext::spawn_job(store, move |context| {
+                    let result = worker.run_task(task, context, &arguments);
+                    (worker, result)
+                });
+                self.job = Some((task, receiver));
+            }
+        }
+        awaited_index
+    }
+
+    fn has_work(&self, task: Task, batch: BatchHeader, is_scrub_due: bool) -> bool {
+        let (report, Some(checkpoint)) = (&self.report, batch.checkpoint) else { return false };
+        let Some(index) = report.index else { return task == Task::UpdateIndex };
+        let verified_time = report.verification.as_ref().map(|result| result.started_at);
+        match task {
+            Task::UploadCheckpoint => false,
+            Task::UpdateIndex => {
+                index.restorable_time <= checkpoint.time && index.recent_batch < batch.number
+            }
+            Task::DeleteObjects => index.has_expired_objects(),
+            Task::CopyObjects => report.inherited_bytes > 0,
+            Task::Verify => {
+                self.verification_time > verified_time && self.verification_time <= Some(batch.time)
+            }
+            Task::Scrub => report.is_verifying || is_scrub_due,
+        }
+    }
+
+    fn collect_job(&mut self, now: MonotonicTime, store: &GroupStore) {
+        let Some((task, receiver)) = &self.job else { return };
+        let (task, Ok((mut worker, result))) = (*task, receiver.try_recv()) else { return };
+        self.report = worker.take_report();
+        (self.worker, self.job) = (Some(worker), None);
+        self.is_checkpoint_requested |= self.report.needs_checkpoint;
+        if let Some(checkpoint) = self.report.uploaded_checkpoint {
+            (self.mark, self.unpublished_checkpoint) = (None, Some(checkpoint));
+        }
+        if matches!(task, Task::Verify | Task::Scrub) && result.is_ok() {
+            self.scrubbed_at = now;
+            for task in [Task::Verify, Task::Scrub] {
+                self.tasks[task as usize].error = None;
+            }
+        }
+        let state = &mut self.tasks[task as usize];
+        if let (Err(error), None) = (&result, &state.error) {
+            tracing::warn!(group = %store.get_group(), ?task, %error, "a backup job failed and will be retried");
+        }
+        state.error = result.as_ref().err().map(StorageError::to_string);
+        state.not_before = now + result.unwrap_or(store.get_storage().config.retry_delay);
+    }
+}

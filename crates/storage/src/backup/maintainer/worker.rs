@@ -1,0 +1,274 @@
+//! The jobs of a leader's backup, and the state that passes from each to the next.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc, Weak,
+        mpsc::{Receiver, sync_channel},
+    },
+    time::Duration,
+};
+
+use tailfold_protocol::{
+    GroupId, Timestamp,
+    backup::{DamagedObject, Verification},
+    machine::JobClass,
+};
+
+use crate::{
+    GroupStore, Storage, StorageError,
+    backup::{
+        batch::{BatchHeader, CheckpointRef},
+        chain::{Chain, Index},
+        checkpoint::{CheckpointUpload, FileObject},
+        object::skip_damage,
+        verifier::{VerificationContext, Verifier},
+    },
+    file::FileVerifier,
+    manifest::Manifest,
+};
+
+/// A job that copies or verifies ends after this much, so that a due checkpoint can follow.
+const BYTES_PER_JOB: u64 = 64 << 20;
+const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(10 * 60);
+const EXPIRIES_PER_WINDOW: u32 = 8;
+
+/// What every job of the backup takes from the store.
+pub(in crate::backup) struct JobContext {
+    pub storage: Storage,
+    group: GroupId,
+    /// The durable manifest at the job's start.
+    manifest: Arc<Manifest>,
+}
+
+impl JobContext {
+    pub fn spawn_job<T: Send + 'static>(
+        store: &GroupStore,
+        job: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Receiver<T> {
+        let (storage, manifest) = (store.get_storage().clone(), store.get_durable_manifest());
+        let context = Self { storage, group: store.get_group(), manifest };
+        let (sender, receiver) = sync_channel(1);
+        // The receiver is gone if the leadership has ended.
+        let job = Box::new(move || drop(sender.send(job(&context))));
+        store.get_executor().spawn(JobClass::Backup, job);
+        receiver
+    }
+
+    pub fn get_chain(&self) -> Chain<'_> {
+        let archive = self.storage.archive.as_deref().expect("a backup has an archive");
+        Chain { archive, group: self.group }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Task {
+    UpdateIndex,
+    UploadCheckpoint,
+    DeleteObjects,
+    Verify,
+    CopyObjects,
+    Scrub,
+}
+
+impl Task {
+    /// In order of priority.
+    pub const ALL: [Self; 6] = [
+        Self::UpdateIndex,
+        Self::UploadCheckpoint,
+        Self::DeleteObjects,
+        Self::Verify,
+        Self::CopyObjects,
+        Self::Scrub,
+    ];
+}
+
+pub(super) struct JobArguments {
+    /// The last one in the archive.
+    pub batch: BatchHeader,
+    pub shard_count: u32,
+    pub restore_window: Duration,
+    /// For [`CheckpointRef::first_batch`].
+    pub first_batch: u64,
+    /// A pass that started earlier does not satisfy `Task::Verify`.
+    pub verification_time: Timestamp,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Report {
+    /// The index that this leader wrote last.
+    pub index: Option<Index>,
+    pub inherited_bytes: u64,
+    /// The objects that are not repaired, by name.
+    pub damaged_objects: BTreeMap<String, DamagedObject>,
+    pub verification: Option<Verification>,
+    pub is_verifying: bool,
+    /// These two are reported once.
+    pub uploaded_checkpoint: Option<CheckpointRef>,
+    pub needs_checkpoint: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Worker {
+    report: Report,
+    guard: Weak<()>,
+    /// The objects of the last checkpoint that remain to be copied, and those that were copied.
+    inherited_objects: Vec<FileObject>,
+    copied_names: BTreeSet<String>,
+    /// The time of the last search for expired checkpoints.
+    expiry_time: Timestamp,
+    verifier: Option<Verifier>,
+}
+
+impl Worker {
+    pub fn new(guard: Weak<()>) -> Self {
+        Self { guard, ..Self::default() }
+    }
+
+    pub fn take_report(&mut self) -> Report {
+        let report = self.report.clone();
+        (self.report.uploaded_checkpoint, self.report.needs_checkpoint) = (None, false);
+        report
+    }
+
+    /// Returns the delay before `task` may run again. Blocks.
+    pub fn run_task(
+        &mut self,
+        task: Task,
+        context: &JobContext,
+        arguments: &JobArguments,
+    ) -> Result<Duration, StorageError> {
+        if task == Task::Scrub {
+            let read_bytes = self.verify_objects(context, arguments, 1)?;
+            let rate = context.storage.config.scrub_bytes_per_second.max(1);
+            return Ok(Duration::from_secs_f64(read_bytes as f64 / rate as f64));
+        }
+        context.storage.verify_archive()?;
+        match task {
+            Task::UpdateIndex => self.update_index(context.get_chain(), arguments)?,
+            Task::UploadCheckpoint => self.upload_checkpoint(context, arguments)?,
+            Task::DeleteObjects => {
+                let mut index = self.report.index.expect("the index names the expired objects");
+                context.get_chain().delete_expired_objects(&mut index)?;
+                self.write_index(context.get_chain(), index)?;
+            }
+            Task::CopyObjects => self.copy_objects(context)?,
+            Task::Verify | Task::Scrub => {
+                self.verifier.take_if(|pass| pass.result.started_at < arguments.verification_time);
+                self.verify_objects(context, arguments, BYTES_PER_JOB)?;
+            }
+        }
+        Ok(Duration::ZERO)
+    }
+
+    fn upload_checkpoint(
+        &mut self,
+        context: &JobContext,
+        arguments: &JobArguments,
+    ) -> Result<(), StorageError> {
+        let JobContext { storage, manifest, group } = context;
+        storage.verify_archive_of(manifest)?;
+        if *group == GroupId::METADATA {
+            storage.register_cluster(arguments.shard_count)?;
+        }
+        let upload = CheckpointUpload {
+            storage,
+            chain: context.get_chain(),
+            manifest,
+            published: arguments.batch.checkpoint,
+            copied_names: &self.copied_names,
+            guard: &self.guard,
+        };
+        let (number, mut objects) = upload.upload_checkpoint()?;
+        storage.verify_archive()?;
+        objects.retain(|object| object.is_inherited);
+        self.report.inherited_bytes = objects.iter().map(|object| object.size_bytes).sum();
+        (self.inherited_objects, self.copied_names) = (objects, BTreeSet::new());
+        let (time, first_batch) = (manifest.times.shard_time, arguments.first_batch);
+        self.report.uploaded_checkpoint = Some(CheckpointRef { number, time, first_batch });
+        Ok(())
+    }
+
+    fn update_index(
+        &mut self,
+        chain: Chain<'_>,
+        &JobArguments { batch, shard_count, restore_window, .. }: &JobArguments,
+    ) -> Result<(), StorageError> {
+        let stored =
+            self.report.index.map_or_else(|| chain.read_index(), |index| Ok(Some(index)))?;
+        let restorable_time = batch.restorable_period.map(|period| period.end).unwrap_or_default();
+        let mut index =
+            Index { recent_batch: batch.number, restorable_time, ..stored.unwrap_or_default() };
+        let interval = MAX_EXPIRY_INTERVAL.min(restore_window / EXPIRIES_PER_WINDOW);
+        if batch.time.duration_since(self.expiry_time) >= interval {
+            self.expiry_time = batch.time;
+            let window_start = batch.time.saturating_sub(restore_window);
+            let oldest =
+                chain.select_oldest_checkpoint(&index, batch, shard_count, window_start)?;
+            index.oldest_checkpoint = oldest.or(index.oldest_checkpoint);
+        }
+        self.write_index(chain, index)
+    }
+
+    fn write_index(&mut self, chain: Chain<'_>, index: Index) -> Result<(), StorageError> {
+        chain.write_index(&index).map(|()| self.report.index = Some(index))
+    }
+
+    /// Copies inherited objects to this cluster's archive, the newest first.
+    fn copy_objects(&mut self, context: &JobContext) -> Result<(), StorageError> {
+        let (archive, mut copied_bytes) = (context.get_chain().archive, 0);
+        while copied_bytes < BYTES_PER_JOB
+            && let Some(&FileObject { ref name, size_bytes, hash, .. }) =
+                self.inherited_objects.last()
+        {
+            let mut files = context.manifest.list_files();
+            let local_file = files
+                .find(|file| file.hash == hash && !file.is_remote() && file.get_damage().is_none());
+            if archive.has_object(name)? {
+                tracing::debug!(name, "an earlier leader has copied the object");
+            } else if let Some(file) = local_file {
+                archive.upload_object(name, FileVerifier::read_pieces(file))?;
+            } else {
+                // An object that the source has lost stays missing, which the scrub reports.
+                let pieces = context.storage.read_inherited_object(name, size_bytes, hash);
+                skip_damage(archive.upload_object(name, pieces))?;
+            }
+            copied_bytes += size_bytes;
+            self.report.inherited_bytes -= size_bytes;
+            self.copied_names.extend(self.inherited_objects.pop().map(|object| object.name));
+        }
+        // The next checkpoint is the first that does not depend on the source.
+        self.report.needs_checkpoint = self.inherited_objects.is_empty();
+        Ok(())
+    }
+
+    /// Starts or continues a pass, and returns the bytes read.
+    fn verify_objects(
+        &mut self,
+        context: &JobContext,
+        arguments: &JobArguments,
+        min_bytes: u64,
+    ) -> Result<u64, StorageError> {
+        let report = &mut self.report;
+        let index = &report.index.expect("a pass starts after the index is written");
+        let verifier = self.verifier.get_or_insert_with(|| Verifier::new(arguments.batch));
+        let JobContext { storage, manifest, .. } = context;
+        let (chain, shard_count) = (context.get_chain(), arguments.shard_count);
+        let context = VerificationContext { storage, chain, index, manifest, shard_count };
+        let read_bytes = verifier.verify_objects(&context, min_bytes)?;
+        report.needs_checkpoint = std::mem::take(&mut verifier.needs_checkpoint);
+        report.is_verifying = !verifier.is_complete(index);
+        if !report.is_verifying {
+            report.damaged_objects.clear();
+        }
+        let unrepaired =
+            verifier.result.damaged_objects.iter().filter(|object| !object.is_repaired);
+        report
+            .damaged_objects
+            .extend(unrepaired.map(|object| (object.name.clone(), object.clone())));
+        if !report.is_verifying {
+            report.verification = self.verifier.take().map(|verifier| verifier.result);
+        }
+        Ok(read_bytes)
+    }
+}

@@ -1,0 +1,173 @@
+//! The encoding of the backup's own objects, and requests that name the object in their errors.
+//!
+//! An object is a sequence of frames:
+//!
+//! ```text
+//! "TFBK" | XXH3-64 of the remainder | length: u32 | format version: u8 | value (postcard)
+//! ```
+
+use std::{io, ops::Range};
+
+use bytes::{Buf, Bytes};
+use serde::{Serialize, de::DeserializeOwned};
+use tailfold_protocol::{
+    codec::{decode_value_in, encode_into},
+    version::FormatVersion,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Archive, StorageError, archive::create_archive_error};
+
+const MAGIC: &[u8; 4] = b"TFBK";
+const CHECKSUM_RANGE: Range<usize> = 4..12;
+const LENGTH_RANGE: Range<usize> = 12..16;
+const HEADER_BYTES: usize = LENGTH_RANGE.end + 1;
+/// Covers any batch, checkpoint or index.
+pub(super) const WHOLE_OBJECT: Range<u64> = 0..1 << 30;
+/// The size of one request for a file's content.
+pub(super) const READ_SIZE_BYTES: u64 = 8 << 20;
+
+pub(super) fn append_frame(value: &impl Serialize, object: &mut Vec<u8>) {
+    let start = object.len();
+    object.extend_from_slice(MAGIC);
+    object.resize(start + LENGTH_RANGE.end, 0);
+    object.push(FormatVersion::LATEST.into());
+    encode_into(value, object);
+    let frame = &mut object[start..];
+    let length = u32::try_from(frame.len() - HEADER_BYTES).expect("a frame is below 4 GiB");
+    frame[LENGTH_RANGE].copy_from_slice(&length.to_le_bytes());
+    let checksum = xxh3_64(&frame[CHECKSUM_RANGE.end..]);
+    frame[CHECKSUM_RANGE].copy_from_slice(&checksum.to_le_bytes());
+}
+
+pub(super) fn encode_frame(value: &impl Serialize) -> Bytes {
+    let mut object = Vec::new();
+    append_frame(value, &mut object);
+    object.into()
+}
+
+/// Decodes and removes the first frame of `bytes`, which are from the object `name`.
+pub(super) fn take_frame<T: DeserializeOwned>(
+    name: &str,
+    bytes: &mut Bytes,
+) -> Result<T, StorageError> {
+    let find_frame = || {
+        let length = u32::from_le_bytes(bytes.get(LENGTH_RANGE)?.try_into().ok()?);
+        let frame = bytes.get(..HEADER_BYTES + length as usize)?;
+        let checksum = xxh3_64(&frame[CHECKSUM_RANGE.end..]).to_le_bytes();
+        (frame.starts_with(MAGIC) && frame[CHECKSUM_RANGE] == checksum).then_some(frame)
+    };
+    let frame = find_frame().ok_or_else(|| create_damage_error(name, "its checksum differs"))?;
+    let number = frame[LENGTH_RANGE.end];
+    let version = number.try_into().map_err(|_| StorageError::UnsupportedVersion {
+        path: name.into(),
+        expected: u8::from(FormatVersion::LATEST).into(),
+        actual: number.into(),
+    })?;
+    let value = decode_value_in(version, &frame[HEADER_BYTES..]).map_err(StorageError::Malformed);
+    bytes.advance(frame.len());
+    value
+}
+
+/// Like [`take_frame`], for the frame that ends the object.
+pub(super) fn take_last_frame<T: DeserializeOwned>(
+    name: &str,
+    mut bytes: Bytes,
+) -> Result<T, StorageError> {
+    let value = take_frame(name, &mut bytes)?;
+    bytes.is_empty().then_some(value).ok_or_else(|| create_damage_error(name, "it is too long"))
+}
+
+pub(super) fn create_damage_error(name: &str, reason: &str) -> StorageError {
+    StorageError::DamagedObject { object: name.to_owned(), reason: reason.to_owned() }
+}
+
+pub(super) fn convert_read_error(name: &str, error: io::Error) -> StorageError {
+    match error.kind() {
+        io::ErrorKind::NotFound => create_damage_error(name, "it is missing"),
+        io::ErrorKind::UnexpectedEof => create_damage_error(name, "it is truncated"),
+        _ => create_archive_error(name, error),
+    }
+}
+
+/// Returns `None` for a missing or damaged object.
+pub(super) fn skip_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::DamagedObject { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl dyn Archive + '_ {
+    pub(super) fn fetch_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StorageError> {
+        self.read_range(name, range).map_err(|error| convert_read_error(name, error))
+    }
+
+    /// Returns the value of an object that has one frame.
+    pub(super) fn fetch_value<T: DeserializeOwned>(&self, name: &str) -> Result<T, StorageError> {
+        take_last_frame(name, self.fetch_range(name, WHOLE_OBJECT)?)
+    }
+
+    pub(crate) fn has_object(&self, name: &str) -> Result<bool, StorageError> {
+        match self.read_range(name, 0..1) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(create_archive_error(name, error)),
+            Ok(_) => Ok(true),
+        }
+    }
+
+    /// Returns false, and changes nothing, if the object exists.
+    pub(super) fn insert_object(&self, name: &str, content: Bytes) -> Result<bool, StorageError> {
+        let size_bytes = content.len();
+        match self.create_object(name, content) {
+            Ok(()) => record_upload(size_bytes as u64),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(false),
+            Err(error) => return Err(create_archive_error(name, error)),
+        }
+        Ok(true)
+    }
+
+    /// Creates or replaces an object. An error of `pieces` is returned unchanged.
+    pub(crate) fn upload_object(
+        &self,
+        name: &str,
+        pieces: impl IntoIterator<Item = Result<Bytes, StorageError>>,
+    ) -> Result<(), StorageError> {
+        let mut size_bytes = 0;
+        let mut pieces = pieces.into_iter().map(|piece| {
+            piece.inspect(|piece| size_bytes += piece.len() as u64).map_err(io::Error::other)
+        });
+        self.put_object(name, &mut pieces).map_err(|error| {
+            error.downcast().unwrap_or_else(|error| create_archive_error(name, error))
+        })?;
+        record_upload(size_bytes);
+        Ok(())
+    }
+
+    pub(super) fn remove_object(&self, name: &str) -> Result<(), StorageError> {
+        self.delete_object(name).map_err(|error| create_archive_error(name, error))
+    }
+}
+
+fn record_upload(size_bytes: u64) {
+    metrics::counter!("tailfold_backup_uploaded_bytes_total").increment(size_bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_every_flipped_byte_and_every_other_length() {
+        let object = encode_frame(&"a value".to_owned());
+        let decode = |bytes: Vec<u8>| skip_damage(take_last_frame::<String>("name", bytes.into()));
+        assert_eq!(decode(object.to_vec()).unwrap().as_deref(), Some("a value"));
+        assert_eq!(decode([&object[..], &[0]].concat()).unwrap(), None);
+        for index in 0..object.len() {
+            let mut flipped = object.to_vec();
+            flipped[index] ^= 1;
+            assert_eq!(decode(flipped).unwrap(), None, "index={index}");
+            assert_eq!(decode(object[..index].to_vec()).unwrap(), None, "length={index}");
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Chooses the time of a restore, and reads what one group needs to reach it.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use tailfold_protocol::{GroupId, LogIndex, Timestamp, backup::Period};
+
+use super::{
+    StampedEntry,
+    batch::{BatchHeader, CheckpointRef, decode_entries},
+    chain::{Chain, Index},
+    checkpoint::StoredCheckpoint,
+    object::{WHOLE_OBJECT, create_damage_error},
+};
+use crate::{
+    Archive, Storage, StorageError,
+    file::{FileKind, StoredFile},
+    manifest::Manifest,
+    segment::Stage,
+};
+
+const PLANNING_THREAD_COUNT: usize = 32;
+/// A plan checks that this many of a group's newest files exist. All would take too long.
+const MAX_PROBED_FILE_COUNT: usize = 64;
+
+/// Why a backup cannot be restored as requested.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(
+        "{location} holds no readable backup; pass the --archive-url of the old cluster, and \
+         check the credentials"
+    )]
+    NoBackup { location: String },
+    #[error(
+        "{url} holds the backups of several clusters; choose one with --restore-cluster ID:{candidates}"
+    )]
+    AmbiguousSource { url: String, candidates: String },
+    #[error("the first backup of {} was never completed", group.describe_group())]
+    Incomplete { group: GroupId },
+    #[error(
+        "the backup does not cover {requested}; the nearest earlier time that it covers is {nearest}"
+    )]
+    NotCovered { requested: Timestamp, nearest: Timestamp },
+    #[error("the backup does not reach back to {requested}; it covers every time from {} to {}", period.start, period.end)]
+    TooEarly { requested: Timestamp, period: Period },
+    #[error("the backups of the groups cover no common time at or before {requested}")]
+    NoCommonTime { requested: Timestamp },
+    #[error(
+        "{cause}; a restore to {time} needs it, so put it back or pass an earlier --restore-time"
+    )]
+    Damaged { time: Timestamp, cause: StorageError },
+}
+
+/// A time that the backups of all groups cover.
+#[derive(Clone, Copy, Debug)]
+pub struct RestorePlan {
+    pub time: Timestamp,
+    /// The latest time in any group's backup.
+    pub source_time: Timestamp,
+    /// Whether the source had objects left to copy from its own source.
+    pub needs_ancestors: bool,
+}
+
+/// The extent of one group's backup.
+struct Coverage<'a> {
+    chain: Chain<'a>,
+    index: Index,
+    last: BatchHeader,
+    /// The latest one.
+    period: Period,
+}
+
+impl<'a> Coverage<'a> {
+    fn read_coverage(chain: Chain<'a>) -> Result<Self, RestoreError> {
+        let index = chain.read_index()?;
+        let (last, index) = (chain.find_end(index)?.header, index.unwrap_or_default());
+        let (last, mut period) = (last.zip(last.and_then(|batch| batch.restorable_period)))
+            .ok_or(RestoreError::Incomplete { group: chain.group })?;
+        period.start = period.start.max(index.get_start_time());
+        Ok(Self { chain, index, last, period })
+    }
+
+    /// Returns the restore to `time` or else to the nearest earlier time that is covered.
+    fn find_restore(&self, mut time: Timestamp) -> Result<Option<GroupRestore<'a>>, StorageError> {
+        let Self { chain, index, last, .. } = *self;
+        loop {
+            let batch = chain.find_batch_at(&index, last, time)?;
+            time = time.min(batch.time);
+            let previous = chain.find_header((index.get_first_batch()..batch.number).rev())?;
+            let is_usable = |checkpoint: &CheckpointRef| {
+                checkpoint.time <= time
+                    && checkpoint.first_batch >= batch.run_start
+                    && checkpoint.number >= index.get_first_checkpoint()
+            };
+            let checkpoints = [batch.checkpoint, previous.and_then(|batch| batch.checkpoint)];
+            let checkpoint = match checkpoints.into_iter().flatten().find(is_usable) {
+                None => self.find_next_checkpoint(batch)?.filter(is_usable),
+                found => found,
+            };
+            if let Some(checkpoint) = checkpoint {
+                return Ok(Some(GroupRestore {
+                    chain,
+                    checkpoint,
+                    last_batch: batch.number,
+                    time,
+                }));
+            }
+            match previous.and_then(|batch| batch.restorable_period) {
+                Some(period) if period.end < time => time = period.end,
+                _ => return Ok(None),
+            }
+        }
+    }
+
+    /// Returns the first retained checkpoint of the run of `batch`, or one of a later run. A batch
+    /// names a checkpoint only after its upload, which can be long after its time.
+    fn find_next_checkpoint(
+        &self,
+        batch: BatchHeader,
+    ) -> Result<Option<CheckpointRef>, StorageError> {
+        let is_reached = |header: &BatchHeader| {
+            header.checkpoint.is_some_and(|checkpoint| {
+                checkpoint.first_batch >= batch.run_start
+                    && checkpoint.number >= self.index.get_first_checkpoint()
+            })
+        };
+        Ok(self.chain.find_first_batch(batch.number, self.last, is_reached)?.checkpoint)
+    }
+}
+
+impl RestorePlan {
+    /// Plans the restore to `requested_time`, or to the latest time that is covered. Blocks.
+    pub fn plan_restore(
+        archive: &dyn Archive,
+        shard_count: u32,
+        requested_time: Option<Timestamp>,
+    ) -> Result<Self, RestoreError> {
+        let groups: Vec<_> = (0..shard_count).map(GroupId).chain([GroupId::METADATA]).collect();
+        let coverages =
+            map_in_parallel(&groups, |&group| Coverage::read_coverage(Chain { archive, group }))?;
+        let times = coverages.iter().map(|coverage| coverage.last.time);
+        let source_time = times.max().expect("there is a metadata group");
+        let ends = coverages.iter().map(|coverage| coverage.period.end);
+        let requested = requested_time.unwrap_or(source_time);
+        let mut time = ends.fold(requested, Timestamp::min);
+        let restores = loop {
+            let restores = map_in_parallel(&coverages, |coverage| coverage.find_restore(time))?;
+            let Some(restores) = restores.into_iter().collect::<Option<Vec<_>>>() else {
+                let periods = coverages.iter().map(|coverage| Some(coverage.period));
+                return Err(match Period::intersect_all(periods) {
+                    Some(period) => RestoreError::TooEarly { requested, period },
+                    None => RestoreError::NoCommonTime { requested },
+                });
+            };
+            match restores.iter().map(|restore| restore.time).min() {
+                Some(earliest) if earliest < time => time = earliest,
+                _ => break restores,
+            }
+        };
+        if requested_time.is_some() && requested != time {
+            return Err(RestoreError::NotCovered { requested, nearest: time });
+        }
+        let needs_ancestors = map_in_parallel(&restores, |restore| {
+            restore.probe_objects().map_err(|cause| restore.explain_error(cause))
+        })?;
+        Ok(Self { time, source_time, needs_ancestors: needs_ancestors.contains(&true) })
+    }
+}
+
+fn map_in_parallel<T: Sync, U: Send, E: Send>(
+    items: &[T],
+    map: impl Fn(&T) -> Result<U, E> + Sync,
+) -> Result<Vec<U>, E> {
+    std::thread::scope(|scope| {
+        let chunks = items.chunks(items.len().div_ceil(PLANNING_THREAD_COUNT));
+        let map = &map;
+        let spawn_thread =
+            |chunk| scope.spawn(move || <[T]>::iter(chunk).map(map).collect::<Vec<_>>());
+        let threads: Vec<_> = chunks.map(spawn_thread).collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("`map` does not panic"))
+            .collect()
+    })
+}
+
+/// The checkpoint and the batches that restore one group. Every method blocks.
+pub struct GroupRestore<'a> {
+    chain: Chain<'a>,
+    checkpoint: CheckpointRef,
+    last_batch: u64,
+    time: Timestamp,
+}
+
+impl<'a> GroupRestore<'a> {
+    /// Finds the objects for the time and the source of [`Storage::with_sources`].
+    pub fn find_objects(storage: &'a Storage, group: GroupId) -> Result<Self, RestoreError> {
+        let requested = storage.sources.time.expect("the storage has a source");
+        let coverage =
+            Coverage::read_coverage(Chain { archive: &storage.sources.archives[0], group })?;
+        match coverage.find_restore(requested)? {
+            Some(restore) if restore.time == requested => Ok(restore),
+            Some(restore) => Err(RestoreError::NotCovered { requested, nearest: restore.time }),
+            None => Err(RestoreError::TooEarly { requested, period: coverage.period }),
+        }
+    }
+
+    /// Adds to the error of a missing or damaged object what the operator can do.
+    pub fn explain_error(&self, cause: StorageError) -> RestoreError {
+        match cause {
+            StorageError::DamagedObject { .. } => RestoreError::Damaged { time: self.time, cause },
+            _ => cause.into(),
+        }
+    }
+
+    /// Returns whether the checkpoint has inherited objects.
+    fn probe_objects(&self) -> Result<bool, StorageError> {
+        let objects = self.chain.read_checkpoint(self.checkpoint.number)?.objects;
+        let files = objects.iter().rev().filter(|object| !object.is_inherited);
+        let file_names = files.take(MAX_PROBED_FILE_COUNT).map(|object| object.name.clone());
+        for name in self.list_batch_names().chain(file_names) {
+            self.chain.archive.fetch_range(&name, 0..1)?;
+        }
+        Ok(objects.iter().any(|object| object.is_inherited))
+    }
+
+    fn list_batch_names(&self) -> impl Iterator<Item = String> {
+        (self.checkpoint.first_batch..=self.last_batch)
+            .map(|number| self.chain.get_batch_name(number))
+    }
+
+    /// Returns the checkpoint's manifest, all of whose files are remote.
+    pub(crate) fn read_manifest(&self, storage: &Storage) -> Result<Manifest, StorageError> {
+        let name = self.chain.get_checkpoint_name(self.checkpoint.number);
+        let StoredCheckpoint { manifest, objects } = self.chain.archive.fetch_value(&name)?;
+        let mut manifest = Manifest::decode(&manifest, Path::new(&name))?;
+        let names = objects.into_iter().map(|object| (object.hash, object.name));
+        manifest.remote_files = Some(Arc::new(names.collect::<BTreeMap<_, _>>()));
+        manifest.expired_objects.clear();
+        for segment in manifest.segments.iter_mut().filter(|_| storage.archive.is_none()) {
+            if let Stage::Archived(object) = segment.stage {
+                let content = (object.size_bytes, object.hash);
+                segment.file = StoredFile::new(segment.file.id, FileKind::Segment, content).into();
+                segment.stage = Stage::Final;
+            }
+        }
+        Ok(manifest)
+    }
+
+    /// Passes the entries after `checkpoint_index`, up to the restore's time, to `visit`.
+    pub fn visit_entries(
+        &self,
+        checkpoint_index: LogIndex,
+        mut visit: impl FnMut(StampedEntry) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let mut next_index = checkpoint_index + 1;
+        for name in self.list_batch_names() {
+            let entries =
+                decode_entries(&name, self.chain.archive.fetch_range(&name, WHOLE_OBJECT)?)?;
+            let is_needed =
+                |entry: &StampedEntry| entry.index > checkpoint_index && entry.time <= self.time;
+            for entry in entries.into_iter().filter(is_needed) {
+                if entry.index != next_index {
+                    let reason = format!("it has entry {} in place of {next_index}", entry.index);
+                    return Err(create_damage_error(&name, &reason));
+                }
+                next_index = next_index + 1;
+                visit(entry)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! One pass over every object of a group's backup, including its archived segments.
+//!
+//! It reads the batches newest first, and the objects of each checkpoint that they name. A damaged
+//! object whose file the leader still has is uploaded again.
+
+use std::collections::BTreeSet;
+
+use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use tailfold_protocol::{
+    GroupId,
+    backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Verification},
+};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{
+    batch::{BatchHeader, split_batch},
+    chain::{Chain, Index},
+    checkpoint::FileObject,
+    object::{READ_SIZE_BYTES, WHOLE_OBJECT, create_damage_error},
+};
+use crate::{Storage, StorageError, file::FileVerifier, manifest::Manifest};
+
+/// A request counts as at least this many bytes, which limits the rate of requests too.
+const MIN_REQUEST_BYTES: u64 = 256 << 10;
+
+/// What one step of a pass reads and repairs with.
+pub(super) struct VerificationContext<'a> {
+    pub storage: &'a Storage,
+    pub chain: Chain<'a>,
+    pub index: &'a Index,
+    pub manifest: &'a Manifest,
+    pub shard_count: u32,
+}
+
+pub(super) struct Verifier {
+    pub result: Verification,
+    /// Whether a restore to the latest time needs a batch or a checkpoint that is damaged.
+    pub needs_checkpoint: bool,
+    last: BatchHeader,
+    has_checked_indexes: bool,
+    /// The batches below this number remain.
+    batch_end: u64,
+    /// The checkpoint that was read last, the names of its objects, and those that remain.
+    checkpoint_number: u64,
+    names: BTreeSet<String>,
+    objects: Vec<FileObject>,
+    /// The progress in the last of `objects`.
+    offset: u64,
+    hasher: Box<Xxh3>,
+}
+
+impl Verifier {
+    pub fn new(last: BatchHeader) -> Self {
+        Self {
+            result: Verification { started_at: last.time, ..Verification::default() },
+            needs_checkpoint: false,
+            last,
+            has_checked_indexes: false,
+            batch_end: last.number + 1,
+            checkpoint_number: u64::MAX,
+            names: BTreeSet::new(),
+            objects: Vec::new(),
+            offset: 0,
+            hasher: Box::default(),
+        }
+    }
+
+    pub fn is_complete(&self, index: &Index) -> bool {
+        self.objects.is_empty() && self.batch_end <= index.get_first_batch()
+    }
+
+    /// Continues until the pass is complete or has read `min_bytes`, and returns the bytes read.
+    /// After an error, the next call repeats the failed request. Blocks.
+    pub fn verify_objects(
+        &mut self,
+        context: &VerificationContext<'_>,
+        min_bytes: u64,
+    ) -> Result<u64, StorageError> {
+        if !self.has_checked_indexes {
+            self.verify_indexes(context)?;
+            self.has_checked_indexes = true;
+        }
+        if self.checkpoint_number < context.index.get_first_checkpoint() {
+            self.skip_expired_objects(context)?;
+        }
+        let mut read_bytes = 0;
+        while read_bytes < min_bytes && !self.is_complete(context.index) {
+            let size_bytes = match self.objects.last().cloned() {
+                Some(object) => self.verify_piece(context, &object)?,
+                None => self.verify_batch(context)?,
+            };
+            self.result.size_bytes += size_bytes;
+            read_bytes += size_bytes.max(MIN_REQUEST_BYTES);
+        }
+        Ok(read_bytes)
+    }
+
+    fn verify_indexes(&mut self, context: &VerificationContext<'_>) -> Result<(), StorageError> {
+        let chain = context.chain;
+        let read_copy = |name: String| chain.archive.fetch_value::<Index>(&name);
+        for result in chain.list_index_names().map(read_copy) {
+            self.record_result(context, result, || {
+                chain.write_index(context.index).map(|()| true)
+            })?;
+        }
+        if chain.group == GroupId::METADATA {
+            let (storage, shard_count) = (context.storage, context.shard_count);
+            for result in storage.check_registration() {
+                let repair = || storage.register_cluster(shard_count).map(|()| true);
+                self.record_result(context, result, repair)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A slow pass outlasts the restore window.
+    fn skip_expired_objects(
+        &mut self,
+        context: &VerificationContext<'_>,
+    ) -> Result<(), StorageError> {
+        let number = context.index.get_first_checkpoint();
+        let retained = context.chain.list_objects(number)?;
+        (self.checkpoint_number, self.names) =
+            (number, retained.into_iter().map(|object| object.name).collect());
+        if self.objects.last().is_some_and(|object| !self.names.contains(&object.name)) {
+            self.finish_object();
+        }
+        self.objects.retain(|object| self.names.contains(&object.name));
+        Ok(())
+    }
+
+    fn verify_batch(&mut self, context: &VerificationContext<'_>) -> Result<u64, StorageError> {
+        let (chain, number) = (context.chain, self.batch_end - 1);
+        let (name, mut size_bytes) = (chain.get_batch_name(number), 0);
+        let result = chain.archive.fetch_range(&name, WHOLE_OBJECT).and_then(|object| {
+            size_bytes = object.len() as u64;
+            split_batch(&name, object)
+        });
+        let checkpoint = result.as_ref().ok().and_then(|(header, _)| header.checkpoint);
+        let unread_numbers = context.index.get_first_checkpoint()..self.checkpoint_number;
+        if let Some(checkpoint) = checkpoint.filter(|found| unread_numbers.contains(&found.number))
+        {
+            self.start_checkpoint(context, checkpoint.number)?;
+        }
+        let is_damaged = self.record_result(context, result, || Ok(false))?.is_none();
+        self.needs_checkpoint |=
+            is_damaged && self.last.checkpoint.is_some_and(|latest| number >= latest.first_batch);
+        self.batch_end = number;
+        Ok(size_bytes)
+    }
+
+    fn start_checkpoint(
+        &mut self,
+        context: &VerificationContext<'_>,
+        number: u64,
+    ) -> Result<(), StorageError> {
+        let result = context.chain.read_checkpoint(number);
+        if let Some(stored) = self.record_result(context, result, || Ok(false))? {
+            let names = stored.objects.iter().map(|object| object.name.clone()).collect();
+            let verified_names = std::mem::replace(&mut self.names, names);
+            self.objects = stored.objects;
+            self.objects
+                .retain(|object| !object.is_inherited && !verified_names.contains(&object.name));
+            // Elections restart the pass, and must starve no object.
+            self.objects
+                .shuffle(&mut SmallRng::seed_from_u64(self.last.time.get_unsigned_micros()));
+        } else {
+            self.needs_checkpoint |= self.last.checkpoint.is_some_and(|last| last.number == number);
+        }
+        self.checkpoint_number = number;
+        Ok(())
+    }
+
+    fn verify_piece(
+        &mut self,
+        context: &VerificationContext<'_>,
+        object: &FileObject,
+    ) -> Result<u64, StorageError> {
+        let (archive, name) = (context.chain.archive, &object.name);
+        let size_bytes = READ_SIZE_BYTES.min(object.size_bytes - self.offset);
+        let range = self.offset..self.offset + size_bytes;
+        let result = match archive.fetch_range(name, range.clone()) {
+            Ok(piece) if piece.len() as u64 == size_bytes => {
+                self.hasher.update(&piece);
+                if range.end < object.size_bytes {
+                    self.offset = range.end;
+                    return Ok(size_bytes);
+                }
+                let is_intact = self.hasher.digest128() == object.hash;
+                is_intact
+                    .then_some(())
+                    .ok_or_else(|| create_damage_error(name, "its checksum differs"))
+            }
+            result => result.and(Err(create_damage_error(name, "it is truncated"))),
+        };
+        self.restart_object();
+        self.record_result(context, result, || {
+            let file = context.manifest.list_files().find(|file| file.hash == object.hash);
+            let Some(file) = file else { return Ok(false) };
+            match archive.upload_object(name, FileVerifier::read_pieces(file)) {
+                Err(StorageError::Corrupt { .. }) => Ok(false),
+                result => result.map(|()| true),
+            }
+        })?;
+        self.finish_object();
+        Ok(size_bytes)
+    }
+
+    fn restart_object(&mut self) {
+        self.offset = 0;
+        self.hasher.reset();
+    }
+
+    fn finish_object(&mut self) {
+        self.objects.pop();
+        self.restart_object();
+    }
+
+    /// Counts one object. If it is damaged, calls `repair`, which returns whether it succeeded.
+    fn record_result<T>(
+        &mut self,
+        context: &VerificationContext<'_>,
+        result: Result<T, StorageError>,
+        repair: impl FnOnce() -> Result<bool, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        let value = match result {
+            Ok(value) => Some(value),
+            Err(StorageError::DamagedObject { object: name, reason }) => {
+                // Every object is missing from an archive that is not mounted.
+                context.storage.verify_archive()?;
+                let is_repaired = repair()?;
+                tracing::error!(name, reason, is_repaired, "an object of the backup is damaged");
+                metrics::counter!("tailfold_corrupt_files_total").increment(is_repaired.into());
+                let damaged_objects = &mut self.result.damaged_objects;
+                damaged_objects.push(DamagedObject { name, reason, is_repaired });
+                damaged_objects.sort_by_key(|object| object.is_repaired);
+                damaged_objects.truncate(MAX_DAMAGED_OBJECT_COUNT);
+                None
+            }
+            Err(error) => return Err(error),
+        };
+        self.result.object_count += 1;
+        Ok(value)
+    }
+}

@@ -1,0 +1,119 @@
+//! Creates a store from a backup, and copies its files to the disk in the background.
+//!
+//! Until a file is copied it is *remote*, and each read fetches its range from the archive.
+
+use std::{path::Path, sync::Arc};
+
+use tailfold_protocol::{GroupId, LogIndex};
+
+use super::{
+    GroupStore,
+    jobs::{Completion, Task},
+    maintenance::check_free_space,
+};
+use crate::{
+    Checkpoint, GroupRestore, ManualExecutor, Storage, StorageError, WorkloadVisitor,
+    file::{Directory, FileKind, FileWriter, StoredFile},
+    manifest::Manifest,
+};
+
+impl GroupStore {
+    /// Replaces the content of `path` with the checkpoint of `restore`, and opens it for the replay
+    /// of its entries. The store must not be polled; use [`Self::flush_checkpoints`]. Blocks.
+    pub fn open_backup(
+        storage: &Storage,
+        path: &Path,
+        group: GroupId,
+        restore: &GroupRestore<'_>,
+        visit_workload: &mut WorkloadVisitor<'_>,
+    ) -> Result<(Self, Checkpoint), StorageError> {
+        let manifest = restore.read_manifest(storage)?;
+        Self::remove_files(storage, path)?;
+        storage
+            .file_system
+            .create_directory(path)
+            .map_err(StorageError::wrap_io("create", path))?;
+        let directory = Directory::new(storage, path, group, 0);
+        for file in manifest.list_files() {
+            directory.adopt_file(file);
+            file.mark_remote(
+                manifest.find_remote_name(file).expect("a checkpoint names every file"),
+            );
+        }
+        let tails = manifest.load_workloads(visit_workload)?;
+        let checkpoint = manifest.checkpoint.clone().expect("an uploaded manifest has one");
+        Ok((Self::new(directory, manifest, tails, ManualExecutor::new(), 0), checkpoint))
+    }
+
+    /// Makes every sealed checkpoint durable, on the calling thread.
+    pub fn flush_checkpoints(&mut self) -> Result<(), StorageError> {
+        while let Some(flush) = self.create_flush_job() {
+            flush()?(self);
+        }
+        self.manifest.write(&self.directory)?;
+        self.durable_manifest = self.manifest.clone();
+        Ok(())
+    }
+
+    /// Copies the remote files that a start or a lane reads: the workload table, and every file of
+    /// the metadata group, whose manifest is in version 1 and cannot name a remote file. Blocks.
+    pub fn fetch_essential_files(&self) -> Result<(), StorageError> {
+        let is_metadata = self.directory.group == GroupId::METADATA;
+        let is_essential = |file: &&Arc<StoredFile>| {
+            file.is_remote() && (is_metadata || file.kind == FileKind::Workloads)
+        };
+        self.manifest.list_files().filter(is_essential).try_for_each(|file| fetch_file(file))
+    }
+
+    pub fn count_remote_files(&self) -> u64 {
+        let count_files = || self.manifest.list_files().filter(|file| file.is_remote()).count();
+        self.manifest.remote_files.as_ref().map_or(0, |_| count_files() as u64)
+    }
+
+    pub(super) fn start_file_fetch(&mut self) -> Option<()> {
+        self.manifest.remote_files.as_ref()?;
+        let Some(file) = select_remote_file(&self.manifest).cloned() else {
+            if self.count_remote_files() == 0 {
+                self.edit_manifest(|manifest| manifest.remote_files = None);
+            }
+            return None;
+        };
+        self.spawn_archive_job(Task::FetchFiles, move || {
+            check_free_space(file.get_directory(), [&file].into_iter())?;
+            match fetch_file(&file) {
+                Err(error @ StorageError::DamagedObject { .. }) => Err(file.report_damage(error)),
+                result => result.map(|()| Box::new(|_: &mut Self| ()) as Completion),
+            }
+        })
+    }
+}
+
+/// Returns a module or else the newest file, which takeovers and retried appends read most.
+fn select_remote_file(manifest: &Manifest) -> Option<&Arc<StoredFile>> {
+    let segments =
+        manifest.segments.iter().map(|segment| (segment.extent.last_index, &segment.file));
+    let key_runs = manifest.key_runs.iter().map(|run| (run.extent.last_index, &run.file));
+    let blobs = manifest.blobs.iter().map(|blob| (LogIndex(u64::MAX), &blob.file));
+    (segments.chain(key_runs).chain(blobs))
+        .filter(|(_, file)| file.is_remote() && file.get_damage().is_none())
+        .max_by_key(|(index, _)| *index)
+        .map(|(_, file)| file)
+}
+
+/// The file gets its name only when it is complete, so a start that finds the name can trust it.
+fn fetch_file(file: &StoredFile) -> Result<(), StorageError> {
+    let Some(name) = file.get_remote_name() else { return Ok(()) };
+    let (directory, path) = (file.get_directory(), file.get_path());
+    let temporary_file = directory.allocate_file(file.kind);
+    let temporary_path = temporary_file.get_path();
+    let mut writer = FileWriter::create(directory, temporary_path.clone())?;
+    for piece in directory.storage.read_inherited_object(name, file.size_bytes, file.hash) {
+        writer.write_bytes(&piece?)?;
+    }
+    writer.finish()?;
+    let rename = || directory.storage.file_system.rename_file(&temporary_path, &path);
+    directory.change_entry("create", &path, rename)?;
+    directory.sync_entries()?;
+    file.mark_fetched();
+    Ok(())
+}
