@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{LocalCluster, LocalOptions, Signal};
 use tailfold_protocol::{
-    AppId, NodeId, Role, archive::ArchiveConfig, cluster::NodeInfo, deployment::GuestLimits,
-    fault::FaultAction, release::ReleaseOptions, version::FormatVersion,
+    AppId, NodeId, Role, access::Token, archive::ArchiveConfig, cluster::NodeInfo,
+    deployment::GuestLimits, fault::FaultAction, release::ReleaseOptions, version::FormatVersion,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
@@ -24,7 +24,7 @@ use tokio::task::block_in_place;
 
 use crate::{
     faults::proxy::ProxyNetwork, gateway_client::GatewayClient, guests::Guest,
-    load::options::ClusterOptions,
+    http_connection::HttpConnection, load::options::ClusterOptions,
 };
 
 /// How long the load retries a request. It outlasts any outage that a run should survive.
@@ -54,9 +54,25 @@ impl ClusterAccess {
         app_name: &str,
         timeout: Duration,
     ) -> anyhow::Result<GatewayClient> {
+        let (url, token) = self.get_gateway(index)?;
+        Ok(GatewayClient::new(url, token.clone(), app_name, timeout)?)
+    }
+
+    /// The connection, which is to the first gateway, opens with its first request.
+    pub fn create_http_connection(&self) -> anyhow::Result<HttpConnection> {
+        let (url, token) = self.get_gateway(0)?;
+        let parsed =
+            reqwest::Url::parse(url).ok().filter(|url| (url.scheme(), url.path()) == ("http", "/"));
+        let address = parsed
+            .and_then(|url| Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)));
+        let address =
+            address.with_context(|| format!("--gateway must be http://HOST:PORT, not {url}"))?;
+        Ok(HttpConnection::new(&address, token, CLIENT_TIMEOUT))
+    }
+
+    fn get_gateway(&self, index: usize) -> anyhow::Result<(&str, &Token)> {
         let url = self.gateway_urls.get(index).context("HTTP requests need --gateway")?;
-        let token = self.client_config.token.clone().context("HTTP requests need a token")?;
-        Ok(GatewayClient::new(url, token, app_name, timeout)?)
+        Ok((url, self.client_config.token.as_ref().context("HTTP requests need a token")?))
     }
 }
 

@@ -7,6 +7,8 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use tailfold_protocol::{Timestamp, access::Token};
 
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
 /// The failure of one HTTP request, or of one line of a bulk append.
 #[derive(Debug, thiserror::Error)]
 pub enum HttpError {
@@ -14,11 +16,20 @@ pub enum HttpError {
     Refused { status: u16, detail: ErrorDetail },
     #[error("the HTTP request failed: {0}")]
     Transport(#[from] reqwest::Error),
+    #[error("the HTTP connection failed: {0}")]
+    Connection(#[from] std::io::Error),
     #[error("the gateway's response is malformed: {0}")]
     Malformed(#[from] serde_json::Error),
 }
 
 impl HttpError {
+    pub(crate) fn from_refusal(status: u16, body: &[u8]) -> Self {
+        serde_json::from_slice(body).map_or_else(Self::Malformed, |body: ErrorBody| Self::Refused {
+            status,
+            detail: body.error,
+        })
+    }
+
     /// Returns whether the same request can succeed later.
     pub fn is_transient(&self) -> bool {
         match self {
@@ -28,7 +39,7 @@ impl HttpError {
                     "unavailable" | "outcome_unknown" | "overloaded" | "disk_full"
                 )
             }
-            Self::Transport(_) => true,
+            Self::Transport(_) | Self::Connection(_) => true,
             Self::Malformed(_) => false,
         }
     }
@@ -38,7 +49,7 @@ impl HttpError {
         match self {
             Self::Refused { detail, .. } => detail.outcome.as_deref() == Some("not_saved"),
             Self::Transport(error) => error.is_connect(),
-            Self::Malformed(_) => false,
+            Self::Connection(_) | Self::Malformed(_) => false,
         }
     }
 }
@@ -199,8 +210,7 @@ async fn send_request(request: RequestBuilder) -> Result<Response, HttpError> {
         return Ok(response);
     }
     let status = response.status().as_u16();
-    let body: ErrorBody = serde_json::from_slice(&response.bytes().await?)?;
-    Err(HttpError::Refused { status, detail: body.error })
+    Err(HttpError::from_refusal(status, &response.bytes().await?))
 }
 
 /// Returns the non-empty lines of `body`.

@@ -10,6 +10,7 @@ pub mod faults;
 pub mod gateway_client;
 pub mod guests;
 pub mod history;
+pub mod http_connection;
 pub mod kafka_client;
 mod librdkafka;
 pub mod load;

@@ -1,6 +1,6 @@
 //! Encodes one source's batches, submits them, and passes their acknowledgements to the verifier.
 
-use std::{fmt::Write, mem, sync::Arc, time::Duration};
+use std::{fmt::Write, mem, sync::Arc};
 
 use anyhow::{Context, ensure};
 use base64::prelude::*;
@@ -12,7 +12,7 @@ use tailfold_protocol::{
     records::{AppendBatch, AppendRecord, KeyedOutput, KeyedOutputBatch, OutputBody},
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, mpsc},
     time::Instant,
 };
 
@@ -25,7 +25,10 @@ use super::{
 use crate::{
     clock::RunClock,
     cluster::CLIENT_TIMEOUT,
-    gateway_client::{Acknowledgement, AppendLine, GatewayClient, HttpError},
+    gateway_client::{
+        Acknowledgement, AppendLine, AppendReply, GatewayClient, HttpError, RETRY_INTERVAL,
+    },
+    http_connection::HttpConnection,
 };
 
 const INITIAL_BATCH_RECORDS: usize = 8;
@@ -34,18 +37,13 @@ const FULL_BATCH_BYTES: usize = 256 << 10;
 const FULL_HTTP_BODY_BYTES: usize = 2 << 20;
 /// More than the client's own buffer holds, so that the client applies the backpressure.
 const MAX_NATIVE_BATCHES: usize = 1 << 20;
-const HTTP_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const CALL_QUERY: &str = "?wait=150s";
 
 pub enum Destination {
-    Shard {
-        producer: Producer,
-        app: AppId,
-        shard: GroupId,
-    },
+    Shard { producer: Producer, app: AppId, shard: GroupId },
     Kafka(KafkaDestination),
     HttpLines(GatewayClient),
-    /// With a wait, each request is a call.
-    HttpSingle(GatewayClient, Option<Duration>),
+    HttpSingle { connection: Arc<Mutex<HttpConnection>>, is_call: bool },
 }
 
 #[derive(PartialEq, Eq)]
@@ -61,10 +59,10 @@ enum Request {
     Kafka(BoxFuture<'static, anyhow::Result<()>>, Vec<InputOffset>),
     HttpLines(GatewayClient, Bytes),
     HttpSingle {
-        gateway: GatewayClient,
+        connection: OwnedMutexGuard<HttpConnection>,
         idempotency_key: String,
         data: Vec<u8>,
-        wait: Option<Duration>,
+        is_call: bool,
     },
 }
 
@@ -121,7 +119,7 @@ impl Appender {
 
     pub fn is_batch_full(&self) -> bool {
         match self.destination {
-            Destination::HttpSingle(..) => !self.inputs.is_empty(),
+            Destination::HttpSingle { .. } => !self.inputs.is_empty(),
             Destination::HttpLines(_) => self.body.get_size_bytes() >= FULL_HTTP_BODY_BYTES,
             Destination::Kafka(_) | Destination::Shard { .. } => {
                 self.body.get_size_bytes() >= FULL_BATCH_BYTES
@@ -162,7 +160,7 @@ impl Appender {
         self.idempotency_key.clear();
         write!(self.idempotency_key, "payment-request-{offset:020}")
             .expect("a String accepts every write");
-        if let Destination::HttpSingle(..) = self.destination {
+        if let Destination::HttpSingle { .. } = self.destination {
             return self.body.0.extend_from_slice(data);
         }
         self.base64_data.clear();
@@ -196,9 +194,9 @@ impl Appender {
                 Request::Kafka(producer.submit_records(&body), mem::take(&mut self.offsets))
             }
             Destination::HttpLines(gateway) => Request::HttpLines(gateway.clone(), body.0.into()),
-            Destination::HttpSingle(gateway, wait) => Request::HttpSingle {
-                wait: *wait,
-                gateway: gateway.clone(),
+            Destination::HttpSingle { connection, is_call } => Request::HttpSingle {
+                is_call: *is_call,
+                connection: connection.clone().try_lock_owned().expect("one request is in flight"),
                 idempotency_key: self.idempotency_key.clone(),
                 data: body.0,
             },
@@ -218,9 +216,10 @@ async fn receive_acknowledgements(
 ) -> anyhow::Result<()> {
     let (mut findings, mut record, mut receipts) = (Findings::default(), Vec::new(), Vec::new());
     while let Some(SentBatch { inputs, sent_us, request, permit }) = batches.recv().await {
-        let key = &verifier.workloads[inputs[0].rank as usize].key;
-        let outputs =
-            complete_request(request, key, &mut receipts).await.context("an append failed")?;
+        let first_workload = &verifier.workloads[inputs[0].rank as usize];
+        let outputs = complete_request(request, first_workload, &mut receipts)
+            .await
+            .context("an append failed")?;
         drop(permit);
         let (receipt_count, input_count) = (receipts.len(), inputs.len());
         ensure!(
@@ -238,7 +237,7 @@ async fn receive_acknowledgements(
 /// Returns the outputs of a call.
 async fn complete_request(
     request: Request,
-    first_key: &str,
+    first_workload: &WorkloadSpec,
     receipts: &mut Vec<(InputOffset, Timestamp)>,
 ) -> anyhow::Result<KeyedOutputBatch> {
     let mut outputs = KeyedOutputBatch::default();
@@ -262,17 +261,18 @@ async fn complete_request(
             let saved: Vec<_> = retry_request(append).await?;
             receipts.extend(saved.into_iter().map(convert));
         }
-        Request::HttpSingle { gateway, idempotency_key, data, wait } => {
-            let append =
-                || gateway.append_record(first_key, Some(&idempotency_key), data.clone(), wait);
-            let reply = retry_request(append).await?;
-            ensure!(reply.outputs.is_some() == wait.is_some(), "a call was not processed in time");
+        Request::HttpSingle { mut connection, idempotency_key, data, is_call } => {
+            let workload = (first_workload.traffic.guest.get_app_name(), &*first_workload.key);
+            let query = if is_call { CALL_QUERY } else { "" };
+            let reply: AppendReply =
+                connection.append_record(workload, query, &idempotency_key, &data).await?;
+            ensure!(reply.outputs.is_some() == is_call, "a call was not processed in time");
             receipts.push(convert(reply.saved));
             for line in reply.outputs.iter().flatten() {
                 let data = line.data.as_ref().map(|data| OutputBody::Data(&data.0));
                 outputs.push(&KeyedOutput {
                     sequence: Default::default(),
-                    key: first_key,
+                    key: &first_workload.key,
                     offset: OutputOffset(line.offset),
                     input_offset: InputOffset(line.input_offset),
                     body: data.unwrap_or(OutputBody::Rejected { reason: "" }),
@@ -291,7 +291,7 @@ where
     loop {
         match send_request().await {
             Err(error) if error.is_transient() && Instant::now() < deadline => {
-                tokio::time::sleep(HTTP_RETRY_INTERVAL).await;
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
             result => return result,
         }

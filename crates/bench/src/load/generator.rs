@@ -4,6 +4,8 @@
 //! only that source, and its inputs keep their scheduled times, so waiting counts as latency.
 
 use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
     num::NonZero,
     sync::{
         Arc,
@@ -183,14 +185,20 @@ pub async fn run_sources(
 fn pace_sources(sources: &mut [Source], pacing: &Pacing, is_cancelled: &AtomicBool) {
     // The default slack makes every sleep 50 us too long. The reported lag shows a failure.
     let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+    // A run can have thousands of sources, of which few have work in one tick.
+    let mut queue: BinaryHeap<_> = (0..sources.len()).map(|index| Reverse((0, index))).collect();
     loop {
         let now_us = pacing.clock.read_us();
         if now_us >= pacing.deadline_us || is_cancelled.load(Ordering::Relaxed) {
             return;
         }
-        let next_times_us =
-            sources.iter_mut().filter_map(|source| source.send_due_inputs(now_us, pacing));
-        let Some(next_time_us) = next_times_us.min() else { return };
+        while let Some(mut first) = queue.peek_mut().filter(|first| first.0.0 <= now_us) {
+            match sources[first.0.1].send_due_inputs(now_us, pacing) {
+                Some(next_time_us) => first.0.0 = next_time_us.max(now_us + 1),
+                None => drop(PeekMut::pop(first)),
+            }
+        }
+        let Some(&Reverse((next_time_us, _))) = queue.peek() else { return };
         let wake_us = next_time_us.clamp(now_us + pacing.tick_us, now_us + 100_000);
         std::thread::sleep(Duration::from_micros(wake_us.saturating_sub(pacing.clock.read_us())));
     }

@@ -11,8 +11,7 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{readers::Readers, statistics::Latencies};
 use crate::{
-    gateway_client::{GatewayClient, LiveStateBody},
-    guests::hash_state,
+    gateway_client::LiveStateBody, guests::hash_state, http_connection::HttpConnection,
     violation::Promise,
 };
 
@@ -29,19 +28,19 @@ struct Answer {
     body: LiveStateBody<Box<RawValue>>,
 }
 
-/// Queries workloads by their popularity during `interval_us`, on each of `gateways` in turn.
+/// Queries workloads by their popularity during `interval_us`, on each of `http_connections` in turn.
 pub async fn run_queries(
     readers: &Readers,
-    gateways: Vec<GatewayClient>,
+    http_connections: Vec<HttpConnection>,
     queries_per_s: u32,
     interval_us: Range<u64>,
     seed: u64,
 ) -> anyhow::Result<QueryResults> {
     let (mut connections, mut senders) = (JoinSet::new(), Vec::new());
-    for gateway in gateways {
+    for connection in http_connections {
         let (sender, queries) = mpsc::unbounded_channel();
         senders.push(sender);
-        connections.spawn(serve_connection(readers.clone(), gateway, queries));
+        connections.spawn(serve_connection(readers.clone(), connection, queries));
     }
     let ranks = WeightedIndex::new(readers.verifier.workloads.iter().map(|spec| spec.weight))?;
     let clock = readers.clock;
@@ -74,16 +73,13 @@ pub async fn run_queries(
 
 async fn serve_connection(
     Readers { verifier, clock, .. }: Readers,
-    gateway: GatewayClient,
+    mut connection: HttpConnection,
     mut queries: mpsc::UnboundedReceiver<(usize, u64)>,
 ) -> anyhow::Result<Vec<Answer>> {
-    let fetch_state = async |rank: usize| {
-        let path = format!(
-            "../{}/workloads/{}/query",
-            verifier.workloads[rank].traffic.guest.get_app_name(),
-            verifier.workloads[rank].key
-        );
-        gateway.get_json::<LiveStateBody<_>>(&path).await.context("a live query failed")
+    let mut fetch_state = async |rank: usize| -> anyhow::Result<LiveStateBody<_>> {
+        let workload = &verifier.workloads[rank];
+        let query = connection.query_state(workload.traffic.guest.get_app_name(), &workload.key);
+        query.await.context("a live query failed")
     };
     // Opens the connection before the measured time.
     fetch_state(0).await?;

@@ -267,11 +267,16 @@ impl Run<'_> {
             .filter(|rate| *rate > 0)
             .map(|rate| query_states(&self.readers, self.access, rate, measured_us.end, self.seed));
         let queries = (options.query_rate > 0).then_some(async {
-            let connect =
-                |_| self.access.connect_gateway(0, options.guest.get_app_name(), CLIENT_TIMEOUT);
-            let gateways = (0..options.connections).map(connect).collect::<Result<_, _>>()?;
-            run_queries(&self.readers, gateways, options.query_rate, measured_us.clone(), self.seed)
-                .await
+            let connections =
+                (0..options.connections).map(|_| self.access.create_http_connection());
+            run_queries(
+                &self.readers,
+                connections.collect::<Result<_, _>>()?,
+                options.query_rate,
+                measured_us.clone(),
+                self.seed,
+            )
+            .await
         });
         let neighbor = neighbor.as_ref().map(|neighbor| {
             let interval_us = disturbance_us..disturbance_us + to_us(options.fault_duration);

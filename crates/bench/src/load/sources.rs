@@ -1,6 +1,6 @@
 //! Divides the workloads among producers, and connects each producer.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tailfold_client::Client;
 use tailfold_protocol::GroupId;
@@ -41,7 +41,6 @@ pub fn create_sources(
     let create_source =
         |((app_index, producer_index, partition), ranks): ((usize, usize, _), _)| {
             let app = apps[app_index];
-            let connect_gateway = || access.connect_gateway(0, app.name, CLIENT_TIMEOUT);
             let destination = match options.protocol {
                 AppendProtocol::Native => Destination::Shard {
                     producer: producers[producer_index].create_producer(),
@@ -51,11 +50,13 @@ pub fn create_sources(
                 AppendProtocol::Kafka | AppendProtocol::Librdkafka => {
                     Destination::Kafka(kafka.create_destination()?)
                 }
-                AppendProtocol::HttpLines => Destination::HttpLines(connect_gateway()?),
-                AppendProtocol::HttpSingle => Destination::HttpSingle(connect_gateway()?, None),
-                AppendProtocol::HttpCall => {
-                    Destination::HttpSingle(connect_gateway()?, Some(CLIENT_TIMEOUT / 2))
+                AppendProtocol::HttpLines => {
+                    Destination::HttpLines(access.connect_gateway(0, app.name, CLIENT_TIMEOUT)?)
                 }
+                AppendProtocol::HttpSingle | AppendProtocol::HttpCall => Destination::HttpSingle {
+                    connection: Arc::new(access.create_http_connection()?.into()),
+                    is_call: options.protocol == AppendProtocol::HttpCall,
+                },
             };
             let (appender, task) = Appender::new(destination, verifier.clone(), *clock);
             tasks.spawn(task);
