@@ -1,5 +1,6 @@
 """The client behind a proxy that breaks connections."""
 
+import base64
 import contextlib
 import http.server
 import itertools
@@ -27,6 +28,7 @@ class BreakingProxy(socketserver.ThreadingTCPServer):
         self.upstream_port = urlsplit(upstream_url).port
         self.url = f"http://127.0.0.1:{self.server_address[1]}"
         self.response_limits = []
+        self.request_bytes = bytearray()
 
 
 class ProxyHandler(socketserver.BaseRequestHandler):
@@ -40,6 +42,7 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                 if not (chunk := source.recv(1 << 16)):
                     return
                 if source is self.request:
+                    self.server.request_bytes += chunk
                     upstream.sendall(chunk)
                     continue
                 self.request.sendall(chunk[:remaining_bytes])
@@ -74,6 +77,43 @@ def test_saves_once_when_responses_are_lost(
     assert not proxy.response_limits
     assert [receipt.offset for receipt in receipts] == list(range(500))
     assert [record.data for record in client.read_inputs(app, "m")] == payloads
+
+
+@pytest.mark.parametrize("new_key_count", [0, 20])
+def test_an_open_producer_saves_once_without_idempotency_keys(
+    client: Client, cluster: dict[str, Any], app: str, proxy: BreakingProxy, new_key_count: int
+) -> None:
+    proxied = Client(proxy.url, cluster["token"])
+    proxied.append_many(app, [Record("m", b"a")])
+    proxied.close()
+    proxy.response_limits += [0, 20, 1000]
+    new_records = [Record(f"n{index}", b"a") for index in range(new_key_count)]
+    receipts = proxied.append_many(app, [Record("m", b"a")] * 2000 + new_records)
+    assert not proxy.response_limits
+    assert b"idempotency_key" not in proxy.request_bytes
+    assert [receipt.offset for receipt in receipts] == [*range(1, 2001)] + [0] * new_key_count
+    assert client.describe_workload(app, "m").input_tail == 2001
+
+
+def test_replaces_an_expired_producer_only_if_nothing_can_be_saved(
+    cluster: dict[str, Any], app: str, proxy: BreakingProxy
+) -> None:
+    client = Client(proxy.url, cluster["token"])
+
+    def change_secret() -> None:
+        [[producer]] = client._appender._idle_producers.values()
+        data = bytearray(base64.urlsafe_b64decode(producer.text + "=="))
+        data[0] ^= 1
+        producer.text = base64.urlsafe_b64encode(data).decode().rstrip("=")
+
+    for offset in range(2):
+        assert client.append_many(app, [Record("m", b"a")])[0].offset == offset
+        change_secret()
+    client.close()
+    proxy.response_limits.append(0)
+    with pytest.raises(TailfoldError) as failure:
+        client.append_many(app, [Record("m", b"a")])
+    assert (failure.value.code, failure.value.outcome) == ("producer_expired", "unknown")
 
 
 def test_distinguishes_not_saved_from_unknown(

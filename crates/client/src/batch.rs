@@ -11,6 +11,7 @@ use tailfold_protocol::{
 use crate::{AppendError, PendingAppend, core::TARGET_BATCH_RECORDS};
 
 /// A part takes no more records from this size, so with the largest record it is a valid batch.
+/// All clients must divide the batches of a [`crate::PortableProducer`] alike.
 const FULL_PART_BYTES: usize = 256 << 10;
 const INITIAL_PART_BYTES: usize = 2 << 10;
 

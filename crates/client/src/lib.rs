@@ -45,6 +45,7 @@ mod key_lookup;
 mod live_query;
 mod map_cache;
 mod pauses;
+mod portable_producer;
 mod producer;
 mod reads;
 mod releases;
@@ -62,6 +63,7 @@ pub use error::{AppendError, ConnectError};
 pub use faults::{Fault, FaultSelection, RedriveSummary};
 pub use follower::OutputFollower;
 pub use live_query::{LiveState, QueryError};
+pub use portable_producer::PortableProducer;
 pub use producer::{PendingAppend, Producer};
 pub use subscription::{Start, SubscribeOptions, Subscription};
 

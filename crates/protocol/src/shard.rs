@@ -66,6 +66,8 @@ pub enum ShardRequest {
     Redrive(Redrive),
     /// Returns `Delivered`. For log nodes only.
     DeliverMessages(Delivery),
+    /// Returns `Producer`, for a session whose appends must have `secret`.
+    OpenPortableProducer { secret: u64 },
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -81,6 +83,9 @@ pub struct Append {
     /// After the session's first `KeyConflict`, every record is `Skipped`.
     #[serde(default, with = "crate::version::since_v2")]
     pub stops_at_conflict: bool,
+    /// That of `OpenPortableProducer`, or 0. It keeps a gateway's callers out of others' sessions.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub secret: u64,
 }
 
 /// The result of an [`Append`].

@@ -44,6 +44,7 @@ fn generate_message() -> impl Strategy<Value = Message> {
                 first_unacknowledged_sequence: 0,
                 records,
                 stops_at_conflict: false,
+                secret: 0,
             };
             build_request(sequence, ShardRequest::Append(append))
         }),

@@ -1,63 +1,66 @@
 """Appends with retries.
 
-Every record has an idempotency key before its first transmission, so a retry is saved once. One
-request is in flight at a time, and the gateway saves no record of a workload after an earlier
-one of the same request has failed. So each workload's records are saved in order.
+A request names a producer, which holds a sequence for each shard, so a retry at any gateway is
+saved once. One request is in flight at a time, and the gateway saves no record of a workload after
+an earlier one of the same request has failed. So each workload's records are saved in order.
 """
 
+import os
 import secrets
+import time
 from binascii import b2a_base64
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
 from datetime import datetime
 from functools import lru_cache
 from json.encoder import encode_basestring_ascii
 
 from ._errors import TailfoldError, parse_error
 from ._transport import Backoff, Transport, parse_lines
-from ._types import Receipt, Record
+from ._types import Receipt
 
 MAX_RECORD_BYTES = 1 << 20
 MAX_KEY_BYTES = 256
 # A request ends with the line that reaches this size.
 REQUEST_SIZE_BYTES = 2 << 20
+_MAX_REQUEST_LINE_COUNT = 65_536
+# Half of the idle time after which a shard forgets a producer.
+_PRODUCER_LIFETIME_S = 1800.0
+_NEW_PRODUCER = "new"
 
 AppendResult = Receipt | TailfoldError
 
 _parse_timestamp = lru_cache(maxsize=1024)(datetime.fromisoformat)
 
 
-def encode_line(key: str, data: bytes, idempotency_key: str) -> str:
+def encode_line(key: str, data: bytes, idempotency_key: str | None) -> str:
     """Raises a "not_saved" error for a record that the gateway would refuse."""
     if len(data) > MAX_RECORD_BYTES:
         message = f"the record has {len(data)} bytes, limit_bytes={MAX_RECORD_BYTES}"
         raise TailfoldError("too_large", message, "not_saved")
-    if not (
-        0 < len(key.encode()) <= MAX_KEY_BYTES
-        and 0 < len(idempotency_key.encode()) <= MAX_KEY_BYTES
-    ):
-        message = (
-            f"key has {len(key.encode())} bytes and idempotency_key has "
-            f"{len(idempotency_key.encode())}, expected 1 to {MAX_KEY_BYTES} each"
-        )
-        raise TailfoldError("invalid_request", message, "not_saved")
-    return (
-        f'{{"key":{encode_basestring_ascii(key)},'
-        f'"idempotency_key":{encode_basestring_ascii(idempotency_key)},'
-        f'"data":"{b2a_base64(data, newline=False).decode()}"}}\n'
+    line = (
+        f'{{"key":{_encode_key("key", key)},"data":"{b2a_base64(data, newline=False).decode()}"}}\n'
     )
+    return line if idempotency_key is None else _add_idempotency_key(line, idempotency_key)
 
 
-def generate_idempotency_keys() -> Iterator[str]:
-    prefix = secrets.token_urlsafe(16)
-    return (f"{prefix}{index}" for index in range(1 << 64))
+def _encode_key(name: str, key: str) -> str:
+    if not 0 < len(key.encode()) <= MAX_KEY_BYTES:
+        message = f"{name} has {len(key.encode())} bytes, expected 1 to {MAX_KEY_BYTES}"
+        raise TailfoldError("invalid_request", message, "not_saved")
+    return encode_basestring_ascii(key)
 
 
-def encode_lines(records: Iterable[Record]) -> list[str]:
-    keys = generate_idempotency_keys()
-    return [
-        encode_line(key, data, next(keys) if idempotency_key is None else idempotency_key)
-        for key, data, idempotency_key in records
-    ]
+def _add_idempotency_key(line: str, idempotency_key: str) -> str:
+    return f'{{"idempotency_key":{_encode_key("idempotency_key", idempotency_key)},{line[1:]}'
+
+
+def ensure_idempotency_key(line: str) -> str:
+    """A generated key starts with the time, because increasing keys need no lookup."""
+    if line.startswith('{"idempotency_key"'):
+        return line
+    return _add_idempotency_key(line, f"{time.time_ns():016x}{secrets.token_urlsafe(12)}")
 
 
 def build_overtaking_error(cause: TailfoldError) -> TailfoldError:
@@ -73,61 +76,114 @@ def _find_failures(results: Iterable[AppendResult]) -> dict[int, TailfoldError]:
     }
 
 
-def append_lines(
-    transport: Transport, path: str, lines: list[str], timeout_s: float
-) -> list[AppendResult]:
-    """Returns one result for each line."""
-    results: list[AppendResult] = []
-    for request_lines in _split_lines(lines):
-        request_results = _append_with_retries(transport, path, request_lines, timeout_s)
-        results += request_results
-        if failures := _find_failures(request_results):
-            error = build_overtaking_error(failures[min(failures)])
-            return results + [error] * (len(lines) - len(results))
-    return results
+@dataclass
+class _ProducerState:
+    text: str = _NEW_PRODUCER
+    # The monotonic clock stops while a machine is suspended.
+    created_at_s: float = field(default_factory=time.time)
+    process_id: int = field(default_factory=os.getpid)
+
+
+class Appender:
+    """Thread-safe. Each concurrent operation, and each forked process, has its own producer."""
+
+    def __init__(self, transport: Transport, timeout_s: float) -> None:
+        self._transport = transport
+        self._timeout_s = timeout_s
+        self._idle_producers: defaultdict[str, list[_ProducerState]] = defaultdict(list)
+
+    def append_line(self, path: str, line: str) -> AppendResult:
+        """Uses an idempotency key, which saves the request that opens a producer's session."""
+        return self._append_with_retries(path, [ensure_idempotency_key(line)], None)[0]
+
+    def append_lines(self, path: str, lines: list[str]) -> list[AppendResult]:
+        """Returns one result for each line."""
+        results: list[AppendResult] = []
+        for request_lines in _split_lines(lines):
+            producer = self._take_producer(path)
+            request_results = self._append_with_retries(path, request_lines, producer)
+            results += request_results
+            if failures := _find_failures(request_results):
+                error = build_overtaking_error(failures[min(failures)])
+                return results + [error] * (len(lines) - len(results))
+            self._idle_producers[path].append(producer)
+        return results
+
+    def _take_producer(self, path: str) -> _ProducerState:
+        while True:
+            try:
+                producer = self._idle_producers[path].pop()
+            except IndexError:
+                return _ProducerState()
+            age_s = time.time() - producer.created_at_s
+            if producer.process_id == os.getpid() and age_s < _PRODUCER_LIFETIME_S:
+                return producer
+
+    def _append_with_retries(
+        self, path: str, lines: list[str], producer: _ProducerState | None
+    ) -> list[AppendResult]:
+        backoff = Backoff(self._timeout_s)
+        results = self._append_once(path, lines, producer)
+        while failures := _find_failures(results):
+            errors = [error for error in failures.values() if error.code != "producer_opened"]
+            if producer and producer.text == _NEW_PRODUCER and any(map(_is_unsupported, errors)):
+                lines, producer, errors = list(map(ensure_idempotency_key, lines)), None, []
+            elif producer and _can_replace_producer(errors):
+                producer.text = _NEW_PRODUCER
+                errors = [error for error in errors if error.code != "producer_expired"]
+            is_transient = all(error.is_transient for error in errors)
+            if errors and not (is_transient and backoff.wait_for_retry(errors[0])):
+                break
+            retried = self._append_once(path, [lines[index] for index in failures], producer)
+            for index, result in zip(failures, retried, strict=True):
+                results[index] = result
+            # A refused retry says nothing about an earlier transmission.
+            for index, error in _find_failures(results).items():
+                if failures[index].outcome == "unknown":
+                    results[index] = TailfoldError(error.code, error.message, "unknown")
+        for index, error in failures.items():
+            if error.code == "producer_opened":
+                results[index] = TailfoldError(errors[0].code, errors[0].message, "not_saved")
+        return results
+
+    def _append_once(
+        self, path: str, lines: list[str], producer: _ProducerState | None
+    ) -> list[AppendResult]:
+        query = f"?producer={producer.text}" if producer else ""
+        try:
+            body = self._transport.send_request("POST", path + query, "".join(lines).encode())
+        except TailfoldError as error:
+            error.outcome = error.outcome or "unknown"
+            return [error] * len(lines)
+        responses = parse_lines(body)
+        expected_count = len(lines) + (producer is not None)
+        if len(responses) != expected_count:
+            message = f"expected {expected_count} lines, received {len(responses)}"
+            return [TailfoldError("outcome_unknown", message, "unknown")] * len(lines)
+        if producer:
+            producer.text = responses.pop()["producer"]
+        return [
+            parse_error(line)
+            if "error" in line
+            else Receipt(line["offset"], _parse_timestamp(line["timestamp"]))
+            for line in responses
+        ]
+
+
+def _is_unsupported(error: TailfoldError) -> bool:
+    """Returns whether `error` is from a cluster whose upgrade from release 0.1 is incomplete."""
+    return error.code == "version_not_active" or "unknown field `producer`" in error.message
+
+
+def _can_replace_producer(errors: list[TailfoldError]) -> bool:
+    is_expired = any(error.code == "producer_expired" for error in errors)
+    return is_expired and all(error.outcome == "not_saved" for error in errors)
 
 
 def _split_lines(lines: list[str]) -> Iterator[list[str]]:
     start = size_bytes = 0
     for end, line in enumerate(lines, 1):
         size_bytes += len(line)
-        if size_bytes >= REQUEST_SIZE_BYTES or end == len(lines):
+        if size_bytes >= REQUEST_SIZE_BYTES or end in (len(lines), start + _MAX_REQUEST_LINE_COUNT):
             yield lines[start:end]
             start, size_bytes = end, 0
-
-
-def _append_with_retries(
-    transport: Transport, path: str, lines: list[str], timeout_s: float
-) -> list[AppendResult]:
-    backoff = Backoff(timeout_s)
-    results = _append_once(transport, path, lines)
-    while failures := _find_failures(results):
-        is_transient = all(error.is_transient for error in failures.values())
-        if not is_transient or not backoff.wait_for_retry(failures[min(failures)]):
-            break
-        retried = _append_once(transport, path, [lines[index] for index in failures])
-        for index, result in zip(failures, retried, strict=True):
-            results[index] = result
-        # A refused retry says nothing about an earlier transmission.
-        for index, error in _find_failures(results).items():
-            if failures[index].outcome == "unknown":
-                results[index] = TailfoldError(error.code, error.message, "unknown")
-    return results
-
-
-def _append_once(transport: Transport, path: str, lines: list[str]) -> list[AppendResult]:
-    try:
-        body = transport.send_request("POST", path, "".join(lines).encode())
-    except TailfoldError as error:
-        error.outcome = error.outcome or "unknown"
-        return [error] * len(lines)
-    results: list[AppendResult] = [
-        parse_error(line)
-        if "error" in line
-        else Receipt(line["offset"], _parse_timestamp(line["timestamp"]))
-        for line in parse_lines(body)
-    ]
-    if len(results) != len(lines):
-        message = f"expected {len(lines)} results, received {len(results)}"
-        return [TailfoldError("outcome_unknown", message, "unknown")] * len(lines)
-    return results

@@ -3,7 +3,7 @@
 from datetime import datetime
 from time import monotonic
 
-from ._appends import encode_lines
+from ._appends import encode_line, ensure_idempotency_key
 from ._errors import Outcome, TailfoldError, parse_error
 from ._transport import ATTEMPT_TIMEOUT_S, Backoff, Transport, parse_lines
 from ._types import CallResult, Record, parse_output
@@ -12,7 +12,7 @@ from ._types import CallResult, Record, parse_output
 def call_workload(
     transport: Transport, path: str, record: Record, wait_s: float, timeout_s: float
 ) -> CallResult:
-    body = encode_lines([record])[0].encode()
+    body = ensure_idempotency_key(encode_line(*record)).encode()
     deadline, backoff = monotonic() + wait_s, Backoff(timeout_s)
     result: CallResult | None = None
     outcome: Outcome = "not_saved"

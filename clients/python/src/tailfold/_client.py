@@ -9,7 +9,7 @@ from time import monotonic
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
-from ._appends import AppendResult, append_lines, encode_lines
+from ._appends import Appender, AppendResult, encode_line
 from ._calls import call_workload
 from ._errors import BatchError, TailfoldError
 from ._producer import Producer
@@ -73,6 +73,7 @@ class Client:
         urls = [url] if isinstance(url, str) else url
         ca_path = None if ca_file is None else os.fspath(ca_file)
         self._transport = Transport(urls, token, ca_path, timeout_s)
+        self._appender = Appender(self._transport, timeout_s)
         self._timeout_s = timeout_s
 
     @classmethod
@@ -171,7 +172,8 @@ class Client:
         self, app: str, key: str, data: bytes, idempotency_key: str | None = None
     ) -> Receipt:
         """Saves one record exactly once, or raises an error whose `outcome` is set."""
-        [result] = self._append_lines(app, encode_lines([Record(key, data, idempotency_key)]))
+        line = encode_line(key, data, idempotency_key)
+        result = self._appender.append_line(_build_path(app, None, "/inputs"), line)
         if isinstance(result, TailfoldError):
             raise result
         return result
@@ -200,7 +202,7 @@ class Client:
 
         An invalid record raises `TailfoldError` before anything is sent.
         """
-        results = self._append_lines(app, encode_lines(records))
+        results = self._append_lines(app, [encode_line(*record) for record in records])
         receipts = [result for result in results if isinstance(result, Receipt)]
         if len(receipts) < len(results):
             raise BatchError(results)
@@ -282,8 +284,7 @@ class Client:
         return WorkloadInfo(*(body[name] for name in WorkloadInfo._fields))
 
     def _append_lines(self, app: str, lines: list[str]) -> list[AppendResult]:
-        path = _build_path(app, None, "/inputs")
-        return append_lines(self._transport, path, lines, self._timeout_s)
+        return self._appender.append_lines(_build_path(app, None, "/inputs"), lines)
 
     def _read_log(self, app: str, key: str, resource: str, offset: int) -> Iterator[dict[str, Any]]:
         while lines := parse_lines(

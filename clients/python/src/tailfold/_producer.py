@@ -11,7 +11,6 @@ from ._appends import (
     AppendResult,
     build_overtaking_error,
     encode_line,
-    generate_idempotency_keys,
 )
 from ._errors import TailfoldError
 from ._types import Receipt
@@ -49,7 +48,6 @@ class Producer:
 
     def __init__(self, append_lines: Callable[[list[str]], list[AppendResult]]) -> None:
         self._append_lines = append_lines
-        self._idempotency_keys = generate_idempotency_keys()
         self._lock = threading.Lock()
         self._changed = threading.Condition(self._lock)
         self._queue: deque[_Batch] = deque()
@@ -67,13 +65,8 @@ class Producer:
 
     def send(self, key: str, data: bytes, idempotency_key: str | None = None) -> PendingAppend:
         """Queues one record. Blocks while about 8 MiB are queued."""
+        line = encode_line(key, data, idempotency_key)
         with self._lock:
-            if not self._queue:
-                # Forked copies of this producer must not generate the same keys.
-                self._idempotency_keys = generate_idempotency_keys()
-            if idempotency_key is None:
-                idempotency_key = next(self._idempotency_keys)
-            line = encode_line(key, data, idempotency_key)
             while len(self._queue) > _MAX_QUEUED_BATCHES:
                 self._changed.wait()
             if self._error:

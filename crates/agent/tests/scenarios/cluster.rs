@@ -315,6 +315,7 @@ impl Cluster {
     fn send_batch(&mut self, index: usize) {
         self.send_request(ShardRequest::Append(Append {
             stops_at_conflict: false,
+            secret: 0,
             producer: self.producer,
             sequence: self.sequence + index as u64,
             first_unacknowledged_sequence: self.sequence,

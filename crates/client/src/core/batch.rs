@@ -121,6 +121,7 @@ impl Batch {
             first_unacknowledged_sequence: 0,
             records,
             stops_at_conflict: false,
+            secret: 0,
         };
         Some(Self {
             deadline: batch_deadline?,

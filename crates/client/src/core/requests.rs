@@ -90,6 +90,13 @@ impl PendingRequest {
         }
     }
 
+    fn is_append(&self) -> bool {
+        matches!(
+            self.message,
+            Message::Request { request: Request::Shard(ShardRequest::Append(_)), .. }
+        )
+    }
+
     fn fail_request(self, error: Error) {
         let is_unknown = self.is_change && self.may_have_taken_effect;
         (self.callback)(Err(if is_unknown {
@@ -137,7 +144,11 @@ impl Requests {
         let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;
         self.submitted.push(PendingRequest {
             recipient,
-            is_change: matches!(request, Request::Metadata(MetadataRequest::Change { .. })),
+            is_change: matches!(
+                request,
+                Request::Metadata(MetadataRequest::Change { .. })
+                    | Request::Shard(ShardRequest::Append(_))
+            ),
             message: build_request(group, request),
             callback,
             deadline: now + timeout + wait,
@@ -174,6 +185,8 @@ impl Requests {
                 request.last_error = Some(error);
                 self.submitted.push(request);
             }
+            // The refusal of an append says nothing about an earlier transmission.
+            Err(error) if request.is_append() => request.fail_request(error),
             result => (request.callback)(result),
         }
     }

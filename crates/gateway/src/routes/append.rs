@@ -8,13 +8,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
-use tailfold_client::RecordBatch;
+use tailfold_client::{AppendError, PortableProducer, RecordBatch};
 use tailfold_protocol::{
     AppId, Error,
     access::{Action, Scope},
     limits::MAX_RECORD_BYTES,
     records::AppendRecord,
     text::{parse_duration, strip_byte_order_mark},
+    version::FormatVersion,
 };
 
 use super::{calls::Calls, openapi::Binary, streams::create_lines_response};
@@ -27,6 +28,8 @@ use crate::{
 };
 
 const MAX_LINES_BYTES: usize = 16 << 20;
+/// With `MAX_LINES_BYTES`, this keeps the parts for one shard within a session's window.
+const MAX_PRODUCER_RECORD_COUNT: usize = 65_536;
 /// A larger body would delay the other requests of its thread for milliseconds.
 const MAX_INLINE_DECODE_BYTES: usize = 512 << 10;
 
@@ -46,6 +49,9 @@ pub(super) struct AppendParameters {
     /// The encoding of the outputs.
     #[serde(default)]
     encoding: Encoding,
+    /// For many records: `new`, or the last line's value of the previous response. It makes a retry
+    /// safe without idempotency keys.
+    producer: Option<String>,
 }
 
 impl AppendParameters {
@@ -54,6 +60,11 @@ impl AppendParameters {
         let Some(wait) = self.wait.as_deref().map(parse_duration).transpose()? else {
             return Ok(None);
         };
+        if self.producer.is_some() {
+            return Err(Error::InvalidRequest(
+                "`wait` needs idempotency keys, not `producer`".into(),
+            ));
+        }
         caller.grant.authorize_action(Action::ReadOutputs, scope)?;
         caller.gateway.client.check_wait(wait).map(|()| Some(wait))
     }
@@ -87,6 +98,11 @@ pub(super) async fn append_input(
     let parse_request = async {
         let (caller, Path(path), Query(parameters)) = (caller?, path?, query?);
         let scope = Scope::Workloads { app: &path.app, key_prefix: &path.key };
+        if parameters.producer.is_some() {
+            return Err(ApiError::new_invalid(
+                "one record takes an Idempotency-Key, not `producer`",
+            ));
+        }
         let call = (parameters.authorize_wait(&caller, scope)?, parameters.encoding);
         let app = caller.authorize_workload(Action::Append, &path).await?;
         let idempotency_key = match IdempotencyKey::from_headers(request.headers())? {
@@ -123,6 +139,7 @@ pub(super) async fn append_input(
 /// The response has one line for each line that is not blank, in order: a receipt or an error.
 /// Records of one workload are saved in line order. An invalid or forbidden line refuses the whole
 /// request, and nothing is saved. With `wait`, a receipt has `outputs` if its input is processed in time.
+/// With `producer`, a last line has that parameter's next value.
 #[utoipa::path(
     post, path = "/v1/apps/{app}/inputs", tag = "records", params(AppPath, AppendParameters),
     request_body(content = AppendLine, content_type = "application/x-ndjson"),
@@ -156,10 +173,26 @@ pub(super) async fn append_lines(
             decode_body()?
         };
         let calls = wait.map(|wait| Calls { app, keys, wait, encoding: parameters.encoding });
-        Ok((caller, batch, body, calls))
+        let producer = parameters.producer.as_deref().map(str::parse).transpose()?;
+        if producer.is_some() {
+            let version = caller.gateway.client.get_cluster_map().active_version;
+            version.require(FormatVersion::V2, "`producer`")?;
+            if batch.len() > MAX_PRODUCER_RECORD_COUNT {
+                let message = format!(
+                    "the request has {} records, and with `producer` limit={MAX_PRODUCER_RECORD_COUNT}",
+                    batch.len()
+                );
+                return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
+            }
+        }
+        Ok((caller, batch, body, calls, producer))
     };
     // The body's share of the memory budget stands for the batch until the results arrive.
-    let (caller, batch, body, calls) = parse_request.await.map_err(ApiError::mark_not_saved)?;
+    let (caller, batch, body, calls, producer) =
+        parse_request.await.map_err(ApiError::mark_not_saved)?;
+    if let Some(producer) = producer {
+        return Ok(append_with_producer(&caller, producer, batch).await);
+    }
     let results = caller.gateway.client.append_batch(batch).await;
     if let Some(calls) = calls {
         return Ok(calls.stream_results(caller, results, body));
@@ -172,6 +205,33 @@ pub(super) async fn append_lines(
         }
     }
     Ok(create_lines_response(encoder.take_lines()))
+}
+
+async fn append_with_producer(
+    caller: &Caller,
+    mut producer: PortableProducer,
+    batch: RecordBatch,
+) -> Response {
+    let create_refusal =
+        |code, message| ApiError::new(StatusCode::CONFLICT, code, message).mark_not_saved();
+    let opened = create_refusal("producer_opened", "repeat the record with the new `producer`");
+    let expired = create_refusal(
+        "producer_expired",
+        "the producer has expired, or was used for other records",
+    );
+    let mut encoder = LineEncoder::default();
+    for result in producer.append_batch(&caller.gateway.client, batch).await {
+        match result {
+            Some(Ok(receipt)) => encoder.write_receipt(&receipt),
+            None => encoder.write_object(&opened),
+            Some(Err(AppendError::NotSaved(
+                Error::ProducerExpired | Error::ProducerRewound | Error::SequenceReused { .. },
+            ))) => encoder.write_object(&expired),
+            Some(Err(error)) => encoder.write_object(&ApiError::from(error)),
+        }
+    }
+    encoder.write_object(&serde_json::json!({ "producer": producer.to_string() }));
+    create_lines_response(encoder.take_lines())
 }
 
 fn decode_batch(

@@ -37,7 +37,7 @@ pub fn check_request(
         return Err(Error::Unauthenticated);
     }
     match request {
-        ShardRequest::OpenProducer => {
+        ShardRequest::OpenProducer | ShardRequest::OpenPortableProducer { .. } => {
             // A session holds no records, so the token's own scope suffices.
             let app = grant.and_then(|grant| grant.app.as_deref()).unwrap_or_default();
             let key_prefix = grant.map_or("", |grant| &grant.key_prefix);

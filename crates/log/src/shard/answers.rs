@@ -103,6 +103,7 @@ pub fn select_answer(
             ShardResponse::Kafka(Box::new(answer_kafka_query(describer, store, query)))
         }
         ShardRequest::OpenProducer
+        | ShardRequest::OpenPortableProducer { .. }
         | ShardRequest::KafkaCommand(_)
         | ShardRequest::Append(_)
         | ShardRequest::DeliverMessages(_)

@@ -111,7 +111,11 @@ impl ShardState {
             match command.map_err(StorageError::Malformed)? {
                 Command::AdvanceTime => observer.handle_result(CommandResult::TimeAdvanced),
                 Command::OpenProducer => {
-                    let producer = self.producers.open_session(self.time);
+                    let producer = self.producers.open_session(self.time, 0);
+                    observer.handle_result(CommandResult::ProducerOpened(producer));
+                }
+                Command::OpenPortableProducer { secret } => {
+                    let producer = self.producers.open_session(self.time, secret);
                     observer.handle_result(CommandResult::ProducerOpened(producer));
                 }
                 Command::Append(append) => {

@@ -120,6 +120,9 @@ pub enum Command {
         directory: Directory,
         map_version: u64,
     },
+    OpenPortableProducer {
+        secret: u64,
+    },
 }
 
 impl Command {

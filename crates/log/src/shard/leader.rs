@@ -164,6 +164,10 @@ impl Leader {
         };
         match request {
             ShardRequest::OpenProducer => push_append(Command::OpenProducer)?,
+            ShardRequest::OpenPortableProducer { secret } => {
+                state.active_version.require(FormatVersion::V2, "a producer over HTTP")?;
+                push_append(Command::OpenPortableProducer { secret })?
+            }
             ShardRequest::Append(append) => push_append(Command::Append(append))?,
             ShardRequest::KafkaCommand(command) => match *command {
                 part @ KafkaCommand::AppendPart(_) => push_append(Command::Kafka(part))?,

@@ -42,6 +42,8 @@ pub(super) struct ProducerSession {
     pub(super) last_active_at: Timestamp,
     /// A batch with `stops_at_conflict` had a conflict, so the session saves no further record.
     pub(super) is_stopped: bool,
+    /// For an append with another secret, the session does not exist.
+    pub(super) secret: u64,
 }
 
 impl ProducerSession {
@@ -60,7 +62,7 @@ fn has_valid_window(append: &Append) -> bool {
 }
 
 impl Producers {
-    pub fn open_session(&mut self, time: Timestamp) -> ProducerId {
+    pub fn open_session(&mut self, time: Timestamp, secret: u64) -> ProducerId {
         if self.sessions.len() >= MAX_SESSION_COUNT {
             let mut times: Vec<_> = self.sessions.values().map(|s| s.last_active_at).collect();
             let median = *times.select_nth_unstable(MAX_SESSION_COUNT / 2).1;
@@ -68,7 +70,8 @@ impl Producers {
         }
         let id = self.next_id;
         self.next_id = id + 1;
-        self.sessions.insert(id, ProducerSession { last_active_at: time, ..Default::default() });
+        self.sessions
+            .insert(id, ProducerSession { last_active_at: time, secret, ..Default::default() });
         id
     }
 
@@ -97,9 +100,13 @@ impl Producers {
         }
     }
 
+    fn find_session(&self, append: &Append) -> Option<&ProducerSession> {
+        self.sessions.get(&append.producer).filter(|session| session.secret == append.secret)
+    }
+
     /// Returns the original result if `append` is a retry, or `None` if it is the next batch.
     pub fn check_sequence(&self, append: &Append) -> Result<Option<&AppendResult>, Error> {
-        let session = self.sessions.get(&append.producer).ok_or_else(|| {
+        let session = self.find_session(append).ok_or_else(|| {
             let is_lost = self.skipped_ids.iter().any(|ids| ids.contains(&append.producer));
             if is_lost { Error::ProducerRewound } else { Error::ProducerExpired }
         })?;
@@ -137,7 +144,7 @@ impl Producers {
         next_sequence: Option<u64>,
         time: Timestamp,
     ) -> bool {
-        self.sessions.get(&append.producer).is_some_and(|session| {
+        self.find_session(append).is_some_and(|session| {
             append.sequence == next_sequence.unwrap_or(session.get_next_sequence())
                 && session.is_active(time)
                 && !session.is_stopped
@@ -163,12 +170,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn refuses_an_append_with_another_secret() {
+        let mut producers = Producers::default();
+        let producer = producers.open_session(Timestamp(1), 7);
+        for (secret, is_accepted) in [(7, true), (0, false), (8, false)] {
+            let append = Append { producer, secret, ..Append::default() };
+            assert_eq!(producers.check_sequence(&append).is_ok(), is_accepted);
+            assert_eq!(producers.will_accept(&append, None, Timestamp(1)), is_accepted);
+        }
+    }
+
+    #[test]
     fn tells_a_rewound_session_from_an_expired_one_and_from_a_gap() {
         let (mut survivor, mut lost) = (Producers::default(), Producers::default());
-        let [shared, _] = [&mut survivor, &mut lost].map(|state| state.open_session(Timestamp(0)));
-        let lost_id = lost.open_session(Timestamp(1));
+        let [shared, _] =
+            [&mut survivor, &mut lost].map(|state| state.open_session(Timestamp(0), 0));
+        let lost_id = lost.open_session(Timestamp(1), 0);
         survivor.skip_ids(Timestamp(1000));
-        assert!(survivor.open_session(Timestamp(1000)) > lost_id);
+        assert!(survivor.open_session(Timestamp(1000), 0) > lost_id);
         let check = |state: &Producers, producer, sequence, first_unacknowledged_sequence| {
             let append =
                 Append { producer, sequence, first_unacknowledged_sequence, ..Default::default() };

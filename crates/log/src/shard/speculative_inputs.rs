@@ -106,6 +106,7 @@ impl SpeculativeInputs {
             // A new session can expire others, a deployment creates boundaries, a shorter lifetime
             // expires keys, and a redrive takes offsets.
             Command::OpenProducer
+            | Command::OpenPortableProducer { .. }
             | Command::Redrive(_)
             | Command::Deploy { .. }
             | Command::SetRetention { .. } => entry.is_certain = false,

@@ -211,6 +211,7 @@ impl TestShard {
             first_unacknowledged_sequence: sequence.saturating_sub(256),
             records,
             stops_at_conflict: false,
+            secret: 0,
         };
         self.apply_command(Command::Append(append)).append_result.unwrap()
     }
@@ -535,6 +536,7 @@ fn build_append(sequence: u64, key: &str, idempotency_keys: &[&str]) -> Command 
     }
     Command::Append(Append {
         stops_at_conflict: false,
+        secret: 0,
         producer: ProducerId(0),
         sequence,
         first_unacknowledged_sequence: 0,
