@@ -356,6 +356,7 @@ impl ClusterOptions {
             endpoint: self.archive_endpoint.clone(),
             region: None,
             restore_window_seconds: None,
+            instance_role: false,
             after_seconds: Some(60),
         });
         local

@@ -35,6 +35,9 @@ pub struct SettingsArguments {
     /// The region of the archive's bucket
     #[arg(long, value_name = "REGION", requires = "object_store")]
     archive_region: Option<String>,
+    /// Take S3 credentials from the machine's instance role
+    #[arg(long, requires = "archive_url")]
+    archive_instance_role: bool,
     /// The age at which a segment moves to the archive [default: 1d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "archive_url")]
     archive_after: Option<Duration>,
@@ -52,6 +55,7 @@ impl SettingsArguments {
             url: self.archive_url.clone().unwrap_or_default(),
             endpoint: self.archive_endpoint.clone(),
             region: self.archive_region.clone(),
+            instance_role: self.archive_instance_role,
             after_seconds: self.archive_after.map(|age| age.as_secs()),
             restore_window_seconds: self.restore_window.map(|window| window.as_secs()),
         };

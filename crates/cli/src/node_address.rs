@@ -59,9 +59,9 @@ impl NodeAddress {
         });
         let listen_host = match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(address) if address.is_loopback() => &self.host,
-            Ok(IpAddr::V6(_)) => "[::]",
+            Ok(IpAddr::V4(_)) => "0.0.0.0",
             _ if self.host == "localhost" => "127.0.0.1",
-            _ => "0.0.0.0",
+            _ => "[::]",
         };
         let metrics_port =
             port.checked_add(METRICS_PORT_OFFSET).filter(|_| id.role != Role::Gateway);
@@ -85,7 +85,7 @@ mod tests {
     #[test]
     fn derives_addresses_and_zone() {
         for (text, listen, advertised, zone) in [
-            ("db1", "0.0.0.0:7401", "db1:7401", "db1"),
+            ("db1", "[::]:7401", "db1:7401", "db1"),
             ("10.0.0.1:9@east", "0.0.0.0:9", "10.0.0.1:9", "east"),
             ("127.0.0.1:8000", "127.0.0.1:8000", "127.0.0.1:8000", "127.0.0.1"),
             ("[fd00::1]@a", "[::]:7401", "[fd00::1]:7401", "a"),

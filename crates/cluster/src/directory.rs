@@ -36,7 +36,7 @@ use crate::{
 const NODES_DIRECTORY: &str = "nodes";
 /// Becomes `NODES_DIRECTORY` when it is complete.
 const PARTIAL_DIRECTORY: &str = "nodes.partial";
-const ADMIN_CLIENT: NodeId = NodeId::new(Role::Client, 0);
+pub(crate) const ADMIN_CLIENT: NodeId = NodeId::new(Role::Client, 0);
 const MAX_SHARD_COUNT: u32 = 4096;
 const MAX_LANE_COUNT: u16 = 64;
 
@@ -53,6 +53,8 @@ pub struct ClusterSettings {
     pub restore: Option<PreparedRestore>,
     /// An older version lets nodes of an older release run the cluster.
     pub format_version: FormatVersion,
+    /// Makes the nodes accept the variables and settings that inject faults.
+    pub permits_fault_injection: bool,
 }
 
 impl Default for ClusterSettings {
@@ -66,6 +68,7 @@ impl Default for ClusterSettings {
             archive,
             restore,
             format_version: FormatVersion::LATEST,
+            permits_fault_injection: false,
         }
     }
 }
@@ -81,6 +84,14 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
+    pub(crate) fn build_config(&self, directory: &Path, cluster_id: &str) -> NodeConfig {
+        let mut config =
+            NodeConfig::new(directory, cluster_id, self.id, &self.zone, &self.advertised_address);
+        config.listen_address.clone_from(&self.listen_address);
+        config.metrics_address = self.metrics_address;
+        config
+    }
+
     /// Returns the specification of a client, which has no address or zone.
     pub fn new_client(id: NodeId) -> Self {
         let (zone, listen_address, advertised_address, metrics_address) = Default::default();
@@ -123,7 +134,8 @@ impl ClusterDirectory {
             fs::remove_dir_all(&partial).map_err(map_file_error("remove", &partial))?;
         }
         files::create_private_directory(&partial)?;
-        let directory = Self { authorities: Authorities::generate()?, path };
+        let directory =
+            Self { authorities: Authorities::generate(settings.permits_fault_injection)?, path };
         directory.authorities.save(&directory.path)?;
 
         let mut map_files = MapFiles::new(&map);
@@ -176,7 +188,7 @@ impl ClusterDirectory {
             .iter()
             .chain(map.nodes.keys())
             .chain(&map.removed_nodes)
-            .filter(|node| node.role == role);
+            .filter(|node| node.role == role && !node.is_joined_agent());
         Ok(NodeId::new(role, used.map(|node| node.index + 1).max().unwrap_or(0)))
     }
 
@@ -204,11 +216,7 @@ impl ClusterDirectory {
         map_files: &mut MapFiles<'_>,
     ) -> Result<NodeConfig, ClusterError> {
         let path = parent.join(spec.id.to_string());
-        let cluster_id = self.authorities.get_cluster_id();
-        let mut config =
-            NodeConfig::new(&path, cluster_id, spec.id, &spec.zone, &spec.advertised_address);
-        config.listen_address.clone_from(&spec.listen_address);
-        config.metrics_address = spec.metrics_address;
+        let mut config = spec.build_config(&path, self.authorities.get_cluster_id());
         if spec.id.role == Role::Log {
             (config.archive, config.restore) = (stores.archive.clone(), stores.restore.clone());
         }

@@ -3,6 +3,7 @@
 
 mod directory;
 mod error;
+mod join_file;
 mod layout;
 mod local;
 mod ports;
@@ -12,6 +13,7 @@ mod rotation;
 
 pub use directory::{ClusterDirectory, ClusterSettings, NodeSpec};
 pub use error::ClusterError;
+pub use join_file::JoinFile;
 pub use layout::LocalOptions;
 pub use local::{ClusterFile, LocalCluster, NodeEntry};
 pub use ports::PortAllocator;

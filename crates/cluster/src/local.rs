@@ -93,7 +93,11 @@ impl LocalCluster {
         let mut ports = PortAllocator::new(options.base_port);
         let is_new = !ClusterDirectory::has_cluster(path);
         let directory = if is_new {
-            ClusterDirectory::create(path, &options.settings, &options.plan_nodes(&mut ports)?)?
+            let settings = crate::ClusterSettings {
+                permits_fault_injection: true,
+                ..options.settings.clone()
+            };
+            ClusterDirectory::create(path, &settings, &options.plan_nodes(&mut ports)?)?
         } else {
             ClusterDirectory::open(path)?
         };

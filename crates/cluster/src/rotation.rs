@@ -31,7 +31,7 @@ pub enum RotationStep {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Authorities {
     format_version: u32,
-    signing: Authority,
+    pub(crate) signing: Authority,
     /// Trusted, between steps 1 and 2.
     next: Option<Authority>,
     /// Trusted, between steps 2 and 3.
@@ -39,8 +39,9 @@ pub(crate) struct Authorities {
 }
 
 impl Authorities {
-    pub(crate) fn generate() -> Result<Self, TransportError> {
-        let signing = Authority::generate(&format!("c{:016x}", rand::random::<u64>()), 1)?;
+    pub(crate) fn generate(permits_fault_injection: bool) -> Result<Self, TransportError> {
+        let mut signing = Authority::generate(&format!("c{:016x}", rand::random::<u64>()), 1)?;
+        signing.permits_fault_injection = permits_fault_injection;
         Ok(Self { format_version: FORMAT_VERSION, signing, next: None, previous: None })
     }
 
@@ -63,9 +64,13 @@ impl Authorities {
         &self,
         node: &NodeConfig,
     ) -> Result<(), TransportError> {
+        files::replace_file(&node.directory.join(TRUSTED_AUTHORITIES_FILE), &self.format_bundle())
+    }
+
+    /// Returns the certificates of the trusted authorities in PEM.
+    pub(crate) fn format_bundle(&self) -> String {
         let authorities = [&self.signing].into_iter().chain(&self.next).chain(&self.previous);
-        let bundle: String = authorities.map(Authority::get_certificate_pem).collect();
-        files::replace_file(&node.directory.join(TRUSTED_AUTHORITIES_FILE), &bundle)
+        authorities.map(Authority::get_certificate_pem).collect()
     }
 
     /// A gateway's certificate also names its host, which HTTPS clients verify.

@@ -15,6 +15,7 @@ mod exporter;
 mod extract;
 mod https;
 mod idempotency_key;
+mod joined_agents;
 mod kafka;
 mod limits;
 pub mod lines;

@@ -34,6 +34,8 @@ struct Tuning {
     tls_identity_file: Option<PathBuf>,
     /// Threads that parse and format requests. The default is the core count, up to 4.
     thread_count: Option<usize>,
+    /// An agent that started from a join file is removed when it is unreachable for this long.
+    joined_agent_timeout_s: Option<std::num::NonZeroU64>,
 }
 
 /// What the handlers share.
@@ -106,8 +108,11 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         config.id,
         gateway.limits.throttles.clone(),
     ));
+    let timeout =
+        std::time::Duration::from_secs(tuning.joined_agent_timeout_s.map_or(120, u64::from));
+    tokio::spawn(crate::joined_agents::remove_unreachable_agents(gateway.clone(), timeout));
     if let Some(address) = config.metrics_address {
-        let listener = bind_listener(&address.to_string()).await?;
+        let listener = bind_listener(&address.to_string())?;
         let router = routes::create_metrics_router(gateway.clone());
         tokio::spawn(serve_router(
             listener,
@@ -119,7 +124,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         ));
     }
 
-    let listener = bind_listener(&config.listen_address).await?;
+    let listener = bind_listener(&config.listen_address)?;
     let address = listener.local_addr()?;
     // Tokens cross a network only inside TLS.
     let identity_file = tuning
@@ -154,7 +159,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
     Ok(())
 }
 
-async fn bind_listener(address: &str) -> Result<TcpListener, GatewayError> {
-    let result = TcpListener::bind(address).await;
+fn bind_listener(address: &str) -> Result<TcpListener, GatewayError> {
+    let result = tailfold_transport::bind_listener(address).and_then(TcpListener::from_std);
     result.map_err(|source| GatewayError::Listen { address: address.to_owned(), source })
 }

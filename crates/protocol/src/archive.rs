@@ -9,7 +9,7 @@ pub const DEFAULT_ARCHIVE_AFTER: Duration = Duration::from_secs(24 * 60 * 60);
 /// How far back a restore can go, unless another period is configured or the audit horizon is shorter.
 pub const DEFAULT_RESTORE_WINDOW: Duration = Duration::from_hours(7 * 24);
 
-/// S3 credentials come from `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY` only.
+/// S3 credentials come from the environment, or from the instance role.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveConfig {
@@ -26,4 +26,7 @@ pub struct ArchiveConfig {
     /// How far back a restore can go. [`DEFAULT_RESTORE_WINDOW`] if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore_window_seconds: Option<u64>,
+    /// Without credentials in the environment, asks the instance metadata service for them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub instance_role: bool,
 }

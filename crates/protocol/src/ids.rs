@@ -131,6 +131,13 @@ pub struct NodeId {
 }
 
 impl NodeId {
+    /// The first index of the agents that start from a join file.
+    pub const FIRST_JOINED_INDEX: u32 = 1 << 31;
+
+    pub fn is_joined_agent(self) -> bool {
+        self.role == Role::Agent && self.index >= Self::FIRST_JOINED_INDEX
+    }
+
     pub const fn new(role: Role, index: u32) -> Self {
         Self { role, index }
     }

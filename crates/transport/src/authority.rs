@@ -2,19 +2,24 @@
 //!
 //! A node certificate has the first DNS name `NODE_ID.CLUSTER_ID.tailfold`. Peers verify only that
 //! name, so a node can move to another address.
+//!
+//! A join file holds an intermediate authority. Its name constraint permits only the domain of
+//! joined agents, so it cannot create a log node, a gateway or an HTTPS certificate.
 
 use std::path::Path;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, date_time_ymd,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, date_time_ymd,
 };
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::NodeId;
 
 use crate::{
     TransportError,
-    credentials::{IDENTITY_FILE, format_certificate_name},
+    credentials::{
+        FAULT_INJECTION_NAME, IDENTITY_FILE, format_certificate_name, format_joined_domain,
+    },
     files,
 };
 
@@ -31,24 +36,52 @@ pub struct Authority {
     generation: u32,
     certificate_pem: String,
     private_key_pem: String,
+    /// Whether the nodes accept the variables and settings that inject faults.
+    #[serde(default)]
+    pub permits_fault_injection: bool,
+    #[serde(default)]
+    is_intermediate: bool,
 }
 
 impl Authority {
     /// Creates an authority. `cluster_id` must be a DNS label in lower case.
     pub fn generate(cluster_id: &str, generation: u32) -> Result<Self, TransportError> {
         let key = KeyPair::generate()?;
-        let certificate = build_authority_parameters(cluster_id, generation).self_signed(&key)?;
+        let certificate =
+            build_authority_parameters(cluster_id, generation, false).self_signed(&key)?;
         Ok(Self {
             cluster_id: cluster_id.to_owned(),
             generation,
             certificate_pem: certificate.pem(),
             private_key_pem: key.serialize_pem(),
+            permits_fault_injection: false,
+            is_intermediate: false,
         })
     }
 
     /// Creates the authority that replaces this one in a rotation.
     pub fn generate_successor(&self) -> Result<Self, TransportError> {
-        Self::generate(&self.cluster_id, self.generation + 1)
+        let successor = Self::generate(&self.cluster_id, self.generation + 1)?;
+        Ok(Self { permits_fault_injection: self.permits_fault_injection, ..successor })
+    }
+
+    /// Creates an authority that can sign only the certificates of joined agents.
+    pub fn generate_intermediate(&self) -> Result<Self, TransportError> {
+        let key = KeyPair::generate()?;
+        let parameters = build_authority_parameters(&self.cluster_id, self.generation, true);
+        Ok(Self {
+            certificate_pem: parameters.signed_by(&key, &self.create_issuer()?)?.pem(),
+            private_key_pem: key.serialize_pem(),
+            permits_fault_injection: false,
+            is_intermediate: true,
+            ..self.clone()
+        })
+    }
+
+    fn create_issuer(&self) -> Result<Issuer<'static, KeyPair>, TransportError> {
+        let parameters =
+            build_authority_parameters(&self.cluster_id, self.generation, self.is_intermediate);
+        Ok(Issuer::new(parameters, KeyPair::from_pem(&self.private_key_pem)?))
     }
 
     pub fn get_cluster_id(&self) -> &str {
@@ -69,18 +102,18 @@ impl Authority {
     ) -> Result<(), TransportError> {
         let mut parameters = build_parameters(&node.to_string());
         let name = format_certificate_name(node, &self.cluster_id);
-        let names: Vec<_> = [name].into_iter().chain(host.map(str::to_owned)).collect();
+        let names =
+            [Some(&*name), host, self.permits_fault_injection.then_some(FAULT_INJECTION_NAME)];
+        let names: Vec<_> = names.into_iter().flatten().map(str::to_owned).collect();
         parameters.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let issuer = Issuer::new(
-            build_authority_parameters(&self.cluster_id, self.generation),
-            KeyPair::from_pem(&self.private_key_pem)?,
-        );
         let key = KeyPair::generate()?;
-        let identity = parameters.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
+        let certificate = parameters.signed_by(&key, &self.create_issuer()?)?.pem();
+        let intermediate = if self.is_intermediate { &self.certificate_pem } else { "" };
+        let identity = certificate + intermediate + &key.serialize_pem();
         files::replace_file(&directory.join(IDENTITY_FILE), &identity)
     }
 }
@@ -94,9 +127,47 @@ fn build_parameters(common_name: &str) -> CertificateParams {
     parameters
 }
 
-fn build_authority_parameters(cluster_id: &str, generation: u32) -> CertificateParams {
-    let mut parameters = build_parameters(&format!("Tailfold {cluster_id} CA {generation}"));
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+fn build_authority_parameters(
+    cluster_id: &str,
+    generation: u32,
+    is_intermediate: bool,
+) -> CertificateParams {
+    let kind = if is_intermediate { "join CA" } else { "CA" };
+    let mut parameters = build_parameters(&format!("Tailfold {cluster_id} {kind} {generation}"));
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(u8::from(!is_intermediate)));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let all_addresses = [CidrSubnet::V4([0; 4], [0; 4]), CidrSubnet::V6([0; 16], [0; 16])];
+    parameters.name_constraints = is_intermediate.then(|| NameConstraints {
+        permitted_subtrees: vec![GeneralSubtree::DnsName(format_joined_domain(cluster_id))],
+        excluded_subtrees: all_addresses.map(GeneralSubtree::IpAddress).into(),
+    });
     parameters
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::Role;
+
+    use super::*;
+    use crate::credentials::{CredentialStore, TRUSTED_AUTHORITIES_FILE};
+
+    #[test]
+    fn an_intermediate_signs_only_for_joined_agents() {
+        let (root, directory) =
+            (Authority::generate("c1", 1).unwrap(), tempfile::tempdir().unwrap());
+        let path = directory.path();
+        files::replace_file(&path.join(TRUSTED_AUTHORITIES_FILE), &root.certificate_pem).unwrap();
+        let intermediate = root.generate_intermediate().unwrap();
+        let is_accepted = |role, index, host| {
+            let node = NodeId::new(role, index);
+            intermediate.issue_identity(node, host, path).unwrap();
+            CredentialStore::open(path, node).is_ok()
+        };
+        let joined_index = NodeId::FIRST_JOINED_INDEX;
+        assert!(is_accepted(Role::Agent, joined_index, None));
+        assert!(!is_accepted(Role::Agent, 0, None));
+        assert!(!is_accepted(Role::Log, joined_index, None));
+        assert!(!is_accepted(Role::Agent, joined_index, Some("api.example")));
+        assert!(!is_accepted(Role::Agent, joined_index, Some("192.0.2.1")));
+    }
 }

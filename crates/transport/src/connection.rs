@@ -51,6 +51,8 @@ pub(crate) struct Connection {
     pub(crate) deadline: MonotonicTime,
     /// The peer's address, for error messages.
     pub(crate) address: String,
+    /// The other IP addresses of a host name, which are dialed if the current one fails.
+    pub(crate) untried_addresses: Vec<SocketAddr>,
     pub(crate) is_inbound: bool,
     /// `None` while resolving.
     pub(crate) socket: Option<OwnedFd>,
@@ -101,6 +103,7 @@ impl Connection {
             phase: Phase::Resolving,
             deadline: MonotonicTime::default(),
             address,
+            untried_addresses: Vec::new(),
             is_inbound: false,
             socket: None,
             awaits_writability: false,
@@ -174,8 +177,7 @@ impl Connection {
 
     /// Checks an established connection against changed authorities.
     pub(crate) fn verify_peer(&self, credentials: &Credentials) -> Result<(), ConnectionError> {
-        let certificate = self.tls.get_peer_certificate();
-        Ok(certificate.map_or(Ok(()), |certificate| credentials.verify_peer(certificate))?)
+        Ok(self.tls.get_peer_chain().map_or(Ok(()), |chain| credentials.verify_peer(chain))?)
     }
 
     /// Appends received messages to `messages`, also when it returns an error. They are valid only
@@ -202,9 +204,9 @@ impl Connection {
         });
         if self.phase == Phase::Handshaking {
             self.wire_version = self.tls.get_wire_version();
-            if let Some(certificate) = self.tls.get_peer_certificate() {
+            if let Some(chain @ [certificate, ..]) = self.tls.get_peer_chain() {
                 // The authorities can have changed since the handshake started.
-                credentials.verify_peer(certificate)?;
+                credentials.verify_peer(chain)?;
                 self.phase = Phase::Established(credentials.identify_peer(certificate)?);
                 if self.wire_version < FormatVersion::LATEST {
                     self.transcode_queue(messages)?;

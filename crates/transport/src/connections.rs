@@ -113,8 +113,13 @@ impl Connections {
                     report_refusal(&address, &error);
                 }
             }
-            Notification::Resolved { connection, address } => {
-                self.dial_address(connection, address)
+            Notification::Resolved { connection: id, addresses } => {
+                let Some(connection) = self.connections.get_mut(&id) else { return };
+                let address = addresses.and_then(|addresses| {
+                    connection.untried_addresses = addresses;
+                    connection.untried_addresses.pop().ok_or(io::ErrorKind::NotFound.into())
+                });
+                self.dial_address(id, address)
             }
         }
     }
@@ -153,7 +158,10 @@ impl Connections {
     pub(crate) fn handle_readiness(&mut self, id: ConnectionId, flags: EventFlags) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.phase == Phase::Connecting {
-            // If the TCP handshake failed, the next read or write returns the cause.
+            let socket = connection.socket.as_ref().expect("start_connecting created it");
+            if let Err(errno) = rustix::net::sockopt::socket_error(socket).flatten() {
+                return self.close_on_error(id, Err(errno.into()));
+            }
             connection.phase = Phase::Handshaking;
             connection.deadline = Clock::read_monotonic_time() + HANDSHAKE_TIMEOUT;
         }
@@ -222,6 +230,16 @@ impl Connections {
 
     fn close_on_error(&mut self, id: ConnectionId, result: Result<(), ConnectionError>) {
         let Err(error) = result else { return };
+        if let Some(connection) = self.connections.get_mut(&id)
+            && matches!(connection.phase, Phase::Resolving | Phase::Connecting)
+            && matches!(error, ConnectionError::Io(_) | ConnectionError::Timeout(_))
+            && let Some(address) = connection.untried_addresses.pop()
+        {
+            if let Some(socket) = connection.socket.take() {
+                let _ = epoll::delete(&self.epoll, socket);
+            }
+            return self.dial_address(id, Ok(address));
+        }
         let Some(connection) = self.remove_connection(id) else { return };
         let peer = connection.get_peer();
         let address = &connection.address;
@@ -306,12 +324,11 @@ pub(crate) fn report_refusal(peer: &str, error: &ConnectionError) {
     }
 }
 
-/// Resolves `address`. Successive attempts use its IP addresses in rotation.
-fn resolve_address(address: &str, attempt: u64) -> io::Result<SocketAddr> {
-    let candidates: Vec<_> = address.to_socket_addrs()?.collect();
-    let hash = attempt.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    let index = (hash as usize).checked_rem(candidates.len());
-    index.map(|index| candidates[index]).ok_or_else(|| io::ErrorKind::NotFound.into())
+/// Returns the IP addresses of `address`. The last one is tried first, and IPv4 ones are last.
+fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+    let mut addresses: Vec<_> = address.to_socket_addrs()?.rev().collect();
+    addresses.sort_by_key(SocketAddr::is_ipv4);
+    Ok(addresses)
 }
 
 impl Network for Connections {
@@ -334,8 +351,8 @@ impl Network for Connections {
         } else {
             let handle = self.handle.clone();
             let job = Box::new(move || {
-                let address = resolve_address(&address, id.0);
-                handle.send_notification(Notification::Resolved { connection: id, address });
+                let addresses = resolve_address(&address);
+                handle.send_notification(Notification::Resolved { connection: id, addresses });
             });
             self.endpoint.get_resolver_pools().submit_job(JobClass::Foreground, job, None);
         }

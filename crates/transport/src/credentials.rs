@@ -25,18 +25,37 @@ use crate::{TransportError, error::ConnectionError, files, tls::list_protocol_na
 
 pub const IDENTITY_FILE: &str = "identity.pem";
 pub const TRUSTED_AUTHORITIES_FILE: &str = "trusted-cas.pem";
+/// A further DNS name in the certificates of a cluster for tests.
+pub(crate) const FAULT_INJECTION_NAME: &str = "fault-injection.tailfold";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn format_certificate_name(node: NodeId, cluster_id: &str) -> String {
-    format!("{node}.{cluster_id}.tailfold")
+    match node.is_joined_agent() {
+        true => format!("{node}.{}", format_joined_domain(cluster_id)),
+        false => format!("{node}.{cluster_id}.tailfold"),
+    }
+}
+
+/// Returns the only domain for which the authority of a join file can sign.
+pub(crate) fn format_joined_domain(cluster_id: &str) -> String {
+    format!("joined.{cluster_id}.tailfold")
+}
+
+/// Returns whether the certificate in `directory` belongs to a cluster that was created for tests.
+pub fn permits_fault_injection(directory: &Path) -> Result<bool, TransportError> {
+    let identity = files::read_text(&directory.join(IDENTITY_FILE))?;
+    Ok(CertificateDer::from_pem_slice(identity.as_bytes()).is_ok_and(|certificate| {
+        webpki::EndEntityCert::try_from(&certificate)
+            .is_ok_and(|parsed| parsed.valid_dns_names().any(|name| name == FAULT_INJECTION_NAME))
+    }))
 }
 
 /// Returns the node and the cluster id that `certificate` names, without verifying it.
 fn parse_certificate_name(certificate: &CertificateDer<'_>) -> Option<(NodeId, String)> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let name = certificate.valid_dns_names().next()?.strip_suffix(".tailfold")?;
-    let (node, cluster_id) = name.split_once('.')?;
-    Some((node.parse().ok()?, cluster_id.to_owned()))
+    let name = certificate.valid_dns_names().next()?;
+    let (node, cluster_id) = (name.split('.').next()?.parse().ok()?, name.rsplit('.').nth(1)?);
+    (name == format_certificate_name(node, cluster_id)).then(|| (node, cluster_id.to_owned()))
 }
 
 /// One version of the credential files.
@@ -60,12 +79,15 @@ impl Credentials {
         roots: Arc<RootCertStore>,
         node: NodeId,
     ) -> Result<Self, Box<dyn std::error::Error>> {
-        let certificate = CertificateDer::from_pem_slice(identity.as_bytes())?;
+        let chain = CertificateDer::pem_slice_iter(identity.as_bytes())
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|_| "it is not valid PEM")?;
+        let certificate = chain.first().ok_or("it contains no certificate")?;
         // The parser's message can quote a line of the key.
         let key = PrivateKeyDer::from_pem_slice(identity.as_bytes())
             .map_err(|_| "it contains no valid private key")?;
         let (subject, cluster_id) =
-            parse_certificate_name(&certificate).ok_or("the certificate names no node")?;
+            parse_certificate_name(certificate).ok_or("the certificate names no node")?;
         if subject != node {
             return Err(format!("the certificate is for {subject}, but id={node}").into());
         }
@@ -75,17 +97,17 @@ impl Credentials {
         });
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        verifier.verify_client_cert(&certificate, &[], UnixTime::now()).map_err(|error| {
-            format!("{TRUSTED_AUTHORITIES_FILE} does not verify the certificate: {error}")
-        })?;
+        verifier.verify_client_cert(certificate, &chain[1..], UnixTime::now()).map_err(
+            |error| format!("{TRUSTED_AUTHORITIES_FILE} does not verify the certificate: {error}"),
+        )?;
         let mut client_config = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let mut server_config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.clone())
-            .with_single_cert(vec![certificate], key)?;
+            .with_single_cert(chain, key)?;
         client_config.alpn_protocols = list_protocol_names();
         server_config.alpn_protocols = list_protocol_names();
         // A resumed session would skip the verification against the current authorities.
@@ -115,11 +137,10 @@ impl Credentials {
         }
     }
 
-    pub(crate) fn verify_peer(
-        &self,
-        certificate: &CertificateDer<'_>,
-    ) -> Result<(), rustls::Error> {
-        self.verifier.verify_client_cert(certificate, &[], UnixTime::now()).map(drop)
+    pub(crate) fn verify_peer(&self, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {
+        let (certificate, intermediates) =
+            chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        self.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).map(drop)
     }
 }
 

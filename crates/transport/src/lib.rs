@@ -26,6 +26,7 @@ pub use endpoint::Endpoint;
 pub use error::TransportError;
 pub use event_loop::EventLoop;
 pub use jobs::JobPools;
+pub use listener::bind_listener;
 pub use mailbox::LoopHandle;
 pub use memory::{RESOURCE_DIVISOR_VARIABLE, read_private_memory_bytes, read_resource_divisor};
 pub use process::{raise_file_limit, stop_on_signal};

@@ -62,14 +62,28 @@ pub(crate) struct Listener {
     is_registered: bool,
 }
 
+/// Returns a non-blocking listener. `[::]` accepts IPv4 too, also on a host without IPv6.
+pub fn bind_listener(address: &str) -> io::Result<std::net::TcpListener> {
+    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
+    let is_dual_stack = address.is_ipv6() && address.ip().is_unspecified();
+    let socket = match create_socket(address) {
+        Err(rustix::io::Errno::AFNOSUPPORT) if is_dual_stack => {
+            return bind_listener(&format!("0.0.0.0:{}", address.port()));
+        }
+        result => result?,
+    };
+    if is_dual_stack {
+        net::sockopt::set_ipv6_v6only(&socket, false)?;
+    }
+    net::bind(&socket, &address)?;
+    net::listen(&socket, BACKLOG)?;
+    Ok(socket.into())
+}
+
 impl Listener {
     pub(crate) fn bind(address: &str, lanes: Vec<LoopHandle>) -> io::Result<Self> {
-        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
-        let socket = create_socket(address)?;
-        net::bind(&socket, &address)?;
-        net::listen(&socket, BACKLOG)?;
         Ok(Self {
-            socket: socket.into(),
+            socket: bind_listener(address)?,
             lanes,
             pending_sockets: BTreeMap::new(),
             last_token: LISTENER_TOKEN,

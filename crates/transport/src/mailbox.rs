@@ -25,7 +25,7 @@ const WOKEN: u8 = 2;
 
 pub(crate) enum Notification {
     Accepted { socket: OwnedFd, address: String },
-    Resolved { connection: ConnectionId, address: io::Result<SocketAddr> },
+    Resolved { connection: ConnectionId, addresses: io::Result<Vec<SocketAddr>> },
 }
 
 struct Mailbox {

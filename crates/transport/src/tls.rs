@@ -56,10 +56,10 @@ impl TlsSession {
         UnbufferedServerConnection::new(credentials.server_config.clone()).map(Self::Server)
     }
 
-    /// Returns the peer's verified certificate once the handshake is complete.
-    pub(crate) fn get_peer_certificate(&self) -> Option<&CertificateDer<'static>> {
+    /// Returns the peer's verified certificates once the handshake is complete.
+    pub(crate) fn get_peer_chain(&self) -> Option<&[CertificateDer<'static>]> {
         with_session!(self, session => {
-            session.peer_certificates().filter(|_| !session.is_handshaking())?.first()
+            session.peer_certificates().filter(|_| !session.is_handshaking())
         })
     }
 

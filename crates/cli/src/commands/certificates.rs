@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use tailfold_cluster::{ClusterDirectory, RotationStep};
+use tailfold_cluster::{ClusterDirectory, JoinFile, RotationStep};
 use tailfold_protocol::NodeId;
 
 use crate::{connection::DEFAULT_CLUSTER_DIRECTORY, output::OutputArguments};
@@ -29,6 +29,12 @@ enum Command {
     },
     /// Perform the next of the three steps that replace the certificate authority
     RotateCa(OutputArguments),
+    /// Write the secret file from which any number of agents start with `tailfold agent --join`
+    JoinFile {
+        path: PathBuf,
+        #[command(flatten)]
+        output: OutputArguments,
+    },
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -42,6 +48,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             tailfold_transport::files::sync_file_system(directory.get_path())?;
             output.print_result(&json!({ "renewed": nodes }), |_| {
                 format!("Renewed {} certificates. Copy each identity.pem to its node.", nodes.len())
+            })
+        }
+        Command::JoinFile { path, output } => {
+            tailfold_transport::files::write_json(&path, &JoinFile::create(&directory)?)?;
+            output.print_result(&json!({ "path": path }), |_| {
+                format!(
+                    "Start each agent with:\n  tailfold agent --join {} --address HOST",
+                    path.display()
+                )
             })
         }
         Command::RotateCa(output) => {

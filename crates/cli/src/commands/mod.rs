@@ -1,6 +1,7 @@
 //! One module per command, each with `Arguments` and `run_command`.
 
 mod admin_log;
+mod agent;
 mod append;
 mod backup;
 mod bench;
@@ -121,7 +122,7 @@ pub enum Command {
     /// Run a log node
     Log(serve::Arguments),
     /// Run an agent
-    Agent(serve::Arguments),
+    Agent(agent::Arguments),
     /// Run a gateway
     Gateway(serve::Arguments),
     /// Print a shell completion script
@@ -178,7 +179,7 @@ impl Command {
 
             // Run one node.
             Self::Log(arguments) => serve::run_command(Role::Log, arguments),
-            Self::Agent(arguments) => serve::run_command(Role::Agent, arguments),
+            Self::Agent(arguments) => agent::run_command(arguments),
             Self::Gateway(arguments) => serve::run_command(Role::Gateway, arguments),
             Self::Completions(arguments) => completions::run_command(arguments),
         }

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use anyhow::{bail, ensure};
 use libmimalloc_sys::{mi_option_purge_delay, mi_option_set};
 use tailfold_protocol::Role;
-use tailfold_transport::{NodeConfig, files};
+use tailfold_storage::fs::FAULT_FILE_VARIABLE;
+use tailfold_transport::{
+    CLOCK_OFFSET_VARIABLE, NodeConfig, credentials::permits_fault_injection, files,
+};
 
 use crate::registration::start_registration;
 
@@ -17,7 +20,7 @@ const LOG_PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 pub struct Arguments {
     /// The node's node.toml, or its directory
     #[arg(long, value_name = "PATH")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
@@ -29,8 +32,32 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
         arguments.config.display(),
         role.as_str()
     );
-    files::create_private_directory(&config.data_dir)?;
     start_registration(&config)?;
+    run_node(config)
+}
+
+/// Only the certificate decides, so nothing on a production node's machine can turn faults on.
+fn check_fault_injection(config: &NodeConfig) -> anyhow::Result<()> {
+    let policy =
+        config.tuning.get("dispatch").and_then(|table| table.get("takeover_policy")?.as_str());
+    let variables = [CLOCK_OFFSET_VARIABLE, FAULT_FILE_VARIABLE].into_iter();
+    let mut faults = variables
+        .filter(|name| std::env::var_os(name).is_some())
+        .chain(policy.filter(|policy| policy.ends_with("_for_tests")));
+    if let Some(name) = faults.next() {
+        ensure!(
+            permits_fault_injection(&config.directory)?,
+            "{name} injects faults, which only a cluster from `tailfold dev` or `tailfold bench` \
+             accepts; remove it"
+        );
+    }
+    Ok(())
+}
+
+pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    let (id, role) = (config.id, config.id.role);
+    check_fault_injection(&config)?;
+    files::create_private_directory(&config.data_dir)?;
     if role != Role::Gateway {
         tailfold_gateway::install_exporter(&config)?;
     }

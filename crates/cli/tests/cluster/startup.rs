@@ -13,7 +13,7 @@ use tokio::process::{Child, Command};
 
 use crate::support::{BINARY, acquire_cluster_permit, run_json_command, wait_until};
 
-fn spawn_process(
+pub fn spawn_process(
     program: &str,
     arguments: impl IntoIterator<Item = impl AsRef<std::ffi::OsStr>>,
 ) -> Result<Child> {
@@ -26,7 +26,7 @@ fn spawn_process(
         .spawn()?)
 }
 
-fn send_signal(pid: u32, signal: Signal) -> Result<()> {
+pub fn send_signal(pid: u32, signal: Signal) -> Result<()> {
     Ok(kill_process(Pid::from_raw(pid as i32).context("pid is 0")?, signal)?)
 }
 
@@ -50,7 +50,7 @@ async fn start_dev(directory: &Path, options: &str) -> Result<(Child, ClusterFil
 }
 
 /// Appends one input, waits for its output and returns its offset.
-async fn process_input(cluster: &Path) -> Result<u64> {
+pub async fn process_input(cluster: &Path) -> Result<u64> {
     let client = Client::connect(ClientConfig::load(cluster)?).await?;
     let app: AppId = deploy_guest(&client, Guest::Ledger).await?;
     let data = br#"{"type":"fee","payment_id":1,"amount":5}"#;

@@ -220,6 +220,7 @@ fn authorize_request(
         }
         MetadataRequest::Change { actor, change, .. } => {
             match change {
+                Change::RemoveNode { node } if *node == peer && peer.is_joined_agent() => {}
                 Change::RegisterNode { node, .. } if *node == peer => {}
                 Change::SetPlacements(_) | Change::SetDraining { .. } if peer.role == Role::Log => {
                 }

@@ -145,7 +145,8 @@ fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<String, Error> {
         )));
     }
     map.nodes.remove(&node).ok_or_else(|| build_not_found_error(node))?;
-    map.removed_nodes.insert(node);
+    // A joined agent chooses its own id, so a record of its removal would refuse nothing.
+    map.removed_nodes.extend((!node.is_joined_agent()).then_some(node));
     Ok(format!("removed {node}"))
 }
 

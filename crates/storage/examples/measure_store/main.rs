@@ -84,6 +84,7 @@ impl Arguments {
             endpoint: self.archive_endpoint.clone(),
             region: None,
             restore_window_seconds: None,
+            instance_role: false,
             after_seconds: Some(120),
         };
         Ok(Storage::with_archive_config(

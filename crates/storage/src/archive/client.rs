@@ -1,26 +1,25 @@
 //! An [`Archive`] on S3 or in a directory, through `object_store`.
-//!
-//! S3 credentials are always explicit, so the client never contacts an instance metadata service.
 
 use std::{io, ops::Range, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
 use object_store::{
-    ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
-    aws::AmazonS3Builder, local::LocalFileSystem, path::Path,
+    ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
 use tailfold_protocol::archive::ArchiveConfig;
 use tokio::runtime::Runtime;
 use url::Url;
 
-use super::Archive;
+use super::{
+    Archive,
+    identity::{MARKER_NAME, PROBE_NAME},
+    s3::configure_s3,
+};
 use crate::StorageError;
 
 /// S3 requires at least 5 MiB in each part except the last.
 const PART_SIZE_BYTES: usize = 8 << 20;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A read times out after this long, plus its duration at `MIN_READ_BYTES_PER_SECOND`.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_READ_BYTES_PER_SECOND: u64 = 512 << 10;
@@ -79,44 +78,20 @@ impl ObjectStoreArchive {
         Ok(self.prefix.parts().chain(Path::from(name).parts()).collect())
     }
 
+    /// Without `s3:ListBucket`, S3 refuses the read of a missing object. An object is missing if a
+    /// known one is readable and its own metadata is not; that of an object in cold storage is.
+    fn classify_refusal(&self, path: &Path) -> io::Result<io::ErrorKind> {
+        let read_metadata = |path: &Path| self.wait_for(async { Ok(self.store.head(path).await) });
+        let has_access = read_metadata(&self.get_path(MARKER_NAME)?)?.is_ok()
+            || read_metadata(&self.get_path(PROBE_NAME)?)?.is_ok();
+        let is_missing = has_access
+            && matches!(read_metadata(path)?, Err(object_store::Error::PermissionDenied { .. }));
+        Ok(if is_missing { io::ErrorKind::NotFound } else { io::ErrorKind::PermissionDenied })
+    }
+
     fn wait_for<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
         Ok(self.runtime.as_ref().expect("the archive is not being dropped").block_on(request)?)
     }
-}
-
-fn configure_s3(config: &ArchiveConfig, bucket: &str) -> Result<AmazonS3Builder, String> {
-    let get_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-    let require_variable =
-        |name| get_variable(name).ok_or(format!("set {name} in the log node's environment"));
-    let options = ClientOptions::new()
-        .with_connect_timeout(CONNECT_TIMEOUT)
-        .with_timeout(REQUEST_TIMEOUT)
-        .with_allow_http(
-            config.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://")),
-        );
-    let mut builder = AmazonS3Builder::new()
-        .with_bucket_name(bucket)
-        .with_access_key_id(require_variable("AWS_ACCESS_KEY_ID")?)
-        .with_secret_access_key(require_variable("AWS_SECRET_ACCESS_KEY")?)
-        .with_client_options(options)
-        .with_retry(RetryConfig {
-            max_retries: 2,
-            retry_timeout: CONNECT_TIMEOUT,
-            ..RetryConfig::default()
-        });
-    if let Some(token) = get_variable("AWS_SESSION_TOKEN") {
-        builder = builder.with_token(token);
-    }
-    if let Some(region) = &config.region {
-        builder = builder.with_region(region);
-    }
-    if let Some(endpoint) = &config.endpoint {
-        if !Url::parse(endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
-            return Err("endpoint must be an http:// or https:// URL".to_owned());
-        }
-        builder = builder.with_endpoint(endpoint);
-    }
-    Ok(builder)
 }
 
 impl Archive for ObjectStoreArchive {
@@ -184,6 +159,9 @@ impl Archive for ObjectStoreArchive {
             }
         };
         let result = match self.wait_for(async { Ok(tokio::time::timeout(timeout, read).await) })? {
+            Ok(Err(error @ object_store::Error::PermissionDenied { .. })) => {
+                Err(io::Error::new(self.classify_refusal(&path)?, error))
+            }
             Ok(result) => result.map_err(io::Error::from),
             Err(_) => Err(io::Error::other(format!("a read timed out after {timeout:?}"))),
         };

@@ -19,6 +19,8 @@ use crate::{
 };
 
 pub(crate) const MARKER_NAME: &str = "identity";
+/// An empty object that proves read access before the marker exists.
+pub(super) const PROBE_NAME: &str = "access-probe";
 const MAX_MARKER_BYTES: u64 = 4096;
 /// Several objects are probed, so that the loss of one does not stop a shard's archival.
 const PROBED_OBJECT_COUNT: usize = 3;
@@ -48,11 +50,19 @@ impl ArchiveIdentity {
         file_system: &dyn FileSystem,
         expected_objects: &[String],
     ) -> io::Result<()> {
+        let read_marker = || archive.read_range(MARKER_NAME, 0..MAX_MARKER_BYTES);
+        let marker = match read_marker() {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                archive.put_object(PROBE_NAME, &mut std::iter::empty())?;
+                read_marker()
+            }
+            result => result,
+        };
         self.require_any_object(archive, expected_objects)?;
         let record_name = format!("archive-{:016x}", xxh3_64(self.url.as_bytes()));
         let has_seen_marker =
             file_system.list_directory(&self.data_directory)?.contains(&record_name);
-        match archive.read_range(MARKER_NAME, 0..MAX_MARKER_BYTES) {
+        match marker {
             Ok(marker) if marker == self.marker => {}
             Ok(_) => {
                 return Err(self.describe_mismatch("its identity object names another cluster"));

@@ -12,6 +12,7 @@
 mod client;
 mod identity;
 mod memory;
+mod s3;
 
 use std::io;
 

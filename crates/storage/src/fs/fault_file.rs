@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use super::{File, FileSystem, OsFileSystem, WriteMode};
 
-const FAULT_FILE_VARIABLE: &str = "TAILFOLD_DISK_FAULT_FILE";
+pub const FAULT_FILE_VARIABLE: &str = "TAILFOLD_DISK_FAULT_FILE";
 const RELOAD_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the operating system's file system. If `TAILFOLD_DISK_FAULT_FILE` is set, it injects the

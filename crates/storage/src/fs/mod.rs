@@ -10,7 +10,7 @@ mod os;
 use std::{io, path::Path, sync::Arc};
 
 pub use aligned::AlignedBuffer;
-pub use fault_file::open_data_file_system;
+pub use fault_file::{FAULT_FILE_VARIABLE, open_data_file_system};
 pub use memory::{DiskImage, MemoryFileSystem};
 pub use os::OsFileSystem;
 

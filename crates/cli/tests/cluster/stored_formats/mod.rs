@@ -144,6 +144,19 @@ fn is_compatible(actual: &Value, expected: &Value) -> bool {
     }
 }
 
+/// Reissues the certificates, because those of release 0.1 do not permit a clock offset.
+fn permit_fault_injection(path: &Path) -> Result<()> {
+    let authority_path = path.join("authority.json");
+    let mut authorities: Value = files::read_json(&authority_path)?;
+    authorities["signing"]["permits_fault_injection"] = true.into();
+    files::write_json(&authority_path, &authorities)?;
+    let directory = tailfold_cluster::ClusterDirectory::open(path)?;
+    Ok(directory
+        .list_nodes()?
+        .into_iter()
+        .try_for_each(|node| directory.renew_certificate(node))?)
+}
+
 async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
     let expected: Expected = files::read_json(&fixture.join(EXPECTED_FILE))?;
     let export_path = fixture.join(EXPORT_FILE);
@@ -152,11 +165,17 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
 
     let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::new(None));
     unpack_cluster(fixture, directory.path())?;
+    if clock_offset_s != 0 {
+        permit_fault_injection(directory.path())?;
+    }
     let data_directory = directory.path().join("nodes/log-0/data");
     run_json_command(&format!("inspect --verify {}", data_directory.display())).await?;
     let options = LocalOptions {
         base_port: Some(ports.allocate_address()?.port()),
-        environment: vec![(CLOCK_OFFSET_VARIABLE.into(), clock_offset_s.to_string().into())],
+        environment: Vec::from_iter(
+            (clock_offset_s != 0)
+                .then(|| (CLOCK_OFFSET_VARIABLE.into(), clock_offset_s.to_string().into())),
+        ),
         ..create_options()
     };
     let cluster = LocalCluster::start(directory.path(), options)?;

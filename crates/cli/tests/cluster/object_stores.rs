@@ -1,0 +1,109 @@
+//! A log node's use of S3 without `s3:ListBucket` and with rotating credentials, against a mock.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use anyhow::{Result, ensure};
+use axum::{
+    Router,
+    body::Bytes,
+    extract::State,
+    http::{HeaderMap, Method, StatusCode, Uri},
+    response::{IntoResponse, Response},
+};
+use serde_json::json;
+use tailfold_cluster::{LocalCluster, LocalOptions};
+use tailfold_protocol::archive::ArchiveConfig;
+
+use crate::support::{BINARY, acquire_cluster_permit, wait_until};
+
+const ROLES_PATH: &str = "/latest/meta-data/iam/security-credentials/";
+
+#[derive(Default)]
+struct Mock {
+    objects: BTreeMap<String, Bytes>,
+    issued_key_count: usize,
+    /// The credential of each signed request: the key id, the date and the region.
+    credentials: Vec<Vec<String>>,
+}
+
+/// Serves the instance metadata service and S3.
+async fn serve_request(
+    State(mock): State<Arc<Mutex<Mock>>>,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    let mut mock = mock.lock().unwrap();
+    match uri.path() {
+        "/latest/api/token" | ROLES_PATH => return "name".into_response(),
+        path if path.starts_with(ROLES_PATH) => {
+            mock.issued_key_count += 1;
+            let (key, expiry) = (format!("key{}", mock.issued_key_count), jiff::Timestamp::now());
+            let credentials = json!({"AccessKeyId": key, "SecretAccessKey": "s", "Token": "t", "Expiration": expiry});
+            return credentials.to_string().into_response();
+        }
+        _ => {}
+    }
+    let credential = headers["authorization"].to_str().unwrap().split('=').nth(1).unwrap();
+    mock.credentials.push(credential.split('/').take(3).map(str::to_owned).collect());
+    let metadata = [("etag", "\"1\""), ("last-modified", "Fri, 08 Jan 2027 00:00:00 GMT")];
+    if method == Method::PUT {
+        mock.objects.insert(uri.path().into(), body);
+        return metadata.into_response();
+    }
+    let Some(object) = mock.objects.get(uri.path()) else {
+        return StatusCode::FORBIDDEN.into_response();
+    };
+    let Some(range) = headers.get("range") else {
+        return (metadata, object.clone()).into_response();
+    };
+    let (first, last) = range.to_str().unwrap()["bytes=".len()..].split_once('-').unwrap();
+    let (first, last) =
+        (first.parse().unwrap(), last.parse::<usize>().unwrap().min(object.len() - 1));
+    let range = [("content-range", format!("bytes {first}-{last}/{}", object.len()))];
+    (StatusCode::PARTIAL_CONTENT, metadata, range, object.slice(first..=last)).into_response()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uses_an_unlistable_bucket_with_an_instance_role_and_the_region_variable() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (mock, directory) = (Arc::<Mutex<Mock>>::default(), tempfile::tempdir()?);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let endpoint = format!("http://{}", listener.local_addr()?);
+    let router = Router::new().fallback(serve_request).with_state(mock.clone());
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let mut options =
+        LocalOptions { log_node_count: 1, agent_count: 1, ..LocalOptions::new(BINARY) };
+    options.settings.shard_count = 1;
+    options.settings.archive = Some(ArchiveConfig {
+        url: "s3://bucket/prefix".into(),
+        endpoint: Some(endpoint.clone()),
+        instance_role: true,
+        ..ArchiveConfig::default()
+    });
+    let environment = [
+        ("AWS_EC2_METADATA_SERVICE_ENDPOINT", &*endpoint),
+        ("AWS_REGION", "eu-north-1"),
+        ("AWS_ACCESS_KEY_ID", ""),
+        ("AWS_ROLE_ARN", ""),
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", ""),
+        ("NO_PROXY", "127.0.0.1"),
+    ];
+    options.environment = environment.map(|(name, value)| (name.into(), value.into())).into();
+    let _cluster = LocalCluster::start(directory.path(), options)?;
+    wait_until("the archive is marked and a second key is used", async || {
+        let Mock { objects, credentials, .. } = &*mock.lock().unwrap();
+        objects.keys().any(|path| path.ends_with("/identity"))
+            && credentials.iter().any(|credential| credential[0] != credentials[0][0])
+    })
+    .await?;
+    ensure!(
+        mock.lock().unwrap().credentials.iter().all(|credential| credential[2] == "eu-north-1")
+    );
+    Ok(())
+}

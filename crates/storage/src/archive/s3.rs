@@ -1,0 +1,76 @@
+//! The settings and the credentials of an S3 client.
+//!
+//! The client contacts an instance metadata service only if `instance_role` is set.
+
+use std::time::Duration;
+
+use object_store::{
+    ClientOptions, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+};
+use tailfold_protocol::archive::ArchiveConfig;
+use url::Url;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Each pair is one source of credentials, in order of precedence.
+const CREDENTIAL_VARIABLES: [[(&str, Key); 2]; 3] = [
+    [("AWS_ACCESS_KEY_ID", Key::AccessKeyId), ("AWS_SECRET_ACCESS_KEY", Key::SecretAccessKey)],
+    [("AWS_WEB_IDENTITY_TOKEN_FILE", Key::WebIdentityTokenFile), ("AWS_ROLE_ARN", Key::RoleArn)],
+    [
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", Key::ContainerCredentialsFullUri),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", Key::ContainerAuthorizationTokenFile),
+    ],
+];
+/// A later variable overrides an earlier one.
+const OPTIONAL_VARIABLES: [(&str, Key); 6] = [
+    ("AWS_SESSION_TOKEN", Key::Token),
+    ("AWS_DEFAULT_REGION", Key::Region),
+    ("AWS_REGION", Key::Region),
+    ("AWS_ROLE_SESSION_NAME", Key::RoleSessionName),
+    ("AWS_ENDPOINT_URL_STS", Key::StsEndpoint),
+    ("AWS_EC2_METADATA_SERVICE_ENDPOINT", Key::MetadataEndpoint),
+];
+
+pub(super) fn configure_s3(
+    config: &ArchiveConfig,
+    bucket: &str,
+) -> Result<AmazonS3Builder, String> {
+    let read_setting =
+        |(name, key)| Some((key, std::env::var(name).ok().filter(|value| !value.is_empty())?));
+    let credentials = (CREDENTIAL_VARIABLES.into_iter())
+        .find_map(|[first, second]| Some([read_setting(first)?, read_setting(second)?]));
+    if credentials.is_none() && !config.instance_role {
+        return Err(
+            "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_WEB_IDENTITY_TOKEN_FILE \
+                    and AWS_ROLE_ARN, in the log node's environment, or set instance_role=true"
+                .into(),
+        );
+    }
+    let options = ClientOptions::new()
+        .with_connect_timeout(CONNECT_TIMEOUT)
+        .with_timeout(REQUEST_TIMEOUT)
+        .with_allow_http(
+            config.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://")),
+        );
+    let retry =
+        RetryConfig { max_retries: 2, retry_timeout: CONNECT_TIMEOUT, ..RetryConfig::default() };
+    let mut builder = AmazonS3Builder::new()
+        .with_bucket_name(bucket)
+        .with_client_options(options)
+        .with_retry(retry);
+    let settings = (credentials.into_iter().flatten())
+        .chain(OPTIONAL_VARIABLES.into_iter().filter_map(read_setting))
+        .chain(config.region.clone().map(|region| (Key::Region, region)));
+    for (key, value) in settings {
+        builder = builder.with_config(key, value);
+    }
+    if let Some(endpoint) = &config.endpoint {
+        if !Url::parse(endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
+            return Err("endpoint must be an http:// or https:// URL".to_owned());
+        }
+        builder = builder.with_endpoint(endpoint);
+    }
+    Ok(builder)
+}

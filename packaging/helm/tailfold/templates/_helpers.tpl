@@ -1,0 +1,19 @@
+{{/* The argument of each template is a list of the release name and the role. */}}
+{{- define "tailfold.labels" -}}
+{{ dict "app.kubernetes.io/name" "tailfold" "app.kubernetes.io/instance" (first .) "app.kubernetes.io/component" (last .) | toJson }}
+{{- end }}
+
+{{- define "tailfold.pod" -}}
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  fsGroup: 10001
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: { type: RuntimeDefault }
+topologySpreadConstraints:
+  - maxSkew: 1
+    topologyKey: topology.kubernetes.io/zone
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector:
+      matchLabels: {{ include "tailfold.labels" . }}
+{{- end }}

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Validates the Dockerfile, the Helm chart, the alert rules and the dashboard's queries. It needs
+# micromamba and Node.js, and no container engine.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+prefix=$(realpath -m "${CARGO_TARGET_DIR:-target}/packaging-tools")
+if [[ ! -x $prefix/venv/bin/kubernetes-validate ]]; then
+    micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge \
+        kubernetes-helm >/dev/null
+    python3 -m venv "$prefix/venv"
+    "$prefix/venv/bin/pip" install --quiet kubernetes-validate promql-parser
+fi
+PATH=$prefix/bin:$prefix/venv/bin:$PATH
+
+npx --yes dockerfile-utils@0.16 lint Dockerfile
+for bootstrap in true false; do
+    helm lint --quiet --strict --set "bootstrap=$bootstrap" packaging/helm/tailfold
+    helm template --set "bootstrap=$bootstrap" packaging/helm/tailfold >"$prefix/manifests.yaml"
+    kubernetes-validate --quiet --strict "$prefix/manifests.yaml"
+done
+python3 - <<'PYTHON'
+import json, promql_parser, yaml
+for panel in json.load(open("packaging/grafana/tailfold.json"))["panels"]:
+    for target in panel["targets"]:
+        promql_parser.parse(target["expr"].replace("$__rate_interval", "1m"))
+for group in yaml.safe_load(open("examples/prometheus/alerts.yml"))["groups"]:
+    for rule in group["rules"]:
+        promql_parser.parse(rule["expr"])
+PYTHON
