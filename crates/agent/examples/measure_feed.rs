@@ -3,6 +3,8 @@
 //!
 //!     cargo run --release -p tailfold-agent --example measure_feed
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 use std::time::{Duration, Instant};
 
 use tailfold_agent::{Agent, AgentConfig};

@@ -5,6 +5,8 @@
 //! It appends 128-byte records to 40,000 workloads on a fixed schedule for four seconds, and checks
 //! that each workload's offsets are consecutive.
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 use std::{
     error::Error,
     sync::mpsc,

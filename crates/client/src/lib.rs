@@ -19,6 +19,8 @@
 //! # }
 //! ```
 
+#![expect(clippy::disallowed_methods, reason = "only `core` is a state machine")]
+
 /// Returns the content of a response of the expected variant, or an error.
 macro_rules! expect_variant {
     ($response:expr, $variant:path) => {

@@ -17,7 +17,7 @@ use tailfold_transport::TransportError;
 
 const HISTORY_LOST: &str = "history_lost";
 
-/// Why a gateway or a metrics exporter cannot start.
+/// Why a gateway cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
     #[error(

@@ -1,4 +1,4 @@
-//! The HTTP API, the web console and the metrics exporter.
+//! The HTTP API and the web console.
 //!
 //! A gateway holds no durable state. It reaches the log nodes with its own certificate, and checks
 //! each request's token against its copy of the cluster map. The public modules hold the formats
@@ -11,7 +11,6 @@ mod coalescer;
 mod connection_activity;
 mod content_coding;
 mod error;
-mod exporter;
 mod extract;
 mod https;
 mod idempotency_key;
@@ -20,12 +19,10 @@ mod kafka;
 mod limits;
 pub mod lines;
 mod node;
-mod recorder;
 mod routes;
 mod server;
 pub mod status;
 pub mod tokens;
 
 pub use error::GatewayError;
-pub use exporter::install_exporter;
 pub use node::run_node;

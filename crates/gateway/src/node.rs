@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     GatewayError,
     coalescer::Coalescer,
-    exporter, https,
+    https,
     idempotency_key::SpellingResolver,
     kafka,
     limits::{Limits, report_throttles},
@@ -65,7 +65,7 @@ impl Gateway {
 /// Runs a gateway until SIGINT or SIGTERM. It can start before the log nodes.
 pub fn run_node(config: NodeConfig) -> Result<(), GatewayError> {
     tailfold_transport::raise_file_limit();
-    exporter::install_recorder(&config);
+    tailfold_metrics::install_recorder(&config);
     let tuning: Tuning = config.get_tuning("gateway")?;
     let default_thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(4);
     let executor = tokio::runtime::Builder::new_multi_thread()

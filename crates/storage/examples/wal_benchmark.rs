@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p tailfold-storage --example wal_benchmark -- DIRECTORY`
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 use std::{
     path::{Path, PathBuf},
     sync::Arc,

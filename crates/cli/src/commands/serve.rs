@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use libmimalloc_sys::{mi_option_purge_delay, mi_option_set};
 use tailfold_protocol::Role;
 use tailfold_storage::fs::FAULT_FILE_VARIABLE;
@@ -58,8 +58,10 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let (id, role) = (config.id, config.id.role);
     check_fault_injection(&config)?;
     files::create_private_directory(&config.data_dir)?;
-    if role != Role::Gateway {
-        tailfold_gateway::install_exporter(&config)?;
+    if let Some(address) = config.metrics_address.filter(|_| role != Role::Gateway) {
+        tailfold_metrics::install_exporter(&config, address).with_context(|| {
+            format!("cannot listen on {address}; stop the process that uses it, or configure another address")
+        })?;
     }
     match role {
         Role::Log => {

@@ -1,6 +1,8 @@
 //! The client's protocol logic, without I/O. Results are delivered to callbacks, each exactly once
 //! unless the core is dropped first. A submission takes effect in the next `poll`.
 
+#![warn(clippy::disallowed_methods, reason = "the simulator runs it")]
+
 mod batch;
 mod context;
 mod producer;

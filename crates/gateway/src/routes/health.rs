@@ -9,10 +9,8 @@ use tailfold_protocol::{Error, access::Action};
 use crate::{
     access::Caller,
     error::ApiError,
-    exporter::create_metrics_response,
     extract::{NoParameters, Path, Query, WorkloadPath},
     node::Gateway,
-    recorder::RECORDER,
     status::{ClusterReport, WorkloadReport, fetch_workload_report, render_cluster_metrics},
 };
 
@@ -61,7 +59,7 @@ pub(super) async fn render_metrics(
     State(gateway): State<Arc<Gateway>>,
 ) -> Result<Response, ApiError> {
     let cluster_metrics = render_cluster_metrics(&*gateway.fetch_report().await?);
-    Ok(create_metrics_response(RECORDER.render_text() + &cluster_metrics))
+    Ok(tailfold_metrics::render_metrics(&cluster_metrics))
 }
 
 /// Check that the process runs

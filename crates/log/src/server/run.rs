@@ -1,5 +1,7 @@
 //! Runs a log node on real disks and sockets, with one thread per lane.
 
+#![expect(clippy::disallowed_methods, reason = "it draws the state machines' seed")]
+
 use std::{sync::Arc, time::Duration};
 
 use tailfold_protocol::{Role, backup::RestoreSource, machine::JobClass, memory::MemoryBudget};

@@ -3,6 +3,8 @@
 //! Appends ledger inputs, outputs and snapshots, runs each job on the calling thread, restarts the
 //! store, and then times reads. Every input that is read is compared with the generator's.
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 mod ingest;
 mod reads;
 

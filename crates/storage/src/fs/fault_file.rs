@@ -1,5 +1,7 @@
 //! Disk faults for real processes, which benchmarks and fault tests control through a JSON file.
 
+#![expect(clippy::disallowed_methods, reason = "the simulator has its own file system")]
+
 use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},

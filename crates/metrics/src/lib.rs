@@ -2,7 +2,9 @@
 //!
 //! The listener has no authentication. Its series carry no key, payload or token.
 
-use std::net::TcpListener;
+mod recorder;
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -10,50 +12,55 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use tailfold_protocol::Role;
-use tailfold_transport::NodeConfig;
+use tailfold_transport::{NodeConfig, bind_listener};
+use tokio::{net::TcpListener, sync::Semaphore};
 
-use crate::{
-    GatewayError,
-    recorder::RECORDER,
-    server::{ShutdownSignal, serve_router},
-};
+use crate::recorder::RECORDER;
 
 const MAX_CONNECTION_COUNT: usize = 256;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Records the metrics of a log node or an agent, and serves them on `config.metrics_address`
-/// from one thread that sleeps between requests. Does nothing if that address is not set.
-pub fn install_exporter(config: &NodeConfig) -> Result<(), GatewayError> {
-    let Some(address) = config.metrics_address else { return Ok(()) };
+/// Records the metrics of a log node or an agent, and serves them on `address` from one thread that
+/// sleeps between requests.
+pub fn install_exporter(config: &NodeConfig, address: SocketAddr) -> io::Result<()> {
     install_recorder(config);
     if config.id.role == Role::Log {
         register_rare_counters();
     }
-    let listener = TcpListener::bind(address)
-        .map_err(|source| GatewayError::Listen { address: address.to_string(), source })?;
-    listener.set_nonblocking(true)?;
+    let listener = bind_listener(&address.to_string())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
     let role = config.id.role;
     let router = Router::new()
-        .route("/metrics", get(async || create_metrics_response(RECORDER.render_text())))
+        .route("/metrics", get(async || render_metrics("")))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(async move || check_readiness(role)));
-    std::thread::Builder::new().name("metrics".into()).spawn(move || {
-        let (_sender, shutdown) = ShutdownSignal::create_pair();
-        runtime.block_on(serve_router(
-            listener,
-            || None,
-            router,
-            None,
-            MAX_CONNECTION_COUNT,
-            shutdown,
-        ));
-    })?;
-    Ok(())
+    let thread = std::thread::Builder::new().name("metrics".into());
+    thread.spawn(move || runtime.block_on(serve_router(listener, router))).map(drop)
 }
 
-pub(crate) fn install_recorder(config: &NodeConfig) {
+/// Answers one request on each connection.
+async fn serve_router(listener: TcpListener, router: Router) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let connection = (http1::Builder::new().keep_alive(false))
+            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+pub fn install_recorder(config: &NodeConfig) {
     if metrics::set_global_recorder(&*RECORDER).is_err() {
         tracing::warn!("the process already has a metrics recorder");
     }
@@ -80,8 +87,9 @@ fn register_rare_counters() {
     }
 }
 
-pub(crate) fn create_metrics_response(text: String) -> Response {
-    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response()
+/// Returns this process's series, followed by `extra_text`.
+pub fn render_metrics(extra_text: &str) -> Response {
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], RECORDER.render_text() + extra_text).into_response()
 }
 
 fn check_readiness(role: Role) -> (StatusCode, String) {
