@@ -14,6 +14,7 @@ use tailfold_protocol::{
     throttle::ThrottledResource,
 };
 use tailfold_runtime::{PreparedModule, Program, Runtime};
+use tokio::sync::Semaphore;
 
 use crate::{
     AuditError,
@@ -25,7 +26,7 @@ use crate::{
 
 /// State queries and explanations. Of this and the next limits, one token gets half.
 const MAX_CONCURRENT_QUERIES: usize = 64;
-/// Verifications, exports and dry runs. They have their own limit because they can run for hours.
+/// Verifications, exports, state scans and dry runs, which can run for hours.
 const MAX_CONCURRENT_SCANS: usize = 8;
 const MIN_REPLAY_THREADS: usize = 8;
 const MAX_REPLAY_THREADS: usize = 16;
@@ -102,7 +103,7 @@ impl Auditor {
         let create_request_limit = |description, count| {
             RequestLimit::new(create_limit(description, count, MAX_WAITING_QUERIES))
         };
-        let reservation = Reservation::new(pool.clone(), Requester::default(), None);
+        let reservation = Reservation::new(pool.clone(), Requester::default(), None, None);
         let resources = Arc::new(Resources {
             pool,
             query_limit: create_request_limit(
@@ -110,7 +111,7 @@ impl Auditor {
                 MAX_CONCURRENT_QUERIES,
             ),
             scan_limit: create_request_limit(
-                "the concurrent verifications, exports and dry runs",
+                "the concurrent verifications, exports, state scans and dry runs",
                 MAX_CONCURRENT_SCANS,
             ),
             programs: Mutex::default(),
@@ -131,9 +132,25 @@ impl Auditor {
         }
     }
 
-    fn with_requester(&self, requester: Requester, query: Option<&Arc<Admission>>) -> Self {
+    /// Like [`Self::with_workload`], and each job also needs one of `job_permits`.
+    pub(crate) fn with_bulk_workload(
+        &self,
+        source: &WorkloadSource,
+        job_permits: Arc<Semaphore>,
+    ) -> Self {
+        let requester = self.create_requester(source.app, Some(&source.key));
         let reservation =
-            Reservation::new(self.resources.pool.clone(), requester, query.map(Arc::downgrade));
+            Reservation::new(self.resources.pool.clone(), requester, None, Some(job_permits));
+        Self { resources: self.resources.clone(), reservation }
+    }
+
+    fn with_requester(&self, requester: Requester, query: Option<&Arc<Admission>>) -> Self {
+        let reservation = Reservation::new(
+            self.resources.pool.clone(),
+            requester,
+            query.map(Arc::downgrade),
+            None,
+        );
         Self { resources: self.resources.clone(), reservation }
     }
 
@@ -143,6 +160,10 @@ impl Auditor {
             token: self.reservation.requester.token.clone(),
             key: key.map(Into::into),
         }
+    }
+
+    pub(crate) fn get_pool(&self) -> &ReplayPool {
+        &self.resources.pool
     }
 
     pub(crate) fn get_runtime(&self) -> Runtime {

@@ -133,7 +133,7 @@ impl Auditor {
             };
             explainer = self.run_job(explain_span).await?;
         }
-        history.check_committed_position(&explainer.replay)?;
+        explainer.replay.check_committed_position(&history.committed)?;
         let next_offset = explainer.replay.get_offset();
         let origins =
             source.client.read_origins(source.app, &source.key, from_offset..next_offset).await?;

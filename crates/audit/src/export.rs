@@ -107,7 +107,7 @@ impl Auditor {
                 .await?;
             writer = write_frames(writer, vec![Frame::Span(span)]).await?;
         }
-        history.check_committed_position(&replay)?;
+        replay.check_committed_position(&history.committed)?;
         let position = replay.workload.get_position();
         let report = history
             .auditor

@@ -19,13 +19,14 @@ use tokio::time::{Instant, sleep};
 use crate::{
     AuditError, Auditor, Period, StatePoint,
     auditor::LoadedProgram,
+    deferred_job::DeferredJob,
     replay::{PendingMigration, Replay, create_mismatch},
     source::WorkloadSource,
-    span::{ReadOptions, SpanReader},
+    span::{ReadOptions, SpanReader, estimate_span_bytes},
 };
 
 /// Longer than a takeover may take.
-const PROCESSING_TIMEOUT: Duration = Duration::from_secs(20);
+pub const PROCESSING_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONCURRENT_CHUNK_READS: usize = 8;
 /// The lengths of the suffixes of a replay that are searched for a committed chain hash. Each step
@@ -45,6 +46,8 @@ pub struct History {
     pub skips: Vec<Skip>,
     initial_deployment: DeploymentId,
     deployments: Vec<Deployment>,
+    /// `false` saves the search for a snapshot.
+    may_have_snapshots: bool,
 }
 
 impl History {
@@ -154,6 +157,7 @@ impl History {
             skips,
             initial_deployment,
             deployments,
+            may_have_snapshots: true,
         })
     }
 
@@ -176,6 +180,7 @@ impl History {
             skips: info.skips.clone(),
             initial_deployment: info.initial_deployment,
             deployments,
+            may_have_snapshots: info.snapshot_offset.0 > 0,
         }
     }
 
@@ -208,13 +213,13 @@ impl History {
         SpanReader::new(self.source.clone(), range, options)
     }
 
-    async fn restore_workload(
+    async fn prepare_workload(
         &self,
         snapshot: Option<SnapshotRecord>,
-    ) -> Result<Workload, AuditError> {
+    ) -> Result<DeferredJob<Workload>, AuditError> {
         let Some(SnapshotRecord { manifest, chunk_offsets, .. }) = snapshot else {
             let program = self.load_program(self.initial_deployment).await?.program;
-            return self.auditor.run_job(move || Ok(Workload::new(&program)?)).await;
+            return Ok(DeferredJob::new(move || Ok(Workload::new(&program)?)));
         };
         let program = self.load_program(manifest.running_deployment).await?.program;
         self.auditor.reservation.reserve_memory(chunk_offsets.len() * MAX_CHUNK_BYTES).await?;
@@ -226,7 +231,7 @@ impl History {
             ) => Err(create_mismatch(manifest.position.next_input_offset, error.to_string())),
             result => Ok(result?),
         };
-        self.auditor.run_job(restore).await
+        Ok(DeferredJob::new(restore))
     }
 
     /// Returns the offset from which a replay of `range` compares outputs. One committed chain hash
@@ -252,13 +257,21 @@ impl History {
 
     /// Returns a replay at `range.start` that has the migrations up to `range.end`.
     pub async fn start_replay(&self) -> Result<Replay, AuditError> {
+        self.prepare_replay().await?.run_steps(&self.auditor).await
+    }
+
+    /// Like [`Self::start_replay`], but the caller can add steps to the last job.
+    pub async fn prepare_replay(&self) -> Result<DeferredJob<Replay>, AuditError> {
         let offset = self.range.start;
-        let snapshot =
-            self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?;
+        let snapshot = match self.may_have_snapshots {
+            true => self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?,
+            false => None,
+        };
         let start = snapshot
             .as_ref()
             .map(|found| found.manifest.position.next_input_offset)
             .unwrap_or_default();
+        self.auditor.reservation.reserve_memory(estimate_span_bytes(start..self.range.end)).await?;
         let options = ReadOptions {
             first_compared_offset: self.find_first_compared_offset(start..offset).await?,
             output_tail: self.committed.output_tail,
@@ -275,10 +288,13 @@ impl History {
                 migrations.push_back(PendingMigration { input_offset, target, verdict });
             }
         }
-        let mut replay = Replay::new(self.restore_workload(snapshot).await?, migrations);
-        replay.workload.set_skips(&self.skips);
-        replay.workload.set_key(self.source.key.as_str());
-        self.continue_replay(replay, reader, &|_| {}).await
+        let (skips, committed) = (self.skips.clone(), self.committed);
+        let job = self.prepare_workload(snapshot).await?.add_step(move |mut workload| {
+            workload.set_skips(&skips);
+            Ok(Replay::new(workload, migrations))
+        });
+        let job = job.add_spans(&self.auditor, reader, Replay::replay_span).await?;
+        Ok(job.add_step(move |replay| replay.check_committed_position(&committed).map(|()| replay)))
     }
 
     /// Replays the spans of `reader`, and passes each span's input count to `report_progress`.
@@ -294,16 +310,8 @@ impl History {
                 self.auditor.run_job(move || replay.replay_span(&span).map(|()| replay)).await?;
             report_progress(replay.get_offset().0 - start.0);
         }
-        self.check_committed_position(&replay)?;
+        replay.check_committed_position(&self.committed)?;
         Ok(replay)
-    }
-
-    /// Compares the whole chain hash if `replay` has reached the last processed input.
-    pub fn check_committed_position(&self, replay: &Replay) -> Result<(), AuditError> {
-        if replay.get_offset() < self.committed.next_input_offset {
-            return Ok(());
-        }
-        replay.check_position(&self.committed, "the shard")
     }
 }
 

@@ -11,6 +11,8 @@
 
 mod admission;
 mod auditor;
+mod bulk_replay;
+mod deferred_job;
 mod dry_run;
 mod effects;
 mod error;
@@ -26,13 +28,9 @@ mod source;
 mod span;
 mod state;
 mod state_diff;
+mod states;
 mod verify;
 
 pub use crate::{
-    auditor::Auditor,
-    dry_run::*,
-    effects::{CauseReport, EffectReport},
-    error::AuditError,
-    export::verify_export,
-    report::*,
+auditor::Auditor , dry_run:: * , effects:: { CauseReport , EffectReport } , error::AuditError , export::verify_export , report:: * , states:: * , 
 };

@@ -190,6 +190,14 @@ impl Replay {
         Ok(())
     }
 
+    /// Compares the whole chain hash if the replay has reached the last processed input.
+    pub fn check_committed_position(&self, committed: &Position) -> Result<(), AuditError> {
+        if self.get_offset() < committed.next_input_offset {
+            return Ok(());
+        }
+        self.check_position(committed, "the shard")
+    }
+
     pub fn check_position(&self, expected: &Position, origin: &str) -> Result<(), AuditError> {
         let replayed = self.workload.get_position();
         if replayed == *expected {

@@ -13,7 +13,11 @@ use std::{
 
 use tailfold_protocol::Error;
 use tailfold_runtime::{CallMonitor, Runtime, run_monitored};
-use tokio::{runtime::Handle, sync::watch, task::JoinHandle};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
+    task::JoinHandle,
+};
 
 use crate::{
     AuditError,
@@ -37,12 +41,21 @@ pub struct ReplayPool {
     pub large_memory: Arc<FairLimit>,
 }
 
+impl ReplayPool {
+    /// Returns how many of the smallest reservations take half of a token's share.
+    pub fn count_bulk_reservations(&self) -> usize {
+        self.small_memory.get_capacity() / 4 / MIN_RESERVED_BYTES
+    }
+}
+
 /// What one workload's replay holds until it ends.
 pub struct Reservation {
     pool: Arc<ReplayPool>,
     pub requester: Requester,
     /// Set for a query, which is refused after a timeout. A scan waits instead.
     query_admission: Option<Weak<Admission>>,
+    /// Set for a bulk replay, so that few of its jobs wait in the pool ahead of a query.
+    job_permits: Option<Arc<Semaphore>>,
     memory: tokio::sync::Mutex<FairPermit>,
     is_large: AtomicBool,
 }
@@ -52,12 +65,14 @@ impl Reservation {
         pool: Arc<ReplayPool>,
         requester: Requester,
         query_admission: Option<Weak<Admission>>,
+        job_permits: Option<Arc<Semaphore>>,
     ) -> Arc<Self> {
         let memory = pool.small_memory.create_permit(requester.clone()).into();
         Arc::new(Self {
             pool,
             requester,
             query_admission,
+            job_permits,
             memory,
             is_large: AtomicBool::new(false),
         })
@@ -87,12 +102,17 @@ impl Reservation {
         self: &Arc<Self>,
         job: impl FnOnce() -> Result<T, AuditError> + Send + 'static,
     ) -> Result<T, AuditError> {
+        let job_permit = match &self.job_permits {
+            Some(permits) => permits.clone().acquire_owned().await.ok(),
+            None => None,
+        };
         let mut thread = self.pool.threads.create_permit(self.requester.clone());
         thread.grow_to(usize::from(!self.is_large.load(Relaxed)), None).await?;
         let (caller, caller_handle) = watch::channel(());
         let monitor = Arc::new(JobMonitor {
             reservation: self.clone(),
             thread: thread.into(),
+            job_permit: job_permit.into(),
             caller,
             refusal: OnceLock::new(),
         });
@@ -109,6 +129,7 @@ impl Reservation {
 struct JobMonitor {
     reservation: Arc<Reservation>,
     thread: Mutex<FairPermit>,
+    job_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// Closed when the caller has left.
     caller: watch::Sender<()>,
     refusal: OnceLock<Error>,
@@ -128,6 +149,7 @@ impl CallMonitor for JobMonitor {
                 std::task::Poll::Ready(result) => result?,
                 std::task::Poll::Pending => {
                     thread.shrink_to(0);
+                    self.job_permit.lock().expect("no panic holds the lock").take();
                     reservation.await?;
                 }
             }
@@ -207,7 +229,7 @@ mod tests {
         let pool = create_pool();
         let (mut workload, (sender, mut events)) =
             (create_workload(&pool), tokio::sync::mpsc::unbounded_channel());
-        let reservation = Reservation::new(pool, Requester::default(), None);
+        let reservation = Reservation::new(pool, Requester::default(), None, None);
         let job = reservation.run_job(move || {
             sender.send(None).unwrap();
             sender.send(Some(workload.run_query(b""))).unwrap();
@@ -228,7 +250,7 @@ mod tests {
         let run_query = async |size_mib: usize| {
             let mut workload = create_workload(&pool);
             let reservation =
-                Reservation::new(pool.clone(), Requester::default(), Some(Weak::new()));
+                Reservation::new(pool.clone(), Requester::default(), Some(Weak::new()), None);
             reservation.run_job(move || Ok(workload.run_query(&vec![0; size_mib]))).await?.unwrap();
             Ok::<_, AuditError>(reservation)
         };

@@ -116,6 +116,12 @@ impl WorkloadSource {
     }
 }
 
+/// Returns the state size whose reservation also covers the spans that a reader of `range` holds.
+/// The smallest reservation covers a single span.
+pub fn estimate_span_bytes(range: Range<InputOffset>) -> usize {
+    if range.start + MAX_SPAN_INPUTS < range.end { 1 << 20 } else { 0 }
+}
+
 /// Returns the size in bytes of the leading records of `batch` for which `is_kept` holds.
 fn measure_prefix<'a, T: Deserialize<'a>>(
     batch: &'a [u8],

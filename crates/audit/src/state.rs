@@ -11,6 +11,7 @@ use crate::{
     AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport,
     history::{History, wait_until_processed},
     replay::get_failure,
+    source::WorkloadSource,
 };
 
 /// How long a query of the latest state waits for acknowledged inputs. Below the attempt timeouts
@@ -44,6 +45,19 @@ impl StateReport {
     }
 }
 
+impl History {
+    /// Returns the state at `range.start`.
+    pub async fn query_state(&self, query_argument: &[u8]) -> Result<StateReport, AuditError> {
+        let argument = query_argument.to_vec();
+        let job = self.prepare_replay().await?.add_step(move |mut replay| {
+            let report = StateReport::from_workload(&mut replay.workload, &argument)?;
+            replay.workload.recycle_instance()?;
+            Ok(report)
+        });
+        job.run_steps(&self.auditor).await
+    }
+}
+
 impl Auditor {
     /// Replays the state at `point`. Before its first input, a workload has the initial state of the
     /// deployment that was the latest at that time. The latest state follows every input that was
@@ -62,19 +76,26 @@ impl Auditor {
             wait_until_processed(client, app, key, None, LATEST_STATE_TIMEOUT).await?;
         }
         let (auditor, source, _admission) = self.admit_query(client, app, key).await?;
-        let period = Period { from: point, to: point };
+        auditor.replay_state(&source, point, query_argument).await
+    }
+
+    pub(crate) async fn replay_state(
+        &self,
+        source: &WorkloadSource,
+        point: StatePoint,
+        query_argument: &[u8],
+    ) -> Result<StateReport, AuditError> {
         let attempt = || async {
-            let mut history = History::open(&auditor, &source, period).await?;
+            let mut history =
+                History::open(self, source, Period { from: point, to: point }).await?;
             if let StatePoint::Time(time) = point
                 && history.range.end.0 == 0
             {
                 history.rewind_before_first_input(time);
             }
-            history.start_replay().await
+            history.query_state(query_argument).await
         };
-        let mut replay = source.retry_after_trim(attempt).await?;
-        let argument = query_argument.to_vec();
-        auditor.run_job(move || StateReport::from_workload(&mut replay.workload, &argument)).await
+        source.retry_after_trim(attempt).await
     }
 
     /// Lists the deployments of `app`, oldest first, and their effect on the workload `key`.

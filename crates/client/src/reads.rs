@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    AppId, DeploymentId, Error, GroupId, InputOffset, OutputOffset, Timestamp, WorkloadIndex,
+    AppId, DeploymentId, Error, GroupId, InputOffset, OutputOffset, Timestamp,
     deployment::Deployment,
     records::{InputBatch, OutputBatch},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
@@ -12,8 +12,6 @@ use tailfold_protocol::{
 };
 
 use crate::{Client, OutputFollower};
-
-const WORKLOADS_PER_PAGE: u32 = 2048;
 
 impl Client {
     /// Sends `query` at once. [`WorkloadQuery`] names the response to each query.
@@ -166,27 +164,5 @@ impl Client {
         let response =
             self.request_shard(shard, ShardRequest::GetModule { app, deployment }).await?;
         expect_variant!(response, ShardResponse::Bytes)
-    }
-
-    /// Returns the workloads of `app` in all shards whose key starts with `key_prefix`.
-    pub async fn list_workloads(
-        &self,
-        app: AppId,
-        key_prefix: &str,
-    ) -> Result<Vec<WorkloadInfo>, Error> {
-        let mut workloads = Vec::new();
-        for shard in self.shared.layout.list_shards() {
-            let mut start = WorkloadIndex(0);
-            loop {
-                let (key_prefix, limit) = (key_prefix.to_owned(), WORKLOADS_PER_PAGE);
-                let request = ShardRequest::ListWorkloads { app, key_prefix, start, limit };
-                let page = self.request_shard(shard, request).await?;
-                let page = expect_variant!(page, ShardResponse::Workloads)?;
-                let Some(last) = page.last() else { break };
-                start = last.index + 1;
-                workloads.extend(page);
-            }
-        }
-        Ok(workloads)
     }
 }

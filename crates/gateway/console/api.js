@@ -1,37 +1,81 @@
 // Requests to the gateway. The token stays in sessionStorage and never enters a URL.
 
+import { parseJson } from "./json.js";
+
 const TOKEN_KEY = "tailfold-token";
 
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) != null;
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
 }
 
-/** Stores `token`, or signs out if it is null. */
-export function setToken(token) {
+/** Stores `token`, or signs out if it is null. The sign-in page shows `message`. */
+export function setToken(token, message = null) {
   if (token == null) sessionStorage.removeItem(TOKEN_KEY);
   else sessionStorage.setItem(TOKEN_KEY, token);
-  dispatchEvent(new Event("tokenchange"));
+  dispatchEvent(new CustomEvent("tokenchange", { detail: message }));
 }
 
-function getSignificantDigits(number) {
-  return number.replace(/e.*|[-.]/gi, "").replace(/^0+|0+$/g, "");
+/** Returns the API path of an application, or of its workload `key`. */
+export function createPath(app, key) {
+  return `/v1/apps/${encodeURIComponent(app)}${key == null ? "" : `/workloads/${encodeURIComponent(key)}`}`;
 }
 
-/** Keeps the digits of a number that a double cannot hold, such as a 64-bit balance. */
-function preserveDigits(_key, value, context) {
-  if (typeof value !== "number" || !JSON.rawJSON) return value;
-  const isExact = getSignificantDigits(context.source) === getSignificantDigits(String(value));
-  return isExact ? value : JSON.rawJSON(context.source);
+/** Returns an error that has the fields of the API's `error` object. */
+function createError(fields) {
+  return Object.assign(new Error(), fields);
 }
 
-/** Returns the parsed response, or throws an error with the API's message. */
-export async function fetchJson(path, parameters = {}) {
-  const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
-  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { headers }).catch(() => {
+/** Omits null and empty `parameters`. Throws unless the request succeeds. */
+export async function fetchResponse(signal, path, parameters = {}) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => (value ?? "") !== ""));
+  const headers = { Authorization: `Bearer ${encodeURIComponent(getToken())}` };
+  const response = await fetch(`${path}?${query}`, { headers, signal }).catch(() => {
     throw new Error("The gateway does not answer.");
   });
-  const body = JSON.parse(await response.text(), preserveDigits);
-  if (response.status === 401) setToken(null);
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
+  if (response.ok) return response;
+  const body = await response.json().catch(() => ({}));
+  if (response.status === 401) setToken(null, "The token is wrong, expired or revoked.");
+  throw createError(body.error ?? { message: `The request failed with HTTP status ${response.status}.` });
+}
+
+export async function fetchJson(...request) {
+  return parseJson(await (await fetchResponse(...request)).text());
+}
+
+/** Yields the lines of a JSON Lines response as they arrive, and throws the error that ends one. */
+export async function* streamLines(...request) {
+  const reader = (await fetchResponse(...request)).body.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    for (let chunk, remainder = ""; !(chunk = await reader.read()).done; ) {
+      const lines = chunk.value.split("\n");
+      lines[0] = remainder + lines[0];
+      remainder = lines.pop();
+      for (const line of lines.map(parseJson)) {
+        if (line.error && line.key == null) throw createError(line.error);
+        yield line;
+      }
+    }
+  } finally {
+    await reader.cancel();
+  }
+}
+
+export async function collectLines(lines, limit = Infinity) {
+  const collected = [];
+  for await (const line of lines) if (collected.push(line) === limit) break;
+  return collected;
+}
+
+/** Returns `read(from)`, or reads from the start of the audit horizon if `from` precedes it. */
+export function readWithinHorizon(from, read) {
+  return read(from).catch((error) => (error.first_offset > from ? readWithinHorizon(error.first_offset, read) : Promise.reject(error)));
+}
+
+/** Yields the responses that together explain the inputs between the states `from` and `to`. */
+export async function* streamExplanations(signal, path, { from, to, timezone }) {
+  do {
+    const explanation = await fetchJson(signal, `${path}/explain`, { from, to, timezone, limit: 1000 });
+    yield explanation;
+    [from, to] = [explanation.next_offset, explanation.to_offset];
+  } while (from < to);
 }

@@ -1,116 +1,133 @@
-// The audit page: one workload's state at a time, the inputs behind it and what each changed.
+// The audit page: the search for a workload, its state at a time, and its inputs.
+// A `view` is the page's URL parameters, which alone determine what it shows.
 
-import { fetchJson } from "./api.js";
-import { createElement, formatCount, replaceContent, showError } from "./dom.js";
+import { collectLines, createPath, fetchJson, streamLines } from "./api.js";
+import { createCard, createElement, createLink, createNote, createTable, createUrl, replaceContent } from "./dom.js";
+import { downloadFile } from "./downloads.js";
+import { formatCount, formatTime, getTimeFormat } from "./format.js";
+import { showInputs, showMatches } from "./inputs.js";
+import { formatJson } from "./json.js";
 
-const PAGE_SIZE = 20;
-const form = document.getElementById("audit-form");
-const localTimezone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-/** Identifies the latest request, so that a slower earlier one does not replace its result. */
-let requestNumber = 0;
+const WORKLOADS_PER_PAGE = 50;
+const { selection: selectionForm, find: findForm, jump: jumpForm, evidence: evidenceForm } = document.forms;
+const result = document.getElementById("audit-result");
+/** The view that `result` shows, and the offset of its state. */
+let shown = {};
 
-export function createAuditUrl(parameters) {
-  return `#audit?${new URLSearchParams(parameters)}`;
-}
-
-/** `parameters` has the form's fields, and `offset` after paging. */
-export async function showAuditPage(parameters) {
-  const ownNumber = ++requestNumber;
-  for (const name of ["app", "key", "time"]) form.elements[name].value = parameters[name] ?? "";
-  form.elements.timezone.value = parameters.timezone ?? localTimezone;
-  replaceContent("audit-result");
-  listApplications();
-  if (!parameters.app || !parameters.key) return;
-  replaceContent("audit-result", createElement("p.muted", {}, "Replaying…"));
+export async function showAuditPage(signal, view) {
+  const { app, key, search } = view;
+  for (const [name, value] of Object.entries({ app, key: key ?? search, time: view.time, timezone: view.timezone })) {
+    selectionForm.elements[name].value = value ?? "";
+  }
+  findForm.elements.find.value = view.find ?? "";
+  if (app !== shown.view?.app || key !== shown.view?.key) {
+    result.hidden = true;
+    [jumpForm, evidenceForm].forEach((form) => form.reset());
+  }
+  if (key || !app) replaceContent("workloads");
   try {
-    const result = await createResult(parameters);
-    if (ownNumber === requestNumber) replaceContent("audit-result", result);
+    getTimeFormat(view.timezone);
+    await Promise.all([listApplications(signal), app && (key ? showWorkload(signal, view) : showWorkloads(signal, view))]);
   } catch (error) {
-    if (ownNumber !== requestNumber) return;
-    replaceContent("audit-result");
-    showError(error.message);
+    signal.throwIfAborted();
+    result.hidden = true;
+    replaceContent("workloads");
+    throw error;
   }
 }
 
-async function listApplications() {
-  const applications = await fetchJson("/v1/apps").catch((error) => showError(error.message)) ?? [];
+async function listApplications(signal) {
+  const applications = await fetchJson(signal, "/v1/apps");
   replaceContent("applications", applications.map(({ name }) => createElement("option", { value: name })));
-  form.elements.app.value ||= applications[0]?.name ?? "";
+  const field = selectionForm.elements.app;
+  field.placeholder = applications.map(({ name }) => name).join(", ");
+  if (applications.length === 1) field.value ||= applications[0].name;
 }
 
-async function createResult({ app, key, time, timezone = localTimezone, offset }) {
-  const path = `/v1/apps/${encodeURIComponent(app)}/workloads/${encodeURIComponent(key)}`;
-  const point = offset ? { offset } : time ? { time, timezone } : {};
-  const [state, earliest, workload] = await Promise.all([
-    fetchJson(`${path}/state`, point),
-    fetchJson(`${path}/state`, { offset: "earliest" }),
-    fetchJson(path),
-  ]);
-  const from = Math.max(earliest.offset, state.offset - PAGE_SIZE);
-  const inputs = [];
-  for (let next = from; next < state.offset; ) {
-    const explanation = await fetchJson(`${path}/explain`, { from: next, to: state.offset });
-    inputs.push(...explanation.inputs);
-    next = explanation.next_offset;
+async function showWorkloads(signal, { app, search = "", cursor, time, timezone }, notice) {
+  const parameters = { search: search.trim(), cursor, limit: WORKLOADS_PER_PAGE + 1 };
+  const workloads = await collectLines(streamLines(signal, `${createPath(app)}/workloads`, parameters));
+  const hasMore = workloads.splice(WORKLOADS_PER_PAGE).length > 0;
+  const nextUrl = createUrl("audit", { app, search, cursor: workloads.at(-1)?.cursor, time, timezone });
+  result.hidden = true;
+  replaceContent("workloads", notice, createCard(search ? `Keys of ${app} that contain "${parameters.search}"` : `Workloads of ${app}`,
+    workloads.length === 0 ? createNote("None.") : createTable([
+      ["Key", ({ key }) => createLink("audit", { app, key, time, timezone }, key)],
+      ["Inputs", (workload) => formatCount(workload.input_tail), true],
+      ["Status", ({ key, problems }) => createLink("workload", { app, key, timezone }, problems[0]?.cause ?? "No problem")],
+    ], workloads.sort((left, right) => left.key.localeCompare(right.key, "en", { numeric: true }))),
+    hasMore && createElement("button.secondary", { id: "next-workloads", "data-url": nextUrl }, "More workloads")));
+}
+
+async function showWorkload(signal, view) {
+  const { app, key, time, timezone } = view;
+  const path = createPath(app, key);
+  // A token with a key prefix may search for a part of a key that it may not describe.
+  const workload = await fetchJson(signal, path).catch((error) =>
+    ["permission_denied", "not_found"].includes(error.code) ? null : Promise.reject(error));
+  if (!workload?.input_tail) {
+    const message = workload ? `The key "${key}" has no inputs in ${app}.` : `This token sees no workload "${key}" in ${app}.`;
+    return showWorkloads(signal, { ...view, search: key }, createElement("p.notice.warning", {}, message));
   }
-  const createPageButton = (label, target, isEnabled) => {
-    const button = createElement("button.secondary", isEnabled ? {} : { disabled: "" }, label);
-    button.addEventListener("click", () => (location.hash = createAuditUrl({ app, key, timezone, offset: target })));
-    return button;
-  };
-  const processedCount = workload.next_input_offset;
-  return createElement("div.audit-columns", {},
-    createElement("div.card.state", {},
-      createElement("h2", {}, `State after ${formatCount(state.offset)} of ${formatCount(processedCount)} inputs`),
-      createElement("p.muted", {}, `Deployment ${state.deployment}, digest `, createElement("code", {}, state.digest)),
-      createElement("pre", { id: "state" },
-        state.state == null ? "The module does not export query." : JSON.stringify(state.state, null, 2))),
-    createElement("div.card", {},
-      createElement("h2", {}, "Inputs behind this state", createElement("span.muted", {}, "newest first")),
-      inputs.length === 0 ? createElement("p.muted", {}, "No input precedes this state inside the audit horizon.") : null,
-      inputs.reverse().map((input) => createStep(input, timezone)),
-      createElement("div.pager", {},
-        createPageButton("Earlier", from, from > earliest.offset),
-        createPageButton("Later", Math.min(processedCount, state.offset + PAGE_SIZE), state.offset < processedCount))));
+  if (!time) view.offset ??= workload.next_input_offset;
+  // The URL now names this state for anyone, at any time and in any zone.
+  history.replaceState(null, "", createUrl("audit", view));
+  const state = await fetchJson(signal, `${path}/state`, time ? { time, timezone } : { offset: view.offset });
+  // The last input of the state, or else the first one after it. It can be trimmed, or in an unavailable archive.
+  const [input] = await collectLines(streamLines(signal, `${path}/inputs`, { from: Math.max(0, state.offset - 1), limit: 1 })).catch(() => []);
+  signal.throwIfAborted();
+  replaceContent("state-card", createState(view, workload, state, input && formatTime(input.timestamp, timezone)));
+  if (result.hidden || state.offset !== shown.offset) replaceContent("inputs", createNote("Replaying…"));
+  if (result.hidden || view.find !== shown.view.find) replaceContent("matches", view.find && createNote("Searching…"));
+  jumpForm.elements.offset.max = Math.max(state.offset, workload.input_tail) - 1;
+  [shown, result.hidden] = [{ view, offset: state.offset }, false];
+  const showErrorIn = (id) => (error) => signal.aborted || replaceContent(id, createElement("p.notice.failure", { role: "alert" }, error.message));
+  await Promise.all([
+    showInputs(signal, view, state.offset, Math.max(state.offset, workload.next_input_offset)).catch(showErrorIn("inputs")),
+    view.find && showMatches(signal, view, workload).catch(showErrorIn("matches")),
+  ]);
 }
 
-/** Formats as `2027-01-07 10:31:00.123456 CET`. A `Date` has no microseconds, so they are copied. */
-function formatTime(timestamp, timeZone) {
-  const text = new Date(timestamp).toLocaleString("sv-SE", { timeZone, timeZoneName: "short" });
-  return text.replace(/:\d\d(?= )/, (seconds) => seconds + timestamp.slice(19, 26));
+function createState({ app, key, time, timezone }, workload, state, inputTime) {
+  const waitingCount = workload.input_tail - workload.next_input_offset;
+  const title = state.offset > 0 ? `State after ${formatCount(state.offset)} of ${formatCount(Math.max(state.offset, workload.input_tail))} inputs`
+    : time ? "No inputs at that time" : "No processed inputs";
+  return [
+    createElement("h2", {}, title),
+    createElement("p", {}, createLink("workload", { app, key, timezone }, `${app} / ${key}`), time && ` at ${time}`),
+    inputTime && createNote(`Its ${state.offset > 0 ? "last" : "first"} input was at `, createElement("time", {}, inputTime)),
+    (waitingCount > 0 || workload.pause) && createElement("p.notice.warning", {},
+      `Saved inputs that wait to be processed: ${formatCount(waitingCount)}. `, workload.problems[0]?.cause),
+    state.offset > 0 && [
+      createElement("pre", { id: "state" }, state.state == null ? "The module does not export query." : formatJson(state.state, 2)),
+      createNote(`Deployment ${state.deployment}, digest `, createElement("code", {}, state.digest)),
+    ],
+  ];
 }
 
-function createStep(input, timezone) {
-  const createRow = (label, ...content) => [createElement("span.muted", {}, label), createElement("div", {}, ...content)];
-  const migrations = input.migrations.map(({ deployment, failure }) => createElement("p", {},
-    failure == null ? `Migrated to deployment ${deployment}` : `Migration to deployment ${deployment} failed: ${failure}`));
-  return createElement("article.step", {},
-    createElement("h3", {}, `Input ${input.offset}`,
-      createElement("span.muted", { title: input.timestamp }, formatTime(input.timestamp, timezone)),
-      createElement("span.muted", { title: input.module_hash }, `deployment ${input.deployment}`)),
-    migrations.length > 0 ? createRow("Upgrade", migrations) : null,
-    createRow("Input", createPayload(input)),
-    createRow("Outputs", input.outputs.length > 0 ? input.outputs.map(createPayload) : "none"),
-    createRow("Changes", input.changes == null ? "unavailable" : input.changes.length > 0 ? input.changes.map(createChange) : "none"));
+function openView(view) {
+  history.pushState(null, "", createUrl("audit", view));
+  dispatchEvent(new Event("hashchange"));
 }
 
-function createPayload({ rejected, encoding, data }) {
-  if (rejected) return createElement("pre", {}, createElement("span.chip.failure", {}, "rejected"), " ", rejected.reason);
-  return createElement("pre", {}, encoding === "base64" ? [createElement("span.chip", {}, "base64"), " "] : null, data);
+/** Passes the form's values and the name of its button to `handle`. Only a key keeps surrounding spaces. */
+function handleSubmit(form, handle) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const values = [...new FormData(form)].map(([name, value]) => [name, name === "key" ? value : value.trim()]);
+    handle(Object.fromEntries(values), event.submitter?.name);
+  });
 }
 
-function createChange({ path, before, after }) {
-  return createElement("pre", {}, `${path || "/"}  `,
-    before === undefined ? "absent" : createElement("del", {}, JSON.stringify(before)),
-    " → ",
-    after === undefined ? "absent" : createElement("ins", {}, JSON.stringify(after)));
-}
-
-replaceContent("timezones",
-  ["UTC", ...Intl.supportedValuesOf("timeZone")].map((value) => createElement("option", { value })));
-form.addEventListener("submit", (event) => {
-  event.preventDefault();
-  const url = createAuditUrl(new FormData(form));
-  if (url === location.hash) dispatchEvent(new Event("hashchange"));
-  else location.hash = url;
+handleSubmit(selectionForm, ({ app, key, time, timezone }, action) => {
+  if (action === "states") downloadFile("states", { app, time, timezone });
+  else openView({ app, [action === "search" ? "search" : "key"]: key, time, timezone });
 });
+handleSubmit(findForm, ({ find }) => openView({ ...shown.view, find, find_from: null }));
+handleSubmit(jumpForm, ({ offset }) => openView({ ...shown.view, offset: Number(offset) + 1, time: null, end: null }));
+handleSubmit(evidenceForm, ({ from, to }, kind) => downloadFile(kind, { ...shown.view, from, to: to || shown.offset }));
+addEventListener("tokenchange", () => {
+  result.hidden = true;
+  replaceContent("workloads");
+});
+replaceContent("timezones", ["UTC", ...Intl.supportedValuesOf("timeZone")].map((value) => createElement("option", { value })));

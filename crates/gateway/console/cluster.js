@@ -1,36 +1,37 @@
 // The cluster page. Rates and latencies are differences between consecutive status reports.
 
 import { fetchJson } from "./api.js";
-import { createAuditUrl } from "./audit.js";
-import { createElement, createTable, formatCount, formatMilliseconds, replaceContent, showError } from "./dom.js";
+import { createElement, createLink, createNote, createProblem, createTable, replaceContent } from "./dom.js";
+import { formatCount, formatMilliseconds } from "./format.js";
 import { drawPlot, WINDOW_MS } from "./plot.js";
+import { pollPage } from "./polling.js";
 
-const POLL_INTERVAL_MS = 1000;
-const STATE_TONES = { up: ".healthy", no_lease: ".warning", draining: ".warning", degraded: ".warning", unreachable: ".failure" };
+const STATE_TONES = { up: ".healthy", no_lease: ".warning", draining: ".warning", unreachable: ".failure", unknown: "" };
+/** The plots have a gap between reports that are further apart. */
+const MAX_SAMPLE_INTERVAL_MS = 5000;
 const page = document.getElementById("cluster");
-let isPolling = false;
 let previousReport = null;
 let samples = [];
 
-/** Polls until the page is hidden. */
-export async function startClusterPolling() {
-  if (isPolling) return;
-  isPolling = true;
-  while (!page.hidden) {
-    const delay = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-    try {
-      const report = await fetchJson("/v1/status");
-      if (page.hidden) break;
-      addSample(report);
-      showReport(report);
-      showError(null);
-    } catch (error) {
-      showError(error.message);
-      replaceContent("health");
-    }
-    await delay;
+/** Returns null for a token with a scope, which gets the audit page instead. */
+export async function fetchStatus(signal) {
+  try {
+    return await fetchJson(signal, "/v1/status");
+  } catch (error) {
+    if (error.code !== "permission_denied") throw error;
+    document.getElementById("cluster-link").hidden = true;
+    if (!page.hidden) location.replace("#audit");
+    return null;
   }
-  isPolling = false;
+}
+
+export function showClusterPage(pageSignal) {
+  return pollPage(page, pageSignal, async (signal) => {
+    const report = await fetchStatus(signal);
+    if (report == null) return;
+    addSample(report);
+    showReport(report);
+  });
 }
 
 function addSample(report) {
@@ -38,8 +39,8 @@ function addSample(report) {
   const elapsedMs = timeMs - Date.parse(previousReport?.time);
   if (elapsedMs <= 0) return;
   if (previousReport) {
-    const pairs = report.shards.map((shard, index) => [shard, previousReport.shards[index]])
-      .filter((pair) => pair.every((shard) => shard?.counts));
+    const isComparable = elapsedMs <= MAX_SAMPLE_INTERVAL_MS && [...report.shards, ...previousReport.shards].every((shard) => shard.counts);
+    const pairs = isComparable ? report.shards.map((shard, index) => [shard, previousReport.shards[index]]) : [];
     const computeRate = (field) => pairs.length === 0 ? null
       : pairs.reduce((sum, [now, before]) => sum + now.counts[field] - before.counts[field], 0) * 1000 / elapsedMs;
     // A new leader starts its latency counts at zero.
@@ -66,31 +67,36 @@ function findQuantile(counts, bounds, quantile) {
 
 function showReport(report) {
   replaceContent("health", report.problems.length === 0
-    ? createElement("p.notice.healthy", {}, createElement("strong", {}, "Healthy. "), "Every shard has a leader and every node answers.")
-    : report.problems.map(({ cause, action }) =>
-      createElement("p.notice.failure", {}, createElement("strong", {}, cause), createElement("br"), action)));
+    ? createElement("p.notice.healthy.live", {}, createElement("strong", {}, "Healthy. "), "Every shard has a leader and every node answers.")
+    : report.problems.map(createProblem));
   replaceContent("throttles", report.throttles.map(({ description }) => createElement("p.notice", {}, description)));
 
+  const silentShardCount = report.shards.filter((shard) => !shard.counts).length;
+  const formatTotal = (count) => (silentShardCount === 0 ? formatCount(count) : count > 0 ? ["unknown", createElement("small.muted", {}, ` at least ${formatCount(count)}`)] : "unknown");
   const tiles = {
     Workloads: "workload_count", Inputs: "input_count", "Waiting inputs": "waiting_input_count",
     Outputs: "output_count", Rejections: "rejection_count", Divergences: "divergence_count",
   };
   replaceContent("totals", Object.entries(tiles).map(([label, field]) => createElement("div.card", {},
-    createElement("span.muted", {}, label), createElement("strong", { id: field }, formatCount(report.totals[field])))));
+    createElement("span.muted", {}, label), createElement("strong", { id: field }, formatTotal(report.totals[field])))));
 
   drawPlot(document.getElementById("rate-plot"), samples, { inputs: "Inputs/s", outputs: "Outputs/s" }, formatCount);
   drawPlot(document.getElementById("latency-plot"), samples, { p50: "p50", p99: "p99" }, formatMilliseconds);
 
-  replaceContent("lagging", report.lagging_workloads.length === 0
-    ? createElement("p.muted", {}, "No input is waiting.")
-    : createTable([
+  const workloads = [...report.lagging_workloads, ...report.paused_workloads];
+  const waitingCount = report.totals.waiting_input_count;
+  const note = silentShardCount > 0 ? `Unknown for the ${silentShardCount} of ${report.shards.length} shards that do not answer.`
+    : workloads.length === 0 && (waitingCount === 0 ? "No input is waiting." : `${formatCount(waitingCount)} inputs are waiting.`);
+  replaceContent("lagging",
+    workloads.length > 0 && createTable([
       ["Application", (workload) => workload.app],
-      ["Key", ({ app, key }) => createElement("a", { href: createAuditUrl({ app, key }) }, key)],
+      ["Key", ({ app, key }) => createLink("workload", { app, key }, key)],
       ["Waiting inputs", (workload) => formatCount(workload.input_tail - workload.next_input_offset), true],
-      ["Without progress", (workload) => formatMilliseconds(workload.stall_ms), true],
+      ["Without progress", (workload) => (workload.pause ? "paused" : formatMilliseconds(workload.stall_ms)), true],
       ["Owner", (workload) => workload.owner ?? "none"],
       ["Cause", (workload) => workload.problems[0]?.cause ?? "in progress"],
-    ], report.lagging_workloads));
+    ], workloads),
+    note && createNote(note));
 
   const formatGibibytes = (bytes) => (bytes == null ? "–" : `${(bytes / 2 ** 30).toFixed(1)} GiB`);
   replaceContent("log-nodes", createTable([
@@ -106,7 +112,10 @@ function showReport(report) {
   replaceContent("shards", report.shards.map((shard) =>
     createElement(`span.chip.${!shard.counts ? "failure" : shard.agent_count === 0 ? "warning" : "healthy"}`, { title: shard.error ?? `${shard.agent_count} agents` },
       `${shard.id} · ${shard.counts ? shard.leader : "unavailable"}`)));
-  replaceContent("agents", report.agents.map((agent) =>
-    createElement(`span.chip${STATE_TONES[agent.state]}`, { title: `${agent.address}, ${agent.leased_shard_count} leases` },
-      agent.state === "up" ? agent.id : `${agent.id} · ${agent.state.replace("_", " ")}`)));
+  replaceContent("agents", report.agents.map((agent) => {
+    // Only the shards know an agent's leases.
+    const state = agent.state === "no_lease" && silentShardCount > 0 ? "unknown" : agent.state;
+    return createElement(`span.chip${STATE_TONES[state]}`, { title: `${agent.address}, ${agent.leased_shard_count} leases` },
+      state === "up" ? agent.id : `${agent.id} · ${state.replace("_", " ")}`);
+  }));
 }

@@ -1,33 +1,55 @@
 // Sign-in and routing. The URL fragment names the page and holds its parameters.
 
-import { hasToken, setToken } from "./api.js";
+import { getToken, setToken } from "./api.js";
 import { showAuditPage } from "./audit.js";
-import { startClusterPolling } from "./cluster.js";
+import { fetchStatus, showClusterPage } from "./cluster.js";
 import { showError } from "./dom.js";
+import { LOCAL_TIMEZONE, localizeTimes } from "./format.js";
+import { showWorkloadPage } from "./workload.js";
 
-function showCurrentPage() {
-  const [name, query] = location.hash.slice(1).split("?");
-  const page = !hasToken() ? "sign-in" : name === "audit" ? "audit" : "cluster";
-  for (const id of ["sign-in", "cluster", "audit"]) document.getElementById(id).hidden = id !== page;
-  for (const id of ["navigation", "sign-out"]) document.getElementById(id).hidden = !hasToken();
-  for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.hash === `#${page}` ? "page" : null;
+const tokenField = document.getElementById("token");
+const PAGES = { "sign-in": () => tokenField.focus(), cluster: showClusterPage, audit: showAuditPage, workload: showWorkloadPage };
+/** Cancels the requests of the current page, so that a late response cannot change the next one. */
+let navigation = new AbortController();
+
+async function showCurrentPage(message = null) {
+  navigation.abort();
+  const { signal } = (navigation = new AbortController());
+  const [, name, query] = location.hash.match(/^#?([^?]*)\??(.*)/);
+  const page = getToken() == null ? "sign-in" : ["audit", "workload"].includes(name) ? name : "cluster";
+  for (const id in PAGES) document.getElementById(id).hidden = id !== page;
+  for (const id of ["navigation", "sign-out"]) document.getElementById(id).hidden = page === "sign-in";
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${page}` ? "page" : null;
+  const view = Object.fromEntries([...new URLSearchParams(query)].filter(([, value]) => value !== ""));
+  view.timezone ??= LOCAL_TIMEZONE;
+  showError(message);
+  document.getElementById("audit").ariaBusy = true;
+  try {
+    await PAGES[page](signal, view);
+  } catch (error) {
+    if (!signal.aborted) showError(localizeTimes(error.message, view.timezone));
   }
-  showError(null);
-  if (page === "cluster") startClusterPolling();
-  if (page === "audit") showAuditPage(Object.fromEntries(new URLSearchParams(query)));
+  if (!signal.aborted) document.getElementById("audit").ariaBusy = false;
+}
+
+/** Hides the cluster page from a token with a scope. The current page reports any failure. */
+function checkScope() {
+  document.getElementById("cluster-link").hidden = false;
+  if (getToken() != null) fetchStatus().catch(() => {});
 }
 
 document.getElementById("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  const field = document.getElementById("token");
-  setToken(field.value.trim());
-  field.value = "";
+  setToken(tokenField.value.trim());
+  tokenField.value = "";
 });
 document.getElementById("sign-out").addEventListener("click", () => {
   setToken(null);
   location.reload();
 });
-addEventListener("hashchange", showCurrentPage);
-addEventListener("tokenchange", showCurrentPage);
+addEventListener("click", ({ target }) => target.dataset.url && (location.hash = target.dataset.url));
+addEventListener("hashchange", () => showCurrentPage());
+addEventListener("tokenchange", (event) => showCurrentPage(event.detail));
+addEventListener("tokenchange", checkScope);
 showCurrentPage();
+checkScope();

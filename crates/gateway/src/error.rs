@@ -62,6 +62,9 @@ struct ErrorDetail {
     /// With `history_lost` from a subscription: the cursor from which no retained output is skipped.
     #[serde(skip_serializing_if = "Option::is_none")]
     resume_cursor: Option<String>,
+    /// With `before_horizon` for an offset: the first offset inside the audit horizon.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_offset: Option<u64>,
     /// Present if the dry run refused a deployment.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -77,6 +80,7 @@ impl ApiError {
                 message: message.to_string(),
                 outcome: None,
                 resume_cursor: None,
+                first_offset: None,
                 dry_run: None,
             },
         }
@@ -148,6 +152,8 @@ impl From<Error> for ApiError {
         let mut response = Self::new(status, code, &error);
         if let Error::HistoryLost { resume_cursor, .. } = error {
             response.error.resume_cursor = Some(resume_cursor);
+        } else if let Error::Trimmed { first, .. } = error {
+            response.error.first_offset = Some(first);
         }
         response
     }
@@ -175,6 +181,7 @@ impl From<AppendError> for ApiError {
                 message,
                 outcome: Some(outcome),
                 resume_cursor: None,
+                first_offset: None,
                 dry_run: None,
             },
         }
@@ -201,7 +208,11 @@ impl From<AuditError> for ApiError {
         let (status, code) = match error {
             AuditError::Cluster(error) => return error.into(),
             AuditError::Module(error) => return error.into(),
-            AuditError::OffsetBeforeHorizon { .. } => (StatusCode::GONE, "before_horizon"),
+            AuditError::OffsetBeforeHorizon { first, .. } => {
+                let mut refusal = Self::new(StatusCode::GONE, "before_horizon", error);
+                refusal.error.first_offset = Some(first.0);
+                return refusal;
+            }
             AuditError::OffsetNotProcessed { .. } | AuditError::InputNotProcessed { .. } => {
                 (StatusCode::RANGE_NOT_SATISFIABLE, "out_of_range")
             }

@@ -19,6 +19,7 @@ mod kafka;
 mod limits;
 pub mod lines;
 mod node;
+mod record_search;
 mod routes;
 mod server;
 pub mod status;

@@ -15,6 +15,7 @@ pub mod history;
 pub mod ids;
 pub mod input_digest;
 pub mod kafka;
+pub mod key_search;
 pub mod limits;
 pub mod live_query;
 pub mod machine;

@@ -36,8 +36,16 @@ pub enum ShardRequest {
     ListDeployments { app: AppId },
     /// Returns the instrumented module as `Bytes`.
     GetModule { app: AppId, deployment: DeploymentId },
-    /// Returns `Workloads` in index order from `start`; none at the end.
-    ListWorkloads { app: AppId, key_prefix: String, start: WorkloadIndex, limit: u32 },
+    /// Returns `Workloads` in index order from `start`: `limit` or 4,096 of them, and fewer at the end.
+    ListWorkloads {
+        app: AppId,
+        key_prefix: String,
+        start: WorkloadIndex,
+        limit: u32,
+        /// The text of a [`crate::key_search::KeySearch`].
+        #[serde(default, with = "crate::version::since_v2")]
+        search: String,
+    },
     /// Returns `Status`.
     GetStatus,
     /// Streams `Subscription` responses while the sum of their batch sizes is below the credit.

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use jiff::{
     SignedDuration, Span, SpanRelativeTo,
+    civil::DateTime,
     fmt::temporal::Pieces,
-    tz::{AmbiguousOffset, TimeZone},
+    tz::{AmbiguousOffset, Offset, TimeZone},
 };
 
 use serde::{Deserialize, Deserializer};
@@ -60,9 +61,9 @@ pub fn format_duration(duration: Duration) -> String {
 pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
     let create_error =
         |reason: String| Error::InvalidRequest(format!("invalid time {text:?}: {reason}"));
-    let trimmed = text.trim();
+    let (normalized, abbreviation) = normalize_time(text);
     let zone = timezone.map(parse_timezone).transpose()?;
-    let pieces = Pieces::parse(trimmed).map_err(|_| {
+    let pieces = Pieces::parse(&normalized).map_err(|_| {
         create_error(
             "expected RFC 3339, such as 2027-01-07T10:31:00Z, or a local time, such as \
              \"2027-01-07 10:31\", with a timezone"
@@ -70,7 +71,14 @@ pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error
         )
     })?;
     let local_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
-    let offset = match (pieces.to_numeric_offset(), zone) {
+    let resolve_abbreviation = |name| {
+        let offset = zone.as_ref().and_then(|zone| find_abbreviated_offset(zone, local_time, name));
+        offset.filter(|offset| pieces.to_numeric_offset().is_none_or(|stated| stated == *offset)).ok_or_else(|| {
+            create_error(format!("{name:?} is not the abbreviation of the timezone at that time; use a 24-hour time with an offset such as +01:00"))
+        })
+    };
+    let stated_offset = abbreviation.map(resolve_abbreviation).transpose()?;
+    let offset = match (stated_offset.or(pieces.to_numeric_offset()), zone) {
         (Some(offset), _) => offset,
         (None, None) => {
             return Err(create_error(
@@ -94,8 +102,36 @@ pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error
     Ok(Timestamp(timestamp.as_microsecond()))
 }
 
+/// Joins the words of a time, and attaches a separate offset such as `+02`, `UTC` or `GMT-5`. Any
+/// other last word is returned as an abbreviation.
+fn normalize_time(text: &str) -> (String, Option<&str>) {
+    let mut words: Vec<_> = text.split_whitespace().collect();
+    let has_suffix = matches!(words[..], [.., time, _] if time.contains(':'));
+    let suffix = words.pop_if(|_| has_suffix);
+    let time = words.join(" ");
+    let Some(suffix) = suffix else { return (time, None) };
+    let offset =
+        suffix.trim_start_matches("UTC").trim_start_matches("GMT").replace('\u{2212}', "-");
+    match offset.split_at_checked(1) {
+        _ if matches!(&*offset, "" | "Z") => (time + "Z", None),
+        Some((sign @ ("+" | "-"), digits)) => {
+            let padding = if digits.find(':').unwrap_or(digits.len()) == 1 { "0" } else { "" };
+            (format!("{time}{sign}{padding}{digits}"), None)
+        }
+        _ => (time, Some(suffix)),
+    }
+}
+
+/// Returns the offset of `local_time` in `zone` that has the abbreviation `name`, such as `CEST`.
+fn find_abbreviated_offset(zone: &TimeZone, local_time: DateTime, name: &str) -> Option<Offset> {
+    let ambiguous = zone.to_ambiguous_timestamp(local_time);
+    let candidates = [ambiguous.earlier(), ambiguous.later()].into_iter().flatten();
+    let mut infos = candidates.map(|timestamp| zone.to_offset_info(timestamp));
+    infos.find(|info| info.abbreviation().eq_ignore_ascii_case(name)).map(|info| info.offset())
+}
+
 fn parse_timezone(name: &str) -> Result<TimeZone, Error> {
-    jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name).map_err(|_| {
+    jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name.trim()).map_err(|_| {
         Error::InvalidRequest(format!(
             "unknown timezone {name:?}: expected UTC, a name such as Europe/Berlin, or an offset \
              such as +01:00"
@@ -138,6 +174,12 @@ mod tests {
             ("2027-01-07T10:31:00+01:00", Some("Asia/Tokyo")),
             ("2027-01-07 10:31", Some("Europe/Berlin")),
             ("2027-01-07 10:31", Some("+01:00")),
+            ("2027-01-07 10:31:00.000000 +01:00 ", Some("UTC")),
+            ("2027-01-07\u{a0} 11:31 +02", None),
+            ("2027-01-07 09:31 UTC", None),
+            ("2027-01-07 04:31 GMT\u{2212}5", None),
+            ("2027-01-07 15:01 GMT+5:30", None),
+            ("2027-01-07 10:31 CET", Some("Europe/Berlin ")),
             (" 2027-01-07t09:31:00.000000z ", None),
         ] {
             assert_eq!(
@@ -153,6 +195,8 @@ mod tests {
             ("2027-01-07 10:31", None, "no time zone"),
             ("2027-03-28 02:30", Some("Europe/Berlin"), "skips or repeats"),
             ("2027-10-31 02:30", Some("Europe/Berlin"), "skips or repeats"),
+            ("2027-01-07 10:31 CEST", Some("Europe/Berlin"), "abbreviation"),
+            ("2027-01-07 10:31 PM", Some("Europe/Berlin"), "24-hour"),
             ("01/07/2027 10:31", Some("UTC"), "expected RFC 3339"),
             ("2027-01-07 10:31", Some("Mars/Olympus"), "unknown timezone"),
         ] {

@@ -25,6 +25,8 @@ const MAX_STATE_BYTES: u64 = i32::MAX as u64;
 pub const MAX_ADDRESSABLE_BYTES: u64 = (4 << 30) - WASM_PAGE_BYTES as u64;
 const MAX_RECYCLED_INSTANCES: usize = 256;
 const MAX_RECYCLED_GROWTH_BYTES: usize = 256 << 10;
+/// Recycled instances are outside every memory budget.
+const MAX_RECYCLED_BYTES: usize = 32 << 20;
 
 #[inline]
 pub fn compute_input_budget(limits: &GuestLimits) -> Budget {
@@ -151,7 +153,9 @@ impl Program {
 
     pub(crate) fn recycle_instance(&self, mut instance: Instance) -> Result<(), RuntimeError> {
         let initial_bytes = self.0.initial_pages.len() * PAGE_BYTES;
-        if instance.get_memory_bytes() > initial_bytes + MAX_RECYCLED_GROWTH_BYTES {
+        if instance.get_memory_bytes()
+            > MAX_RECYCLED_BYTES.min(initial_bytes + MAX_RECYCLED_GROWTH_BYTES)
+        {
             return Ok(());
         }
         // A write to an unchanged page would allocate it.
@@ -165,7 +169,7 @@ impl Program {
         instance.shrink_memory(initial_bytes)?;
         instance.write_globals(&self.0.module, &self.0.initial_globals)?;
         let mut instances = self.0.recycled_instances.lock().expect("no panic holds the lock");
-        if instances.len() < MAX_RECYCLED_INSTANCES {
+        if instances.len() < MAX_RECYCLED_INSTANCES.min(MAX_RECYCLED_BYTES / initial_bytes.max(1)) {
             instances.push(instance);
         }
         Ok(())

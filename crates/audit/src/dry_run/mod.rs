@@ -11,11 +11,12 @@ mod trial;
 use std::{
     cmp::Reverse,
     collections::HashMap,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, DeploymentId, Error, InputOffset, deployment::Deployment, release::Releases,
@@ -27,9 +28,13 @@ pub use self::report::{
     ChangedValue, DryRunOptions, DryRunReport, FailedMigration, NewFault, OutputDifference,
 };
 use self::trial::Trial;
-use crate::{AuditError, Auditor, Period, history::History, source::WorkloadSource};
+use crate::{
+    AuditError, Auditor, Period,
+    bulk_replay::{BulkReplay, ListedWorkload},
+    deferred_job::DeferredJob,
+    history::History,
+};
 
-const CONCURRENT_WORKLOADS: usize = 128;
 /// How long the dry run waits for the inputs that were acknowledged before it.
 const PROCESSING_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,8 +42,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SCAN_TIME_AFTER_FINDING: Duration = Duration::from_secs(1);
 
 /// What the workloads of one dry run share.
-struct Scan<'a> {
-    auditor: &'a Auditor,
+struct Scan {
     candidate: Program,
     deployments: Vec<Deployment>,
     /// `deployments`, and then the candidate's.
@@ -57,11 +61,13 @@ impl Auditor {
     ) -> Result<DryRunReport, AuditError> {
         let app_name = app.to_owned();
         let app = client.find_application(app).await?;
-        let admission = &self.admit_scan(app).await?;
+        let admission = self.admit_scan(app).await?;
         let (runtime, limits) = (self.get_runtime(), options.limits);
         let module = self.prepare_module(source, limits).await?;
         let mut workloads = list_workloads(client, app, &options.keys).await?;
-        workloads.sort_by_key(|info| Reverse(info.position.next_input_offset));
+        workloads.sort_by_cached_key(|info| {
+            (Reverse(info.position.next_input_offset), info.index, info.key.clone())
+        });
         let mut total = DryRunReport::default();
         let Some(newest) = workloads.iter().max_by_key(|info| info.position.deployment) else {
             return Ok(total);
@@ -79,26 +85,28 @@ impl Auditor {
         };
         let candidate =
             self.run_job(move || Ok(runtime.load_program(&deployment, &module.bytes)?)).await?;
-        let scan = &Scan {
-            auditor: self,
+        let scan = Arc::new(Scan {
             planned_deployments: plan_deployments(&deployments, &candidate),
             deployments,
             candidate,
             input_limit: options.input_limit,
-        };
+        });
         total.total_workload_count = workloads.len() as u64;
         let sample_count = options.workload_limit.max(options.keys.len());
-        let check_workload = |(index, info): (usize, WorkloadInfo)| async move {
-            let source = WorkloadSource::new(client, app, info.key.clone(), admission);
-            source
-                .retry_after_trim(|| scan.check_workload(&source, &info, index < sample_count))
-                .await
+        let mut started_count = 0;
+        let mut check_workload = |workload: ListedWorkload| {
+            let (scan, is_sampled) = (scan.clone(), started_count < sample_count);
+            started_count += 1;
+            async move {
+                workload
+                    .source
+                    .retry_after_trim(|| scan.check_workload(&workload, is_sampled))
+                    .await
+            }
         };
-        let mut reports = stream::iter(workloads.into_iter().enumerate())
-            .map(check_workload)
-            .buffer_unordered(CONCURRENT_WORKLOADS);
+        let mut replays = BulkReplay::new(self, client, admission, stream::iter(workloads).map(Ok));
         let mut first_finding_at = None;
-        while let Some(report) = reports.try_next().await? {
+        while let Some(report) = replays.take_result(&mut check_workload).await? {
             total.add_report(report);
             if !total.is_safe()
                 && first_finding_at.get_or_insert_with(Instant::now).elapsed()
@@ -141,20 +149,18 @@ async fn list_workloads(
     }
 }
 
-impl Scan<'_> {
+impl Scan {
     async fn check_workload(
         &self,
-        source: &WorkloadSource,
-        info: &WorkloadInfo,
+        ListedWorkload { auditor, source, info }: &ListedWorkload,
         is_sampled: bool,
     ) -> Result<DryRunReport, AuditError> {
         let (mut history, first_offset);
         if is_sampled {
-            history = History::open(self.auditor, source, Period::HORIZON).await?;
+            history = History::open(auditor, source, Period::HORIZON).await?;
             first_offset = history.first_offset;
         } else {
-            history =
-                History::from_description(self.auditor, source, info, self.deployments.clone());
+            history = History::from_description(auditor, source, info, self.deployments.clone());
             first_offset = info.snapshot_offset;
         }
         if history.committed.deployment.0 as usize > self.deployments.len() {
@@ -174,20 +180,27 @@ impl Scan<'_> {
             InputOffset(end.0.saturating_sub(self.input_limit)).max(first_offset).max(last_upgrade);
         history.range.start = offset;
 
-        let mut reader = history.create_reader(offset..end, false);
-        let replay = history.start_replay().await?;
-        let mut trial = Trial::new(source.key.clone(), replay, self.candidate.clone(), is_sampled);
-        while let Some(span) = reader.read_span().await? {
-            trial = history.auditor.run_job(move || trial.fold_span(&span).map(|()| trial)).await?;
-        }
-        history.check_committed_position(trial.get_baseline())?;
+        let (key, candidate, committed) =
+            (source.key.clone(), self.candidate.clone(), history.committed);
+        let job = history.prepare_replay().await?;
+        let job = job.add_step(move |replay| Ok(Trial::new(key, replay, candidate, is_sampled)));
+        let reader = history.create_reader(offset..end, false);
+        let mut job = job.add_spans(auditor, reader, Trial::fold_span).await?;
 
         let mut pending = Vec::new();
-        let running = trial.get_baseline().workload.get_program().get_deployment().id;
-        for id in self.list_pending_deployments(&history, running) {
-            pending.extend(load_valid_program(&history, id).await?);
+        if (committed.deployment.0 as usize) < self.deployments.len() {
+            let trial = job.run_steps(auditor).await?;
+            let running = trial.get_baseline().workload.get_program().get_deployment().id;
+            for id in self.list_pending_deployments(&history, running) {
+                pending.extend(load_valid_program(&history, id).await?);
+            }
+            job = DeferredJob::new(|| Ok(trial));
         }
-        history.auditor.run_job(move || trial.compare_states(&pending)).await
+        let job = job.add_step(move |trial| {
+            trial.get_baseline().check_committed_position(&committed)?;
+            trial.compare_states(&pending)
+        });
+        job.run_steps(auditor).await
     }
 
     /// Returns the deployments that the workload has yet to migrate through before the candidate.

@@ -28,6 +28,7 @@ mod retention;
 mod run;
 mod serve;
 mod state;
+mod states;
 mod status;
 mod subscribe;
 mod token;
@@ -87,6 +88,8 @@ pub enum Command {
     // Audit.
     /// Show a workload's state: the latest, or at an offset or a time
     State(state::Arguments),
+    /// Print the state of every workload of an application at a time, as JSON Lines
+    States(states::Arguments),
     /// Show each input of a period, its outputs, the module that ran and the change in the state
     Explain(explain::Arguments),
     /// Replay a workload, an application or an export, and compare it with its stored history
@@ -142,7 +145,7 @@ impl Command {
             Self::Run(arguments) => run::run_command(arguments),
 
             // Use a cluster.
-            Self::Deploy(arguments) => block_on(deploy::run_command(arguments)),
+            Self::Deploy(arguments) => block_on_pool(deploy::run_command(arguments)),
             Self::Deployments(arguments) => block_on(deploy::list_deployments(arguments)),
             Self::Append(arguments) => block_on(append::run_command(arguments)),
             Self::Read(arguments) => block_on(read::run_command(arguments)),
@@ -160,6 +163,7 @@ impl Command {
 
             // Audit.
             Self::State(arguments) => block_on(state::run_command(arguments)),
+            Self::States(arguments) => block_on_pool(states::run_command(arguments)),
             Self::Explain(arguments) => block_on(explain::run_command(arguments)),
             Self::Verify(arguments) => block_on(verify::run_command(arguments)),
             Self::Export(arguments) => block_on_pool(export::run_command(arguments)),

@@ -60,6 +60,11 @@ fn format_cluster(report: &ClusterReport) -> String {
     let available_count = report.shards.iter().filter(|shard| shard.counts.is_some()).count();
     let mut text = format_problems(&report.problems, "The cluster is healthy.");
     text.extend(report.throttles.iter().map(|throttle| format!("{}\n\n", throttle.description)));
+    let format_total = |text: String| match report.shards.len() - available_count {
+        0 => text,
+        _ if available_count == 0 => "unknown".into(),
+        count => format!("unknown; {text} without the {count} unavailable shards"),
+    };
     text += &format_fields([
         (
             "Applications",
@@ -74,16 +79,16 @@ fn format_cluster(report: &ClusterReport) -> String {
         ("Gateways", format_gateways(&report.gateways)),
         ("Format", format_version(&report.format_version)),
         ("Backup", format_backup(report)),
-        ("Workloads", totals.workload_count.to_string()),
+        ("Workloads", format_total(totals.workload_count.to_string())),
         (
             "Inputs",
-            format!(
+            format_total(format!(
                 "{} saved, {} waiting, {} rejected",
                 totals.input_count, totals.waiting_input_count, totals.rejection_count
-            ),
+            )),
         ),
-        ("Outputs", totals.output_count.to_string()),
-        ("Migrations", format!("{} failed", totals.failed_migration_count)),
+        ("Outputs", format_total(totals.output_count.to_string())),
+        ("Migrations", format_total(format!("{} failed", totals.failed_migration_count))),
     ]);
     let log_nodes = report.log_nodes.iter().map(|node| {
         let state = match node.state {

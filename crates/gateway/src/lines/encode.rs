@@ -39,6 +39,10 @@ impl LineEncoder {
         Self { encoding, ..Self::default() }
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Returns the lines written since the last call.
     pub fn take_lines(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.buffer)

@@ -1,9 +1,6 @@
 //! Past states, their explanation, verification and export.
 
-use std::{
-    io::{self, BufWriter, Write},
-    time::Duration,
-};
+use std::io::{self, BufWriter, Write};
 
 use axum::{
     Json,
@@ -11,17 +8,15 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tailfold_audit::{Explanation, Period, StatePoint, StateReport, Verification};
-use tailfold_protocol::{
-    InputOffset, Timestamp,
-    access::{Action, Scope},
-    text::parse_time,
-};
-use tokio::sync::mpsc;
+use tailfold_protocol:: { InputOffset , Timestamp , access:: { Action , Scope } , text::parse_time , } ; 
 
-use super::{openapi::Binary, streams::end_at_interruption};
+use super::{
+    openapi::Binary,
+    streams::{ChunkSender, end_at_interruption, spawn_chunk_producer},
+};
 use crate::{
     access::Caller,
     error::ApiError,
@@ -31,17 +26,19 @@ use crate::{
 const DEFAULT_EXPLAINED_INPUT_COUNT: u32 = 100;
 const MAX_EXPLAINED_INPUT_COUNT: u32 = 1000;
 const EXPORT_CHUNK_BYTES: usize = 256 << 10;
-/// An export occupies one of the auditor's replay slots, so a reader that stops must not keep it.
-const EXPORT_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Accepts an offset whose `+` was not percent-encoded, and so was decoded as a space.
-fn parse_query_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, ApiError> {
-    let timezone = timezone.map(|zone| zone.replacen(' ', "+", 1));
-    let text = match text.rsplit_once(' ') {
-        Some((local_time, offset)) if local_time.contains(':') => &format!("{local_time}+{offset}"),
-        _ => text,
+pub(super) fn parse_query_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, ApiError> {
+    let restore_plus_sign = |text: &str| {
+        let (start, offset) = text.trim_end().rsplit_once(' ')?;
+        let is_offset = offset.starts_with(|first: char| first.is_ascii_digit());
+        is_offset.then(|| format!("{start}+{offset}"))
     };
-    Ok(parse_time(text, timezone.as_deref())?)
+    let restored_zone = timezone.and_then(restore_plus_sign);
+    let timezone = restored_zone.as_deref().or(timezone);
+    Ok(parse_time(text, timezone).or_else(|error| {
+        restore_plus_sign(text).and_then(|text| parse_time(&text, timezone).ok()).ok_or(error)
+    })?)
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -211,34 +208,24 @@ pub(super) async fn export_period(
     if parameters.limit.is_some() {
         return Err(ApiError::new_invalid("limit does not apply to an export; pass from and to"));
     }
-    let (sender, mut receiver) = mpsc::channel(2);
-    tokio::spawn(async move {
-        let writer = BufWriter::with_capacity(EXPORT_CHUNK_BYTES, ChannelWriter(sender.clone()));
-        let export =
-            auditor.export_period(&gateway.audit_client, &path.app, &path.key, period, writer);
-        let result = tokio::select! {
-            result = export => result,
-            () = sender.closed() => return,
-        };
-        if let Err(error) = result {
-            let _ = sender.send(Err(ApiError::from(error))).await;
-        }
-    });
     // A refusal precedes the first chunk and gets its status code. A later error aborts the body.
-    let first_chunk = receiver.recv().await.transpose()?;
-    let chunks = stream::iter(first_chunk.map(Ok))
-        .chain(stream::poll_fn(move |context| receiver.poll_recv(context)));
+    let chunks = spawn_chunk_producer(|sender| async move {
+        let writer = BufWriter::with_capacity(EXPORT_CHUNK_BYTES, ChannelWriter(sender));
+        auditor.export_period(&gateway.audit_client, &path.app, &path.key, period, writer).await?;
+        Ok(())
+    })
+    .await?;
     let chunks =
         end_at_interruption(caller, chunks).map_err(|error| io::Error::other(format!("{error:?}")));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)).into_response())
 }
 
 /// Blocks while the response is not being read, and fails once it is dropped.
-struct ChannelWriter(mpsc::Sender<Result<Vec<u8>, ApiError>>);
+struct ChannelWriter(ChunkSender);
 
 impl Write for ChannelWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let send_chunk = self.0.send_timeout(Ok(bytes.to_vec()), EXPORT_WRITE_TIMEOUT);
+        let send_chunk = self.0.send_chunk(bytes.to_vec());
         tokio::runtime::Handle::current()
             .block_on(send_chunk)
             .map_err(|_| io::ErrorKind::BrokenPipe)?;
@@ -256,9 +243,12 @@ mod tests {
 
     #[test]
     fn accepts_an_unencoded_plus_sign() {
-        for (text, timezone) in
-            [("2027-01-07T10:31:00 01:00", None), ("2027-01-07 10:31", Some(" 01:00"))]
-        {
+        for (text, timezone) in [
+            ("2027-01-07T10:31:00 01:00", None),
+            ("2027-01-07 10:31", Some(" 01:00")),
+            ("2027-01-07 10:31  01 ", None),
+            (" 2027-01-07 10:31 ", Some(" Europe/Berlin ")),
+        ] {
             assert_eq!(
                 parse_query_time(text, timezone).unwrap().to_string(),
                 "2027-01-07T09:31:00.000000Z"

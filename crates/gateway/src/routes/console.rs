@@ -2,19 +2,32 @@
 
 use axum::{Router, http::header, routing::get};
 
-const SCRIPT: &str = "text/javascript; charset=utf-8";
+/// Returns the path, the media type and the content of a file in `console/`.
+macro_rules! embed_file {
+    ($name:literal) => {
+        embed_file!($name, "text/javascript; charset=utf-8")
+    };
+    ($name:literal, $media_type:literal) => {
+        (concat!("/console/", $name), $media_type, include_str!(concat!("../../console/", $name)))
+    };
+}
 
-/// The path, the media type and the content of each file.
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
-    ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
-    ("/console/icon.svg", "image/svg+xml", include_str!("../../console/icon.svg")),
-    ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
-    ("/console/audit.js", SCRIPT, include_str!("../../console/audit.js")),
-    ("/console/cluster.js", SCRIPT, include_str!("../../console/cluster.js")),
-    ("/console/dom.js", SCRIPT, include_str!("../../console/dom.js")),
-    ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
-    ("/console/plot.js", SCRIPT, include_str!("../../console/plot.js")),
+    embed_file!("console.css", "text/css; charset=utf-8"),
+    embed_file!("icon.svg", "image/svg+xml"),
+    embed_file!("api.js"),
+    embed_file!("audit.js"),
+    embed_file!("cluster.js"),
+    embed_file!("dom.js"),
+    embed_file!("downloads.js"),
+    embed_file!("format.js"),
+    embed_file!("inputs.js"),
+    embed_file!("json.js"),
+    embed_file!("main.js"),
+    embed_file!("plot.js"),
+    embed_file!("polling.js"),
+    embed_file!("workload.js"),
 ];
 
 /// Forbids outside assets, inline scripts, framing and every DOM call that parses HTML.
@@ -22,7 +35,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form
      frame-ancestors 'none'; require-trusted-types-for 'script'";
 
 pub(super) fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
+    FILES.iter().copied().fold(Router::new(), |router, (path, media_type, content)| {
         let headers = [
             (header::CONTENT_TYPE, media_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

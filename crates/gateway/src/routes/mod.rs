@@ -11,7 +11,9 @@ mod openapi;
 mod query;
 mod read;
 mod releases;
+mod search;
 mod streams;
+mod workloads;
 
 use std::{sync::Arc, time::Instant};
 
@@ -46,6 +48,9 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(read::subscribe_outputs))
         .routes(routes!(query::query_state))
         .routes(routes!(health::describe_workload))
+        .routes(routes!(workloads::search_workloads))
+        .routes(routes!(workloads::list_states))
+        .routes(routes!(search::search_inputs))
         .routes(routes!(audit::get_state))
         .routes(routes!(audit::explain_inputs))
         .routes(routes!(audit::verify_workload))

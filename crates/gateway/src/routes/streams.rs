@@ -11,12 +11,51 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::{Stream, StreamExt, stream};
+use tailfold_protocol::Error;
+use tokio::sync::mpsc;
 
 use crate::{access::Caller, error::ApiError, lines::LineEncoder};
 
 const X_ACCEL_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// Proxies close a response that is silent for 60 s.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25);
+
+/// A producer can hold a permit of the auditor, which a reader that stops must not keep.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct ChunkSender(mpsc::Sender<Result<Vec<u8>, ApiError>>);
+
+impl ChunkSender {
+    /// Waits while the response is not being read, and fails once it is dropped.
+    pub(super) async fn send_chunk(&self, chunk: Vec<u8>) -> Result<(), Error> {
+        self.0.send_timeout(Ok(chunk), WRITE_TIMEOUT).await.map_err(|_| {
+            Error::Unavailable(format!("the response was not read for {WRITE_TIMEOUT:?}"))
+        })
+    }
+}
+
+/// Runs `produce` until the returned stream is dropped. An error before the first chunk is returned
+/// here, so that it gets its status code.
+pub(super) async fn spawn_chunk_producer<
+    F: Future<Output = Result<(), ApiError>> + Send + 'static,
+>(
+    produce: impl FnOnce(ChunkSender) -> F,
+) -> Result<stream::BoxStream<'static, Result<Vec<u8>, ApiError>>, ApiError> {
+    let (sender, mut receiver) = mpsc::channel(2);
+    let producer = produce(ChunkSender(sender.clone()));
+    tokio::spawn(async move {
+        let result = tokio::select! {
+            result = producer => result,
+            () = sender.closed() => return,
+        };
+        if let Err(error) = result {
+            let _ = sender.send(Err(error)).await;
+        }
+    });
+    let first_chunk = receiver.recv().await.transpose()?;
+    let later_chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
+    Ok(stream::iter(first_chunk.map(Ok)).chain(later_chunks).boxed())
+}
 
 pub(super) fn create_lines_response(lines: impl Into<Body>) -> Response {
     // Without the second header, nginx holds a stream's lines until its buffer is full.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     kafka::{KafkaQuery, KafkaResponse},
+    key_search::KeySearch,
+    limits::MAX_KEY_BYTES,
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
     origin::MAX_ORIGINS_PER_READ,
     records::{InputBatch, KeyQueryBatch, OutputBatch},
@@ -68,9 +70,17 @@ pub fn select_answer(
             })?;
             return Ok(Answer::Query(Query::Blob { digest: found.module_hash }));
         }
-        ShardRequest::ListWorkloads { app, key_prefix, start, limit } => {
+        ShardRequest::ListWorkloads { app, key_prefix, start, limit, search } => {
+            Error::check_size("the search text", search.len(), MAX_KEY_BYTES)?;
+            let search = KeySearch::new(search);
             let (app, key_prefix, start, limit) = (*app, key_prefix.clone(), *start, *limit);
-            return Ok(Answer::ListWorkloads(WorkloadSelection { app, key_prefix, start, limit }));
+            return Ok(Answer::ListWorkloads(WorkloadSelection {
+                app,
+                key_prefix,
+                search,
+                start,
+                limit,
+            }));
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
         ShardRequest::DescribeApplication { app } => {

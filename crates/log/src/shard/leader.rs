@@ -195,6 +195,14 @@ impl Leader {
                 self.proposals.push_command(Command::BeginEpoch { override_count });
                 self.proposals.push_time_barrier(read);
             }
+            // The inputs up to such a time are final, so the read needs no commit.
+            ShardRequest::Read {
+                query: WorkloadQuery::OffsetAtTime { time: Some(time) }, ..
+            } if (self.create_describer(context, state).get_horizon_start()..=state.time)
+                .contains(&time) =>
+            {
+                self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?;
+            }
             // The commit is the read's barrier, and it also moves the shard time and the horizon.
             ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { .. }, .. } => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;

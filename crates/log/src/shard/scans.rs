@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     AppId, ConnectionId, MonotonicTime, Timestamp, WorkloadIndex, access::has_prefix,
-    shard::WorkloadInfo,
+    key_search::KeySearch, shard::WorkloadInfo,
 };
 
 use super::{reads::PendingRead, state::ShardState, workload::Workload};
@@ -16,6 +16,7 @@ use crate::{
 const WORKLOADS_PER_SLICE: usize = 4096;
 const SUMMARY_SLICE_INTERVAL: Duration = Duration::from_millis(10);
 const DESCRIPTIONS_PER_SLICE: usize = 256;
+const KEY_BYTES_PER_SLICE: usize = 64 << 10;
 const MAX_LAGGING_WORKLOADS: usize = 10;
 const MAX_LISTED_WORKLOADS: u32 = 4096;
 
@@ -89,6 +90,7 @@ impl SummaryScanner {
 pub struct WorkloadSelection {
     pub app: AppId,
     pub key_prefix: String,
+    pub search: KeySearch,
     pub start: WorkloadIndex,
     pub limit: u32,
 }
@@ -127,12 +129,17 @@ impl Listings {
         let limit = selection.limit.min(MAX_LISTED_WORKLOADS) as usize;
         let slice_limit = limit.min(found.len() + DESCRIPTIONS_PER_SLICE);
         let mut slice = state.workloads.iter_from(selection.start).take(WORKLOADS_PER_SLICE);
+        let mut key_bytes = 0;
         while found.len() < slice_limit
+            && key_bytes < KEY_BYTES_PER_SLICE
             && let Some((index, workload)) = slice.next()
         {
             selection.start = index + 1;
             if workload.app == selection.app && has_prefix(&workload.key, &selection.key_prefix) {
-                found.extend(describe_workload(index));
+                key_bytes += workload.key.len();
+                if selection.search.matches_key(&workload.key) {
+                    found.extend(describe_workload(index));
+                }
             }
         }
         if found.len() == limit || selection.start.0 as usize >= state.workloads.len() {

@@ -21,3 +21,4 @@ mod records;
 mod releases;
 mod repeated_appends;
 mod rewinds;
+mod workloads;

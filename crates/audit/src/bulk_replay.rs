@@ -1,0 +1,75 @@
+//! Replays many workloads of one application concurrently, within the requester's shares.
+//!
+//! See journal/bulk-replay.md for the measurements.
+
+use std::sync::Arc;
+
+use futures_util::{Stream, StreamExt, stream::Fuse};
+use tailfold_client::Client;
+use tailfold_protocol::{Error, shard::WorkloadInfo};
+use tokio::{sync::Semaphore, task::JoinSet};
+
+use crate::{AuditError, Auditor, admission::Admission, source::WorkloadSource};
+
+const MAX_CONCURRENT_WORKLOADS: usize = 512;
+
+/// What the replay of one workload starts from.
+pub struct ListedWorkload {
+    /// Has the workload's reservation.
+    pub auditor: Auditor,
+    pub source: WorkloadSource,
+    pub info: WorkloadInfo,
+}
+
+/// Runs one task for each item of `workloads`. Dropping it cancels them.
+pub struct BulkReplay<S, T> {
+    auditor: Auditor,
+    client: Client,
+    admission: Arc<Admission>,
+    workloads: Fuse<S>,
+    /// A result keeps its reservation until it is taken.
+    tasks: JoinSet<(Result<T, AuditError>, Auditor)>,
+    /// Grows from 1 with each result, so that few tasks compile the same module.
+    task_limit: usize,
+    job_permits: Arc<Semaphore>,
+}
+
+impl<S: Stream<Item = Result<WorkloadInfo, Error>> + Unpin, T: Send + 'static> BulkReplay<S, T> {
+    pub fn new(
+        auditor: &Auditor,
+        client: &Client,
+        admission: Arc<Admission>,
+        workloads: S,
+    ) -> Self {
+        Self {
+            auditor: auditor.clone(),
+            client: client.clone(),
+            admission,
+            workloads: workloads.fuse(),
+            tasks: JoinSet::new(),
+            task_limit: 1,
+            job_permits: Semaphore::new(auditor.get_pool().threads.get_capacity()).into(),
+        }
+    }
+
+    /// Starts `replay` for further workloads, and returns the next result in order of completion.
+    pub async fn take_result<F: Future<Output = Result<T, AuditError>> + Send + 'static>(
+        &mut self,
+        mut replay: impl FnMut(ListedWorkload) -> F,
+    ) -> Result<Option<T>, AuditError> {
+        while self.tasks.len() < self.task_limit
+            && let Some(info) = self.workloads.next().await.transpose()?
+        {
+            let source =
+                WorkloadSource::new(&self.client, info.app, info.key.clone(), &self.admission);
+            let auditor = self.auditor.with_bulk_workload(&source, self.job_permits.clone());
+            let task = Box::pin(replay(ListedWorkload { auditor: auditor.clone(), source, info }));
+            self.tasks.spawn(async move { (task.await, auditor) });
+        }
+        let Some(joined) = self.tasks.join_next().await else { return Ok(None) };
+        let max_limit =
+            self.auditor.get_pool().count_bulk_reservations().clamp(1, MAX_CONCURRENT_WORKLOADS);
+        self.task_limit = max_limit.min(self.task_limit + 1);
+        joined.map_err(std::io::Error::from)?.0.map(Some)
+    }
+}

@@ -1,0 +1,181 @@
+//! The states of all workloads of an application at one time.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures_util::{StreamExt, future::try_join_all, stream::BoxStream};
+use serde::Serialize;
+use serde_json::value::RawValue;
+use tailfold_client::Client;
+use tailfold_protocol::{
+    AppId, Error, GroupId, Timestamp, deployment::Deployment, shard::WorkloadInfo,
+};
+use tokio::time::Instant;
+
+use crate::{
+    AuditError, Auditor, StatePoint, StateReport,
+    bulk_replay::{BulkReplay, ListedWorkload},
+    history::{History, PROCESSING_TIMEOUT, wait_until_processed},
+    source::WorkloadSource,
+};
+
+/// Selects the states of [`Auditor::scan_states`].
+#[derive(Clone, Copy, Debug)]
+pub struct StateSelection<'a> {
+    pub app: AppId,
+    pub key_prefix: &'a str,
+
+    pub time: Timestamp,
+    pub query_argument: &'a [u8],
+}
+
+/// One workload's state.
+#[derive(Debug, Serialize)]
+pub struct KeyedState {
+    pub key: String,
+    #[serde(flatten)]
+    pub report: StateReport,
+}
+
+impl KeyedState {
+    /// Keeps the state on one line. JSON has line breaks only between its tokens.
+    fn new(key: String, mut report: StateReport) -> Self {
+        const LINE_BREAKS: [char; 2] = ['\n', '\r'];
+        if let Some(state) = report.state.as_mut().filter(|state| state.get().contains(LINE_BREAKS))
+        {
+            *state = RawValue::from_string(state.get().replace(LINE_BREAKS, " "))
+                .expect("only whitespace changed");
+        }
+        Self { key, report }
+    }
+}
+
+/// What a scan found for one workload.
+#[derive(Debug)]
+pub enum ScannedState {
+    Found(KeyedState),
+    /// The workload's first input follows the selected time.
+    NoInput,
+    /// The cause is specific to this workload, so the scan continues.
+    Failed {
+        key: String,
+        error: AuditError,
+    },
+}
+
+/// A running scan. Dropping it cancels its replays.
+pub struct StateScan<'a> {
+    replays: BulkReplay<BoxStream<'a, Result<WorkloadInfo, Error>>, ScannedState>,
+    parameters: Arc<ScanParameters>,
+}
+
+impl StateScan<'_> {
+    /// Returns one result for each workload, in no particular order. Cancellation loses no result.
+    pub async fn read_state(&mut self) -> Result<Option<ScannedState>, AuditError> {
+        self.replays.take_result(|workload| self.parameters.clone().scan_workload(workload)).await
+    }
+}
+
+impl Auditor {
+    /// Starts to replay each selected workload. Refuses a time outside the audit horizon.
+    pub async fn scan_states<'a>(
+        &self,
+        client: &'a Client,
+        StateSelection { app, key_prefix, time, query_argument }: StateSelection<'a>,
+    ) -> Result<StateScan<'a>, AuditError> {
+        let admission = self.admit_scan(app).await?;
+        finalize_time(client, app, key_prefix, time).await?;
+        let parameters = Arc::new(ScanParameters {
+            time,
+            query_argument: query_argument.to_vec(),
+            deployments: client.list_deployments(GroupId(0), app).await?,
+            processing_deadline: Instant::now() + PROCESSING_TIMEOUT,
+        });
+        let workloads = client.stream_workloads(app, key_prefix).boxed();
+        Ok(StateScan { replays: BulkReplay::new(self, client, admission, workloads), parameters })
+    }
+}
+
+/// Has each shard check `time` and move past it, so that a later listing covers every input up to it.
+async fn finalize_time(
+    client: &Client,
+    app: AppId,
+    key_prefix: &str,
+    time: Timestamp,
+) -> Result<(), Error> {
+    let (shard_count, mut keys_by_shard) = (client.get_cluster_map().shards.len(), BTreeMap::new());
+    for suffix in 0u64.. {
+        let key = format!("{key_prefix}{suffix}");
+        keys_by_shard.insert(client.locate_shard(app, &key), key);
+        if keys_by_shard.len() == shard_count {
+            break;
+        }
+    }
+    try_join_all(
+        keys_by_shard.values().map(|key| client.find_offset_at_time(app, key, Some(time))),
+    )
+    .await?;
+    Ok(())
+}
+
+struct ScanParameters {
+    time: Timestamp,
+    query_argument: Vec<u8>,
+    deployments: Vec<Deployment>,
+    /// Shared, so that the waits for stalled workloads do not add up.
+    processing_deadline: Instant,
+}
+
+impl ScanParameters {
+    async fn scan_workload(
+        self: Arc<Self>,
+        workload: ListedWorkload,
+    ) -> Result<ScannedState, AuditError> {
+        let key = workload.info.key.clone();
+        match self.replay_workload(workload).await {
+            Ok(Some(report)) => Ok(ScannedState::Found(KeyedState::new(key, report))),
+            Ok(None) => Ok(ScannedState::NoInput),
+            Err(AuditError::Cluster(error)) if !matches!(error, Error::WorkloadPaused { .. }) => {
+                Err(error.into())
+            }
+            Err(error) => Ok(ScannedState::Failed { key, error }),
+        }
+    }
+
+    async fn replay_workload(
+        &self,
+        ListedWorkload { auditor, source, mut info }: ListedWorkload,
+    ) -> Result<Option<StateReport>, AuditError> {
+        let is_idle = info.position.next_input_offset == info.input_tail;
+        // An idle workload has no input after its last progress.
+        let offset = match is_idle && info.last_progress_at <= self.time {
+            true => info.input_tail,
+            false => source.count_inputs(Some(self.time)).await?,
+        };
+        if offset.0 == 0 {
+            return Ok(None);
+        }
+        if info.position.next_input_offset < offset {
+            let timeout = self.processing_deadline.saturating_duration_since(Instant::now());
+            let WorkloadSource { client, app, key, .. } = &source;
+            info = wait_until_processed(client, *app, key, Some(offset), timeout)
+                .await?
+                .unwrap_or(info);
+        }
+        if info.position.deployment.0 as usize <= self.deployments.len() {
+            let mut history =
+                History::from_description(&auditor, &source, &info, self.deployments.clone());
+            if offset < history.range.end {
+                (history.range, history.first_offset) = (offset..offset, Default::default());
+            }
+            match history.query_state(&self.query_argument).await {
+                // This replay assumed that nothing is trimmed. The one below looks up the horizon.
+                Err(AuditError::Mismatch { .. } | AuditError::Cluster(Error::Trimmed { .. })) => {}
+                result => return result.map(Some),
+            }
+        }
+        auditor
+            .replay_state(&source, StatePoint::Offset(offset), &self.query_argument)
+            .await
+            .map(Some)
+    }
+}

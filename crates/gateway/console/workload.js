@@ -1,0 +1,91 @@
+// The workload page: its nodes, lag, pause, problems, rejections and deployments.
+
+import { collectLines, createPath, fetchJson, readWithinHorizon, streamLines } from "./api.js";
+import { createCard, createElement, createLink, createNote, createProblem, createTable, replaceContent } from "./dom.js";
+import { formatCount, formatMilliseconds, formatTime } from "./format.js";
+import { pollPage } from "./polling.js";
+
+const MAX_REJECTION_COUNT = 20;
+const SCANNED_OUTPUT_COUNT = 1000;
+
+export function showWorkloadPage(pageSignal, { app, key, timezone }) {
+  const view = { app, key, timezone };
+  let rejections = {};
+  return pollPage(document.getElementById("workload"), pageSignal, async (signal) => {
+    const workload = await fetchJson(signal, createPath(app, key));
+    const deployments = await fetchJson(signal, `${createPath(app)}/deployments`, { key });
+    const version = JSON.stringify([workload.output_tail, workload.problems]);
+    if (version !== rejections.version) {
+      rejections = await fetchRejections(signal, view, workload.output_tail).then(
+        (create) => ({ create, version }),
+        (error) => ({ create: () => createNote(error.message) }));
+    }
+    signal.throwIfAborted();
+    replaceContent("workload",
+      createElement("div.toolbar", {}, createElement("h1", {}, `${app} / ${key}`), createLink("audit", view, "State and history")),
+      workload.input_tail === 0 ? createElement("p.notice.warning", {}, `The key "${key}" has no inputs in ${app}.`) : [
+        createElement("div.stack", {}, workload.problems.map(createProblem),
+          workload.problems.length === 0 && createElement("p.notice.healthy.live", {}, "No problem.")),
+        createSummary(workload, timezone),
+        createCard("Rejections", rejections.create()),
+        createCard("Deployments", createDeployments(deployments, timezone)),
+      ]);
+  });
+}
+
+function createSummary(workload, timezone) {
+  const tiles = {
+    Owner: workload.owner ?? "none",
+    "Saved inputs": formatCount(workload.input_tail),
+    "Processed inputs": formatCount(workload.next_input_offset),
+    "Waiting inputs": formatCount(workload.input_tail - workload.next_input_offset),
+    "Without progress": workload.pause ? "paused" : formatMilliseconds(workload.stall_ms),
+    Outputs: formatCount(workload.output_tail),
+  };
+  return createElement("div.stack", {},
+    createElement("div.tiles", {}, Object.entries(tiles).map(([label, value]) =>
+      createElement("div.card", {}, createElement("span.muted", {}, label), createElement("strong", {}, value)))),
+    createNote(`Shard ${workload.shard} on ${workload.log_replicas.join(", ")}, led by ${workload.log_leader}. Standby agent: ${workload.standby ?? "none"}.`),
+    workload.pause && createCard("Pause", createTable([
+      ["At input", (pause) => pause.offset],
+      ["Since", (pause) => formatTime(pause.paused_at, timezone)],
+      ["Cause", (pause) => pause.cause],
+      ["Reason", (pause) => pause.reason],
+    ], [workload.pause])));
+}
+
+/** Returns a function that creates the list of the open faults and the recent rejections. */
+async function fetchRejections(signal, view, outputTail) {
+  const { app, key } = view;
+  const faults = await collectLines(streamLines(signal, `${createPath(app)}/rejections`, { key }), MAX_REJECTION_COUNT);
+  const recent = [];
+  for (let offset = Math.max(0, outputTail - SCANNED_OUTPUT_COUNT); offset < outputTail; ) {
+    const outputs = await readWithinHorizon(offset, (from) =>
+      collectLines(streamLines(signal, `${createPath(app, key)}/outputs`, { from, limit: SCANNED_OUTPUT_COUNT })));
+    recent.push(...outputs.filter(({ rejected }) => rejected).map(({ input_offset, rejected }) => ({ input_offset, ...rejected })));
+    offset = (outputs.at(-1)?.offset ?? outputTail) + 1;
+  }
+  const rowsByOffset = new Map([...recent.slice(-MAX_REJECTION_COUNT), ...faults].map((row) => [row.input_offset, row]));
+  const rows = [...rowsByOffset.values()].sort((left, right) => right.input_offset - left.input_offset);
+  const scope = `the last ${formatCount(SCANNED_OUTPUT_COUNT)} outputs`;
+  return () => (rows.length === 0 ? createNote(`No open fault, and no rejection in ${scope}.`) : [
+    createTable([
+      ["Input", ({ input_offset }) => createLink("audit", { ...view, offset: input_offset + 1 }, `Input ${input_offset}`)],
+      ["Kind", ({ kind }) => (kind ? createElement("span.chip.failure", {}, `open ${kind}`) : "rejected")],
+      ["Reason", ({ reason }) => reason],
+    ], rows),
+    createNote(`Up to ${MAX_REJECTION_COUNT} open faults, and the latest ${MAX_REJECTION_COUNT} rejections in ${scope}.`),
+  ]);
+}
+
+function createDeployments(deployments, timezone) {
+  const describeEffect = ({ input_offset, migration_failure }) =>
+    migration_failure != null ? `Migration failed at input ${input_offset}: ${migration_failure}`
+    : input_offset != null ? `From input ${input_offset}` : "Governs no input";
+  return createTable([
+    ["Deployment", ({ id, canary, withdrawn_by }) => `${id}${canary ? ", canary" : ""}${withdrawn_by ? `, withdrawn by ${withdrawn_by}` : ""}`],
+    ["Created", (deployment) => formatTime(deployment.created_at, timezone)],
+    ["Module", ({ module_hash }) => createElement("code", { title: module_hash }, module_hash.slice(0, 16))],
+    ["In this workload", describeEffect],
+  ], deployments.reverse());
+}
