@@ -75,6 +75,21 @@ def measure_queries(
     }
 
 
+def measure_states(gateway: Gateway) -> dict[str, Any]:
+    """Reads every state at the time of 90% of the inputs, and compares a sample."""
+    timestamp = gateway.fetch_timestamp(gateway.fetch_json(0)["input_tail"] * 9 // 10)
+    query, start_s = f"time={timestamp:%Y-%m-%dT%H:%M:%S.%fZ}", time.perf_counter()
+    with gateway.opener.open(f"{gateway.url.removesuffix('workloads')}states?{query}") as response:
+        states = [json.loads(line) for line in response]
+    duration_s = round(time.perf_counter() - start_s, 2)
+    for state in [states[-1], *random.sample(states, min(200, len(states)))]:
+        rank = int(state.get("key", "merchant-0").removeprefix("merchant-"))
+        expected = {"key": f"merchant-{rank}", **gateway.fetch_json(rank, f"/state?{query}")}
+        if state != expected:
+            sys.exit(f"the answers differ: listed={state}, expected={expected}")
+    return {"workload_count": len(states), "duration_s": duration_s}
+
+
 def measure_verification(gateway: Gateway, gateway_pid: int) -> dict[str, Any]:
     start_s, start_cpu_s = time.perf_counter(), read_cpu_s(gateway_pid)
     verification = gateway.fetch_json(0, "/verify")
@@ -109,6 +124,8 @@ def measure_cluster(
     ]:
         report[name] = measure_queries(gateway, select_rank, arguments.queries)
     report["log_memory_after_queries_mib"] = read_memory_mib(pids["log-0"])
+    if arguments.states:
+        report["states"] = [measure_states(gateway) for _ in range(3)]
     if arguments.verify:
         report["verification"] = measure_verification(gateway, pids["gateway-0"])
     return report
@@ -122,6 +139,7 @@ def main() -> None:
     parser.add_argument("--workloads", type=int, default=40_000, help="as passed to the benchmark")
     parser.add_argument("--queries", type=int, default=500, help="for each choice of workloads")
     parser.add_argument("--verify", action="store_true", help="also replay the hottest workload")
+    parser.add_argument("--states", action="store_true", help="also read all states at one time")
     arguments = parser.parse_args()
     if not (arguments.data_dir / "nodes").is_dir():
         parser.error(f"{arguments.data_dir} is not a cluster directory")

@@ -236,10 +236,11 @@ impl History {
 
     /// Returns the offset from which a replay of `range` compares outputs. One committed chain hash
     /// covers all earlier outputs, and a quiet workload has each of those in a different block.
+    /// If the last input has one, returns that too, and no output needs to be compared.
     async fn find_first_compared_offset(
         &self,
         range: Range<InputOffset>,
-    ) -> Result<InputOffset, Error> {
+    ) -> Result<(InputOffset, Option<[u8; 4]>), Error> {
         let start = range.start.max(self.first_offset);
         for input_count in CHAIN_CHECK_SEARCH_INPUTS {
             if start + 2 * input_count > range.end {
@@ -248,11 +249,15 @@ impl History {
             let suffix = range.end.0 - input_count..range.end.0;
             let (outputs, _) =
                 self.source.read_outputs(suffix.clone(), self.committed.output_tail).await?;
-            if outputs.iter().flatten().any(|output| output.chain_check.is_some()) {
-                return Ok(InputOffset(suffix.start));
+            match outputs.iter().flatten().filter(|output| output.chain_check.is_some()).last() {
+                Some(output) if output.input_offset + 1 == range.end => {
+                    return Ok((range.end, output.chain_check));
+                }
+                Some(_) => return Ok((InputOffset(suffix.start), None)),
+                None => {}
             }
         }
-        Ok(start)
+        Ok((start, None))
     }
 
     /// Returns a replay at `range.start` that has the migrations up to `range.end`.
@@ -272,8 +277,10 @@ impl History {
             .map(|found| found.manifest.position.next_input_offset)
             .unwrap_or_default();
         self.auditor.reservation.reserve_memory(estimate_span_bytes(start..self.range.end)).await?;
+        let (first_compared_offset, chain_check) =
+            self.find_first_compared_offset(start..offset).await?;
         let options = ReadOptions {
-            first_compared_offset: self.find_first_compared_offset(start..offset).await?,
+            first_compared_offset,
             output_tail: self.committed.output_tail,
             includes_snapshots: false,
         };
@@ -294,7 +301,14 @@ impl History {
             Ok(Replay::new(workload, migrations))
         });
         let job = job.add_spans(&self.auditor, reader, Replay::replay_span).await?;
-        Ok(job.add_step(move |replay| replay.check_committed_position(&committed).map(|()| replay)))
+        Ok(job.add_step(move |replay| {
+            if chain_check.is_some_and(|check| {
+                check != replay.workload.get_position().chain_hash.get_prefix()
+            }) {
+                return Err(create_mismatch(InputOffset(offset.0 - 1), "the chain hash differs"));
+            }
+            replay.check_committed_position(&committed).map(|()| replay)
+        }))
     }
 
     /// Replays the spans of `reader`, and passes each span's input count to `report_progress`.

@@ -30,7 +30,7 @@ before(async () => {
   await waitUntil("every segment is archived", async () => {
     // A query at the current time advances the time of an idle shard.
     await sendRequest("GET", `/v1/apps/ledger/workloads/4711/state?time=${new Date().toISOString()}`);
-    const hasFile = (extension) => readdirSync(logDirectory, { recursive: true }).some((name) => name.endsWith(extension));
+    const hasFile = (extension) => readdirSync(join(logDirectory, "data/groups/0")).some((name) => name.endsWith(extension));
     return hasFile(".stub") && !hasFile(".segment");
   });
 

@@ -94,7 +94,8 @@ function createState({ app, key, time, timezone }, workload, state, inputTime) {
     : time ? "No inputs at that time" : "No processed inputs";
   return [
     createElement("h2", {}, title),
-    createElement("p", {}, createLink("workload", { app, key, timezone }, `${app} / ${key}`), time && ` at ${time}`),
+    createElement("p", {}, createLink("workload", { app, key, timezone }, `${app} / ${key}`)),
+    time && createElement("p", {}, `At ${time}`),
     inputTime && createNote(`Its ${state.offset > 0 ? "last" : "first"} input was at `, createElement("time", {}, inputTime)),
     (waitingCount > 0 || workload.pause) && createElement("p.notice.warning", {},
       `Saved inputs that wait to be processed: ${formatCount(waitingCount)}. `, workload.problems[0]?.cause),
