@@ -11,6 +11,7 @@ use tokio::{sync::Semaphore, task::JoinSet};
 
 use crate::{AuditError, Auditor, admission::Admission, source::WorkloadSource};
 
+const MIN_CONCURRENT_WORKLOADS: usize = 8;
 const MAX_CONCURRENT_WORKLOADS: usize = 512;
 
 /// What the replay of one workload starts from.
@@ -29,7 +30,8 @@ pub struct BulkReplay<S, T> {
     workloads: Fuse<S>,
     /// A result keeps its reservation until it is taken.
     tasks: JoinSet<(Result<T, AuditError>, Auditor)>,
-    /// Grows from 1 with each result, so that few tasks compile the same module.
+    /// Grows from 1 with each result, so that few tasks compile the same module. Shrinks after a
+    /// large state, so that the token's queries find memory.
     task_limit: usize,
     job_permits: Arc<Semaphore>,
 }
@@ -67,9 +69,12 @@ impl<S: Stream<Item = Result<WorkloadInfo, Error>> + Unpin, T: Send + 'static> B
             self.tasks.spawn(async move { (task.await, auditor) });
         }
         let Some(joined) = self.tasks.join_next().await else { return Ok(None) };
-        let max_limit =
-            self.auditor.get_pool().count_bulk_reservations().clamp(1, MAX_CONCURRENT_WORKLOADS);
+        let (result, auditor) = joined.map_err(std::io::Error::from)?;
+        let max_limit = auditor
+            .reservation
+            .count_fitting_reservations()
+            .clamp(MIN_CONCURRENT_WORKLOADS, MAX_CONCURRENT_WORKLOADS);
         self.task_limit = max_limit.min(self.task_limit + 1);
-        joined.map_err(std::io::Error::from)?.0.map(Some)
+        result.map(Some)
     }
 }

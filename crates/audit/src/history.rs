@@ -295,9 +295,10 @@ impl History {
                 migrations.push_back(PendingMigration { input_offset, target, verdict });
             }
         }
-        let (skips, committed) = (self.skips.clone(), self.committed);
+        let (key, skips, committed) = (self.source.key.clone(), self.skips.clone(), self.committed);
         let job = self.prepare_workload(snapshot).await?.add_step(move |mut workload| {
             workload.set_skips(&skips);
+            workload.set_key(key.as_str());
             Ok(Replay::new(workload, migrations))
         });
         let job = job.add_spans(&self.auditor, reader, Replay::replay_span).await?;

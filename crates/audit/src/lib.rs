@@ -32,5 +32,11 @@ mod states;
 mod verify;
 
 pub use crate::{
-auditor::Auditor , dry_run:: * , effects:: { CauseReport , EffectReport } , error::AuditError , export::verify_export , report:: * , states:: * , 
+    auditor::Auditor,
+    dry_run::*,
+    effects::{CauseReport, EffectReport},
+    error::AuditError,
+    export::verify_export,
+    report::*,
+    states::*,
 };

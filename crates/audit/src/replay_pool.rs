@@ -6,7 +6,7 @@
 use std::{
     sync::{
         Arc, Mutex, OnceLock, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -41,13 +41,6 @@ pub struct ReplayPool {
     pub large_memory: Arc<FairLimit>,
 }
 
-impl ReplayPool {
-    /// Returns how many of the smallest reservations take half of a token's share.
-    pub fn count_bulk_reservations(&self) -> usize {
-        self.small_memory.get_capacity() / 4 / MIN_RESERVED_BYTES
-    }
-}
-
 /// What one workload's replay holds until it ends.
 pub struct Reservation {
     pool: Arc<ReplayPool>,
@@ -58,6 +51,7 @@ pub struct Reservation {
     job_permits: Option<Arc<Semaphore>>,
     memory: tokio::sync::Mutex<FairPermit>,
     is_large: AtomicBool,
+    reserved_bytes: AtomicUsize,
 }
 
 impl Reservation {
@@ -75,7 +69,13 @@ impl Reservation {
             job_permits,
             memory,
             is_large: AtomicBool::new(false),
+            reserved_bytes: MIN_RESERVED_BYTES.into(),
         })
+    }
+
+    /// Returns how many reservations of this size take half of a token's share for small states.
+    pub fn count_fitting_reservations(&self) -> usize {
+        self.pool.small_memory.get_capacity() / 4 / self.reserved_bytes.load(Relaxed)
     }
 
     /// Waits for the memory that a replay needs for a state of `state_bytes`.
@@ -94,6 +94,7 @@ impl Reservation {
             size_bytes = size_bytes
                 .max(pool.large_memory.get_capacity() / (pool.threads.get_capacity() / 2));
         }
+        self.reserved_bytes.fetch_max(size_bytes, Relaxed);
         memory.grow_to(size_bytes, self.query_admission.as_ref().map(|_| ADMISSION_TIMEOUT)).await
     }
 

@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { before, test } from "node:test";
 import {
   appendPayments, checkLayout, clickButton, cluster, createFees, deployExample, downloadFile, MARKUP, openBrowser, page, sendRequest,
-  showState, signIn, startCluster, waitForText,
+  showState, signIn, startCluster, waitForText, waitUntil,
 } from "./fixture.js";
 
 const BAKERY = "eu/Bäckerei-Bakery-7";
@@ -185,6 +185,21 @@ test("keeps every digit of a number that a double cannot hold", async () => {
   await page.goto(`${cluster.url}/#audit?app=numbers&key=a`);
   await waitForText("numbers / a");
   assert.deepEqual([(await readState()).replace(/\s/g, ""), await page.evaluate(() => "rawJSON" in JSON)], [state, false]);
+});
+
+test("names the timer or the message that caused an input", async () => {
+  await sendRequest("PUT", "/v1/apps/relay", `(module
+    (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+    (import "tailfold" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
+    (memory (export "memory") 1) (data (i32.const 0) "relayahello")
+    (func (export "apply") (param i32 i64 i64) (if (i64.eqz (local.get 1)) (then (call $set_timer (i64.const 7) (local.get 2)))))
+    (func (export "handle_timer") (param i64 i64 i64)
+      (call $send (i32.const 0) (i32.const 5) (i32.const 5) (i32.const 1) (i32.const 6) (i32.const 5))))`);
+  await sendRequest("POST", "/v1/apps/relay/workloads/a/inputs", "x");
+  await waitUntil("the message is processed", async () => (await sendRequest("GET", "/v1/apps/relay/workloads/a"))[0].next_input_offset === 3);
+  await page.goto(`${cluster.url}/#audit?app=relay&key=a`);
+  await waitForText("Message from input 1 of relay/a");
+  assert.match(await page.locator("#inputs").innerText(), /Timer 7, set by input 0 .*to relay\/a as input 2\s+hello.*set\s+Timer 7 for/s);
 });
 
 test("gives a scoped auditor the audit page and its own keys, and explains a revocation", async () => {

@@ -6,7 +6,7 @@ import { formatCount, formatMilliseconds } from "./format.js";
 import { drawPlot, WINDOW_MS } from "./plot.js";
 import { pollPage } from "./polling.js";
 
-const STATE_TONES = { up: ".healthy", no_lease: ".warning", draining: ".warning", unreachable: ".failure", unknown: "" };
+const STATE_TONES = { up: ".healthy", no_lease: ".warning", draining: ".warning", degraded: ".warning", unreachable: ".failure", unknown: "" };
 /** The plots have a gap between reports that are further apart. */
 const MAX_SAMPLE_INTERVAL_MS = 5000;
 const page = document.getElementById("cluster");

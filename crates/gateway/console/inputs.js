@@ -15,7 +15,7 @@ export function listFacts(input, timezone) {
   const { timer, message, redrive } = { ...input.cause, ...input.origin };
   const formatValue = (value) => (value === undefined ? "absent" : formatJson(value));
   const describeEffect = ({ send, set_timer, cancel_timer }) =>
-    send ? ["Message", `to ${send.app}/${send.key} ${formatPayload(send)[0]}`.trim(), formatPayload(send)[1]]
+    send ? ["Message", `to ${send.app}/${send.key}${send.received_as == null ? "" : ` as input ${send.received_as}`} ${formatPayload(send)[0]}`.trim(), formatPayload(send)[1]]
     : set_timer ? ["Timer", "set", `Timer ${formatJson(set_timer.timer_id)} for ${formatTime(set_timer.deadline, timezone)}`]
     : ["Timer", "cancelled", `Timer ${formatJson(cancel_timer.timer_id)}`];
   return [

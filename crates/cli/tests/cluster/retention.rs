@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tailfold_audit::{AuditError, Auditor, StatePoint};
+use tailfold_audit::{AuditError, Auditor, ScannedState, StatePoint, StateSelection};
 use tailfold_bench::{cluster::deploy_guest, guests::Guest};
 use tailfold_client::Client;
 use tailfold_cluster::{LocalCluster, LocalOptions};
@@ -232,7 +232,16 @@ async fn keeps_dormant_states_and_unprocessed_inputs_past_the_horizon() -> Resul
     })
     .await?;
     fixture.cluster.start_nodes()?;
+    let time = Timestamp(jiff::Timestamp::now().as_microsecond());
     fixture.append_payments("dormant", 5).await?;
+    let selection =
+        StateSelection { app: fixture.app, key_prefix: "dormant", time, query_argument: b"" };
+    let scanned =
+        fixture.auditor.scan_states(&fixture.client, selection).await?.read_state().await?;
+    assert!(
+        matches!(&scanned, Some(ScannedState::Found(state)) if state.report.digest == dormant_digest),
+        "{scanned:?}"
+    );
     for key in ["busy", "new", "dormant"] {
         fixture.check_new_outputs(key).await?;
     }

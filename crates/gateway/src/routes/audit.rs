@@ -11,7 +11,11 @@ use axum::{
 use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tailfold_audit::{Explanation, Period, StatePoint, StateReport, Verification};
-use tailfold_protocol:: { InputOffset , Timestamp , access:: { Action , Scope } , text::parse_time , } ; 
+use tailfold_protocol::{
+    InputOffset, Timestamp,
+    access::{Action, Scope},
+    text::parse_time,
+};
 
 use super::{
     openapi::Binary,

@@ -19,11 +19,12 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
         (
             "get",
             "inputs" | "query" | "state" | "explain" | "verify" | "export" | "rejections"
-            | "admin-log",
+            | "search" | "states" | "admin-log",
         ) => &["auditor"],
-        ("get", "apps" | "deployments" | "{key}" | "status" | "metrics" | "retention") => {
-            &["producer", "consumer", "auditor"]
-        }
+        (
+            "get",
+            "apps" | "deployments" | "{key}" | "workloads" | "status" | "metrics" | "retention",
+        ) => &["producer", "consumer", "auditor"],
         _ => &[],
     }
 }
@@ -31,7 +32,8 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
 #[tokio::test]
 async fn every_operation_checks_the_token_and_its_role() {
     let mut fixture = Fixture::start().await;
-    fixture.append("a").await;
+    let states_suffix =
+        format!("/states?time={}", fixture.append("a").await["timestamp"].as_str().unwrap());
     let mut tokens = vec![("unknown", "tf_unknown".to_owned())];
     for role in ["producer", "consumer", "auditor"] {
         tokens.push((role, create_token(&fixture, json!({"name": role, "role": role})).await));
@@ -42,8 +44,12 @@ async fn every_operation_checks_the_token_and_its_role() {
     for (path, operations) in
         paths.iter().filter(|(path, _)| !["/healthz", "/readyz"].contains(&path.as_str()))
     {
-        let url_path =
-            path.replace("{app}", "echo").replace("{key}", "m1").replace("{name}", "auditor");
+        let url_path = path
+            .replace("{app}", "echo")
+            .replace("{key}", "m1")
+            .replace("{name}", "auditor")
+            .replace("/search", "/search?text=a")
+            .replace("/states", &states_suffix);
         for method in operations.as_object().unwrap().keys() {
             let target = format!("{} {url_path}", method.to_uppercase());
             let (http, request) = fixture.build_request(&target).build_split();
