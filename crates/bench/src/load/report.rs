@@ -21,6 +21,8 @@ pub struct BenchReport {
     pub max_stall_ms: f64,
     /// `None` without inputs, and for a cluster that this run did not start.
     pub cpu_s_per_million: Option<f64>,
+    /// What the log nodes wrote to their disks, for each input and replica.
+    pub written_bytes_per_input: Option<f64>,
     #[serde(flatten)]
     pub violations: Violations,
     pub settings: Settings,
@@ -215,6 +217,13 @@ impl fmt::Display for BenchReport {
             "generator",
             format!("{:.2} cores; lag {}", self.generator_cores, self.generator_lag_ms),
         )?;
+        if let Some(size_bytes) = self.written_bytes_per_input {
+            write_row(
+                formatter,
+                "disk writes",
+                format!("{size_bytes:.0} bytes per input and replica"),
+            )?;
+        }
         if let Some(cpu_s) = self.cpu_s_per_million {
             write_row(formatter, "server CPU", format!("{cpu_s:.2} s per million inputs"))?;
         }

@@ -1,4 +1,4 @@
-//! CPU time and memory of processes, from the Linux kernel.
+//! CPU time, disk writes and memory of processes, from the Linux kernel.
 
 use std::{collections::BTreeMap, fs};
 
@@ -9,6 +9,8 @@ use tailfold_protocol::Role;
 pub struct Usage {
     /// Includes processes that have exited, up to their last sample.
     pub cpu_s: f64,
+    /// The bytes sent to block devices. Includes processes that have exited, like `cpu_s`.
+    pub written_bytes: u64,
     /// Resident memory that no file backs.
     pub private_memory_bytes: u64,
     /// The largest `private_memory_bytes` of one process.
@@ -19,6 +21,7 @@ impl std::iter::Sum for Usage {
     fn sum<I: Iterator<Item = Self>>(usages: I) -> Self {
         usages.fold(Self::default(), |sum, usage| Self {
             cpu_s: sum.cpu_s + usage.cpu_s,
+            written_bytes: sum.written_bytes + usage.written_bytes,
             private_memory_bytes: sum.private_memory_bytes + usage.private_memory_bytes,
             max_process_memory_bytes: sum
                 .max_process_memory_bytes
@@ -36,9 +39,9 @@ pub struct UsageSampler {
 impl UsageSampler {
     /// Returns the usage of each role. `processes` lists the role and pid of each running process.
     pub fn sample_usage(&mut self, processes: &[(Role, u32)]) -> BTreeMap<Role, Usage> {
-        self.latest_by_process
-            .values_mut()
-            .for_each(|usage| *usage = Usage { cpu_s: usage.cpu_s, ..Usage::default() });
+        self.latest_by_process.values_mut().for_each(|usage| {
+            *usage = Usage { private_memory_bytes: 0, max_process_memory_bytes: 0, ..*usage }
+        });
         for &(role, pid) in processes {
             if let Some(usage) = read_usage(pid) {
                 self.latest_by_process.insert((role, pid), usage);
@@ -58,9 +61,16 @@ pub fn read_usage(pid: u32) -> Option<Usage> {
     let private_memory_bytes = tailfold_transport::read_private_memory_bytes(pid)?;
     Some(Usage {
         cpu_s: read_cpu_s(pid)?,
+        written_bytes: read_written_bytes(pid).unwrap_or(0),
         private_memory_bytes,
         max_process_memory_bytes: private_memory_bytes,
     })
+}
+
+/// Returns `None` on a kernel without I/O accounting.
+fn read_written_bytes(pid: u32) -> Option<u64> {
+    let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
 }
 
 /// Reads the process's CPU clock. `/proc` rounds to 10 ms, which hides the cost of idle agents.

@@ -134,14 +134,20 @@ pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchRep
         private_memory_bytes: run.cluster.map(|_| pair[1].get_usage(None).private_memory_bytes),
         ..summarize_second(statistics, measured_us.start, time_s)
     });
+    let settings = list_settings(run, duration_s);
+    let get_written_bytes = |index: usize| samples[index].get_usage(Some(Role::Log)).written_bytes;
+    let written_bytes = get_written_bytes(samples.len() - 1).saturating_sub(get_written_bytes(0));
+    let copy_count = total.received_count * settings.replicas as u64;
     BenchReport {
         inputs_per_s,
         latency_ms: total.latencies.summarize(),
         max_stall_ms: to_ms(total.max_stall_us),
         cpu_s_per_million: (servers.as_ref().filter(|_| inputs_per_s > 0.0))
             .map(|servers| servers.total.cores * 1e6 / inputs_per_s),
+        written_bytes_per_input: (written_bytes > 0 && copy_count > 0)
+            .then(|| written_bytes as f64 / copy_count as f64),
         violations,
-        settings: list_settings(run, duration_s),
+        settings,
         input_count: sources.iter().map(|source| source.sent_count).sum(),
         checked_output_count: totals.checked_output_count,
         unsent_input_count: sources.iter().map(Source::estimate_unsent_count).sum(),
