@@ -17,9 +17,9 @@ use tailfold_protocol::{
     effect::Effect,
     input_digest::InputDigest,
     pause::Revision,
+    prefetch::prefetch_range,
     step::{Position, Step, StepBatch, StepEffects, StepOutput},
 };
-use tailfold_runtime::prefetch_range;
 
 /// A step ends with the input whose outputs reach this size.
 const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;

@@ -25,6 +25,7 @@ pub mod metadata;
 pub mod origin;
 pub mod pause;
 pub mod placement;
+pub mod prefetch;
 pub mod records;
 pub mod relay;
 pub mod release;

@@ -37,7 +37,6 @@ use tailfold_module::WASM_PAGE_BYTES;
 pub use crate::{
     engine::{PreparedModule, Runtime, RuntimeConfig},
     error::{ModuleError, QueryError, RuntimeError},
-    prefetch::{prefetch_range, prefetch_value},
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot},
     timers::PendingTimers,

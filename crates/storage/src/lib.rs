@@ -20,6 +20,7 @@ mod query;
 mod quota;
 mod record;
 mod segment;
+mod slots;
 mod store;
 mod tail_table;
 pub mod wal;

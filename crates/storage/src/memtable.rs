@@ -6,24 +6,31 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use tailfold_protocol::Digest;
+use tailfold_protocol::{
+    Digest,
+    prefetch::{prefetch_range, prefetch_value},
+};
 
 use crate::{
     KeyRecord,
     pool::{BufferPool, PagedVec},
     record::{Bound, Record, RecordId, Stream, Tail, Tails, Visitor},
+    slots::Slots,
     workloads::Row,
 };
 
 /// Pages never move, so an append copies only its own record. The size leaves room for the
 /// allocator's header, with which 256 KiB would occupy 320 KiB.
 const PAGE_SIZE_BYTES: usize = 252 << 10;
-const PRELOAD_COUNT: usize = 64;
-const PRELOAD_BYTES: usize = 128;
+/// A sorted scan prefetches the payload this many records ahead, and the entry twice as far ahead.
+const PREFETCH_DISTANCE: usize = 16;
+/// The prefetched part of a payload, and of a page's free space.
+const PREFETCH_BYTES: usize = 256;
+/// The digit size of the sort by workload.
+const RADIX_BITS: usize = 11;
 /// An entry skips to the last one whose key is a multiple of the first interval, and such an entry
 /// to the last one whose key is a multiple of the second.
 const SKIP_INTERVALS: [u64; 2] = [32, 2048];
-const NO_ENTRY: u32 = u32::MAX;
 /// What an entry or a key counts toward the seal threshold, in addition to its payload.
 const ENTRY_SIZE_BYTES: usize = 40;
 
@@ -41,28 +48,6 @@ struct Entry {
     payload_end: u32,
     /// An earlier entry of the workload, by which a search skips those in between.
     skip_target: u32,
-}
-
-#[derive(Clone, Copy)]
-struct Slot {
-    tails: Tails,
-    /// By stream.
-    last_entries: [u32; 4],
-    /// By stream and skip interval.
-    skip_targets: [[u32; 2]; 4],
-    /// The start and the end of the workload's state in `Memtable::workload_states`.
-    state_bounds: (usize, usize),
-}
-
-impl Slot {
-    fn new(tails: Tails) -> Self {
-        Self {
-            tails,
-            last_entries: [NO_ENTRY; 4],
-            skip_targets: [[NO_ENTRY; 2]; 4],
-            state_bounds: (0, 0),
-        }
-    }
 }
 
 /// The buffers that the memtables of one node reuse.
@@ -147,31 +132,25 @@ impl StreamBuffer {
 
     /// Returns the records at `range` in arrival order, sorted by workload and key.
     pub fn sort_records(&self, range: Range<usize>) -> impl Iterator<Item = Record<'_>> {
-        let entries = self.entries.iter_range(range.clone()).zip(range);
-        let mut sort_keys: Vec<_> =
-            entries.map(|(entry, index)| u64::from(entry.workload) << 32 | index as u64).collect();
-        sort_keys.sort_unstable();
-        let get_entry =
-            |index: u32| (index, *self.entries.get(index as usize).expect("it is in `range`"));
-        let sorted: Vec<_> = sort_keys.into_iter().map(|key| get_entry(key as u32)).collect();
-        (0..sorted.len()).map(move |index| {
-            if index.is_multiple_of(PRELOAD_COUNT) {
-                self.preload_payloads(&sorted[index..sorted.len().min(index + PRELOAD_COUNT)]);
+        let mut sort_keys = Vec::with_capacity(range.len());
+        self.entries.iter_range(range.clone()).for_each(|entry| {
+            sort_keys.push((entry.workload, (range.start + sort_keys.len()) as u32));
+        });
+        let sorted = sort_by_workload(sort_keys);
+        (0..sorted.len()).map(move |position| {
+            let find_entry = |distance| {
+                let (_, index) = *sorted.get(position + distance)?;
+                Some((index, self.entries.get(index as usize)?))
+            };
+            if let Some((_, entry)) = find_entry(2 * PREFETCH_DISTANCE) {
+                prefetch_value(entry);
             }
-            self.resolve_entry(&sorted[index])
+            if let Some((index, entry)) = find_entry(PREFETCH_DISTANCE) {
+                let payload = self.resolve_entry(&(index, *entry)).payload;
+                prefetch_value(&payload[..payload.len().min(PREFETCH_BYTES)]);
+            }
+            self.get_record(sorted[position].1 as usize)
         })
-    }
-
-    /// Loads the first cache lines of each payload in one short loop, so that the misses overlap.
-    fn preload_payloads(&self, entries: &[(u32, Entry)]) {
-        let mut combined = 0;
-        for entry in entries {
-            let payload = self.resolve_entry(entry).payload;
-            if let Some(last) = payload.len().min(PRELOAD_BYTES).checked_sub(1) {
-                combined ^= payload[0] ^ payload[last / 2] ^ payload[last];
-            }
-        }
-        std::hint::black_box(combined);
     }
 
     #[inline]
@@ -187,10 +166,29 @@ impl StreamBuffer {
     }
 }
 
+/// Sorts pairs of a workload and an entry index. The sort is stable.
+fn sort_by_workload(mut pairs: Vec<(u32, u32)>) -> Vec<(u32, u32)> {
+    let used_bits = pairs.iter().fold(0, |bits, (workload, _)| bits | workload);
+    let mut sorted = vec![(0, 0); pairs.len()];
+    for shift in (0..u32::BITS - used_bits.leading_zeros()).step_by(RADIX_BITS) {
+        let get_digit =
+            |(workload, _): &(u32, u32)| (workload >> shift) as usize % (1 << RADIX_BITS);
+        let mut starts = [0u32; 1 << RADIX_BITS];
+        pairs.iter().for_each(|pair| starts[get_digit(pair)] += 1);
+        starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for pair in &pairs {
+            let start = &mut starts[get_digit(pair)];
+            sorted[*start as usize] = *pair;
+            *start += 1;
+        }
+        std::mem::swap(&mut pairs, &mut sorted);
+    }
+    pairs
+}
+
 pub(crate) struct Memtable {
     streams: [StreamBuffer; 4],
-    /// By workload index. Only the workloads that changed have a slot.
-    slots: hashbrown::HashMap<u32, Slot>,
+    slots: Slots,
     workload_states: Vec<u8>,
     /// The index of each auxiliary row, and its range in `workload_states`.
     auxiliary_rows: Vec<(u32, Range<usize>)>,
@@ -242,7 +240,12 @@ impl Memtable {
     /// Returns the workload's tails if it changed in this memtable.
     #[inline]
     pub fn find_tails(&self, workload: u32) -> Option<Tails> {
-        self.slots.get(&workload).map(|slot| slot.tails)
+        self.slots.find_slot(workload).map(|slot| slot.get_tails())
+    }
+
+    #[inline]
+    pub fn prefetch_workload(&self, workload: u32) {
+        self.slots.prefetch_workload(workload);
     }
 
     /// Visits one workload's records from `bound`. Returns false if `visit` ended the scan.
@@ -253,8 +256,8 @@ impl Memtable {
         bound: Bound,
         visit: &mut Visitor<'_>,
     ) -> bool {
-        self.slots.get(&workload).is_none_or(|slot| {
-            self.get_stream(stream).scan_workload(slot.last_entries[stream as usize], bound, visit)
+        self.slots.find_slot(workload).is_none_or(|slot| {
+            self.get_stream(stream).scan_workload(slot.0[stream as usize].last_entry, bound, visit)
         })
     }
 
@@ -270,10 +273,10 @@ impl Memtable {
 
     /// Returns the workloads that changed, sorted by index.
     pub fn list_rows(&self) -> Vec<Row<'_>> {
-        let rows = self.slots.iter().map(|(&workload, &Slot { tails, state_bounds, .. })| Row {
+        let rows = self.slots.iter().map(|(workload, slot, state_range)| Row {
             workload,
-            tails,
-            state: &self.workload_states[state_bounds.0..state_bounds.1],
+            tails: slot.get_tails(),
+            state: &self.workload_states[state_range],
         });
         let mut rows: Vec<_> = rows.collect();
         rows.sort_unstable_by_key(|row| row.workload);
@@ -287,10 +290,9 @@ impl Memtable {
         get_previous_tails: impl FnOnce() -> Tails,
         write_state: impl FnOnce(&mut Vec<u8>),
     ) {
-        let slot = self.slots.entry(workload).or_insert_with(|| Slot::new(get_previous_tails()));
         let start = self.workload_states.len();
         write_state(&mut self.workload_states);
-        slot.state_bounds = (start, self.workload_states.len());
+        self.slots.set_state_range(workload, get_previous_tails, start..self.workload_states.len());
     }
 
     pub fn put_auxiliary_row(&mut self, index: u32, write_state: impl FnOnce(&mut Vec<u8>)) {
@@ -324,8 +326,9 @@ impl Memtable {
         write_payload: impl FnOnce(&mut Vec<u8>),
     ) {
         let StreamBuffer { entries, pages, .. } = &mut self.streams[stream as usize];
-        let slot = self.slots.entry(id.workload).or_insert_with(|| Slot::new(get_previous_tails()));
-        let previous = slot.tails[stream as usize];
+        let slot =
+            &mut self.slots.find_or_add_slot(id.workload, get_previous_tails).0[stream as usize];
+        let previous = slot.tail;
         let tail = Tail { key_end: id.key + 1, order_end: id.order + 1 };
         assert!(
             tail.key_end > previous.key_end && tail.order_end >= previous.order_end,
@@ -338,15 +341,16 @@ impl Memtable {
         let page = &mut pages[page_index];
         let payload_start = page.len();
         write_payload(page);
+        // A lane writes to too many pages in turn for the hardware to prefetch them.
+        let free_start = page.as_ptr_range().end.addr() + PREFETCH_BYTES;
+        prefetch_range(free_start..free_start + PREFETCH_BYTES);
         let index = entries.len() as u32;
-        let skip_targets = &mut slot.skip_targets[stream as usize];
+        let skip_targets = &mut slot.skip_targets;
         let entry = Entry {
             key: id.key,
             order: id.order,
             workload: id.workload,
-            previous: slot.last_entries[stream as usize],
-            page_index: page_index.try_into().expect("a memtable has fewer than 65,536 pages"),
-            cause_bytes,
+previous: slot.last_entry , page_index: page_index.try_into ( ) .expect ( "a memtable has fewer than 65,536 pages" ) , cause_bytes , 
             payload_start: payload_start as u32,
             payload_end: page.len() as u32,
             skip_target: skip_targets[usize::from(id.key.is_multiple_of(SKIP_INTERVALS[0]))],
@@ -357,7 +361,7 @@ impl Memtable {
             }
         }
         entries.push(entry, &self.pools.entry_pages);
-        (slot.tails[stream as usize], slot.last_entries[stream as usize]) = (tail, index);
+        (slot.tail, slot.last_entry) = (tail, index);
         self.size_bytes += page.len() - payload_start + ENTRY_SIZE_BYTES;
     }
 }
@@ -374,6 +378,17 @@ impl Drop for Memtable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sorts_by_workload_and_keeps_the_arrival_order() {
+        for mask in [0, 0x7ff, 0x1801, u32::MAX] {
+            let mut pairs: Vec<_> =
+                (0..5000u32).map(|index| (index.wrapping_mul(0x9e37_79b9) & mask, index)).collect();
+            let sorted = sort_by_workload(pairs.clone());
+            pairs.sort_unstable();
+            assert_eq!(sorted, pairs);
+        }
+    }
 
     #[test]
     fn scans_a_workload_from_any_key() {

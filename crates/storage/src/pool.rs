@@ -6,8 +6,11 @@
 use std::ops::Range;
 
 use parking_lot::Mutex;
+use tailfold_protocol::prefetch::prefetch_value;
 
 const ITEMS_PER_PAGE: usize = 1024;
+/// A push prefetches the space of a later item.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Reuses buffers of one capacity. If larger ones served smaller requests, every buffer in use would
 /// eventually be a large one; see `journal/log-node-memory.md`.
@@ -74,7 +77,9 @@ impl<T> PagedVec<T> {
         if self.len.is_multiple_of(ITEMS_PER_PAGE) {
             self.pages.push(pool.take_buffer(ITEMS_PER_PAGE));
         }
-        self.pages[self.len / ITEMS_PER_PAGE].push(item);
+        let page = &mut self.pages[self.len / ITEMS_PER_PAGE];
+        page.push(item);
+        page.spare_capacity_mut().get(PREFETCH_DISTANCE).into_iter().for_each(prefetch_value);
         self.len += 1;
     }
 

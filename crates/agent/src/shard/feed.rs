@@ -5,8 +5,8 @@ use tailfold_protocol::{
     WorkloadIndex,
     agent::{FeedBatch, FeedItem},
     codec::{DecodeError, batch::measure_batch},
+    prefetch::prefetch_value,
 };
-use tailfold_runtime::prefetch_value;
 
 use super::{Scope, queues::Queues, table::Slots};
 

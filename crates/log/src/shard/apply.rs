@@ -30,6 +30,7 @@ use super::{
     keys::{FoundKeys, hash_idempotency_key},
     state::ShardState,
     workload::{SnapshotRefusal, StepSummary, Workload},
+    workload_table::{LOOKUP_GROUP_SIZE, RecordGroup},
 };
 
 /// The result of a command that a client waits for.
@@ -45,6 +46,9 @@ pub enum CommandResult<'a> {
 /// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
 #[expect(unused_variables, reason = "the default methods ignore their parameters")]
 pub trait ApplyObserver {
+    /// Starts loading the observer's data of a workload that is likely to have an effect soon.
+    fn prefetch_workload(&self, index: WorkloadIndex) {}
+
     fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
     }
 
@@ -89,9 +93,6 @@ pub trait ApplyObserver {
 
 /// A follower observes nothing.
 impl ApplyObserver for () {}
-
-/// Workloads are looked up in groups of this size, so that their cache misses overlap.
-const LOOKUP_GROUP_SIZE: usize = 32;
 
 impl ShardState {
     pub fn apply_entry(
@@ -279,18 +280,16 @@ impl ShardState {
         let mut outcomes = Vec::new();
         let mut is_stopped =
             append.is_some_and(|append| self.producers.is_stopped(append.producer));
-        let mut records = batch.iter().peekable();
-        while records.peek().is_some() {
-            let group: ArrayVec<_, LOOKUP_GROUP_SIZE> = records
-                .by_ref()
-                .take(LOOKUP_GROUP_SIZE)
-                .collect::<Result<_, _>>()
+        let (mut records, mut group) = (batch.0.as_slice(), RecordGroup::new());
+        while !records.is_empty() {
+            let prefetch = |index| {
+                store.prefetch_workload(index);
+                observer.prefetch_workload(index);
+            };
+            (self.workloads.look_up_group(&mut records, &mut group, prefetch))
                 .map_err(StorageError::Malformed)?;
-            let indexes: ArrayVec<_, LOOKUP_GROUP_SIZE> =
-                group.iter().map(|record| self.find_workload(record.app, record.key)).collect();
-            self.preload_workloads(indexes.iter().flatten().copied());
             outcomes.reserve(group.len());
-            for (record, index) in group.iter().zip(indexes) {
+            for (record, index) in &group {
                 if is_stopped {
                     outcomes.push(AppendOutcome::Skipped);
                     continue;
@@ -386,11 +385,19 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
-        let mut steps = batch.iter().map_while(Result::ok).peekable();
-        while steps.peek().is_some() {
-            let group: ArrayVec<_, LOOKUP_GROUP_SIZE> =
-                steps.by_ref().take(LOOKUP_GROUP_SIZE).collect();
-            self.preload_workloads(group.iter().map(|step| step.workload));
+        let mut steps = batch.iter().map_while(Result::ok);
+        let mut group = ArrayVec::<_, LOOKUP_GROUP_SIZE>::new();
+        loop {
+            group.clear();
+            for step in steps.by_ref().take(LOOKUP_GROUP_SIZE) {
+                self.workloads.prefetch_workload(step.workload);
+                store.prefetch_workload(step.workload);
+                observer.prefetch_workload(step.workload);
+                group.push(step);
+            }
+            if group.is_empty() {
+                return;
+            }
             for step in &group {
                 self.apply_step(agent, step, None, store, observer);
             }

@@ -6,6 +6,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
+use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{InputOffset, input_digest::InputDigest};
 
@@ -16,21 +17,24 @@ const MAX_STALLED_DIGEST_COUNT: usize = 32;
 const STALL_DURATION: Duration = Duration::from_secs(5);
 
 /// One digest for each of the inputs immediately before the workload's input tail.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum InputDigests {
-    #[default]
-    Empty,
-    /// Most workloads have at most one waiting input, which then needs no allocation.
-    One(InputDigest),
+    /// Most workloads have few waiting inputs, which then need no allocation.
+    Few(ArrayVec<InputDigest, 3>),
     Many(Box<VecDeque<InputDigest>>),
+}
+
+impl Default for InputDigests {
+    fn default() -> Self {
+        Self::Few(ArrayVec::new())
+    }
 }
 
 impl InputDigests {
     #[inline]
     pub fn get_count(&self) -> usize {
         match self {
-            Self::Empty => 0,
-            Self::One(_) => 1,
+            Self::Few(digests) => digests.len(),
             Self::Many(digests) => digests.len(),
         }
     }
@@ -42,12 +46,13 @@ impl InputDigests {
             if stall < STALL_DURATION { MAX_DIGEST_COUNT } else { MAX_STALLED_DIGEST_COUNT };
         match self {
             Self::Many(digests) if digests.len() < limit => digests.push_back(digest),
-            Self::One(first) => {
-                let mut digests = VecDeque::with_capacity(8);
-                digests.extend([*first, digest]);
+            Self::Many(_) => *self = Self::Few(ArrayVec::from_iter([digest])),
+            Self::Few(digests) if !digests.is_full() => digests.push(digest),
+            Self::Few(earlier) => {
+                let mut digests = VecDeque::with_capacity(16);
+                digests.extend(earlier.iter().chain([&digest]));
                 *self = Self::Many(Box::new(digests));
             }
-            Self::Empty | Self::Many(_) => *self = Self::One(digest),
         }
     }
 
@@ -61,24 +66,24 @@ impl InputDigests {
     ) -> Option<InputDigest> {
         let first_offset = input_tail.0 - self.get_count() as u64;
         let start = range.start.0.checked_sub(first_offset)? as usize;
-        match self {
-            Self::Empty => None,
-            Self::One(digest) => Some(*digest),
-            Self::Many(digests) => {
-                Some(digests.range(start..(range.end.0 - first_offset) as usize).copied().sum())
-            }
-        }
+        let indexes = start..(range.end.0 - first_offset) as usize;
+        Some(match self {
+            Self::Few(digests) => digests[indexes].iter().copied().sum(),
+            Self::Many(digests) => digests.range(indexes).copied().sum(),
+        })
     }
 
     /// Keeps only the digests of the last `waiting_count` inputs.
     #[inline]
     pub fn retain_last(&mut self, waiting_count: u64) {
         match self {
-            _ if waiting_count == 0 => *self = Self::Empty,
+            _ if waiting_count == 0 => *self = Self::default(),
             Self::Many(digests) => {
                 digests.drain(..digests.len().saturating_sub(waiting_count as usize));
             }
-            Self::Empty | Self::One(_) => {}
+            Self::Few(digests) => {
+                digests.drain(..digests.len().saturating_sub(waiting_count as usize));
+            }
         }
     }
 }

@@ -35,6 +35,11 @@ impl LatencyRecorder {
     }
 
     #[inline]
+    pub fn prefetch_workload(&self, workload: WorkloadIndex) {
+        self.samples.prefetch_workload(workload);
+    }
+
+    #[inline]
     pub fn record_input(&mut self, workload: WorkloadIndex, input: &InputRecord<'_>) {
         self.samples.get_or_default(workload).input.get_or_insert((input.offset, input.timestamp));
     }

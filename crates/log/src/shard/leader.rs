@@ -473,6 +473,12 @@ struct LeaderObserver<'a, 'b> {
 
 impl ApplyObserver for LeaderObserver<'_, '_> {
     #[inline]
+    fn prefetch_workload(&self, index: WorkloadIndex) {
+        self.leader.dispatcher.prefetch_workload(index);
+        self.leader.latency.prefetch_workload(index);
+    }
+
+    #[inline]
     fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
         self.leader.proposals.speculative_inputs.record_applied_input(index, input);
         if input.offset.0 == 0 {

@@ -26,6 +26,7 @@ use super::{
     keys::{FoundKeys, fingerprint_key, fingerprint_workload},
     state::ShardState,
     workload::Workload,
+    workload_table::{LOOKUP_GROUP_SIZE, RecordGroup},
 };
 
 enum ProposedAppend {
@@ -198,12 +199,7 @@ impl SpeculativeInputs {
             matches!(append, ProposedAppend::Session(Append { stops_at_conflict: true, .. }));
         let lifetime = state.retention.idempotency_key_lifetime;
         let key_expiry = state.key_expiry.max(timestamp.saturating_sub(lifetime));
-        for (record_index, record) in (0..).zip(records.iter()) {
-            let record = record.expect("the leader validated the records before proposing them");
-
-            let Some(index) = state.find_workload(record.app, record.key) else {
-                self.unpredicted_workloads
-                    .insert(fingerprint_workload(record.app, record.key), timestamp);
+let ( mut records , mut group ) = ( records.0.as_slice ( ) , RecordGroup::new ( ) ) ; for record_index in 0u32.. { let group_index = record_index as usize % LOOKUP_GROUP_SIZE ; if group_index == 0 { ( state.workloads.look_up_group ( & mut records , & mut group , | _ | ( ) ) ) .expect ( "the leader validated the records before proposing them" ) ; } let Some ( & ( record , index ) ) = group.get ( group_index ) else { break } ; let Some ( index ) = index else { self.unpredicted_workloads .insert ( fingerprint_workload ( record.app , record.key ) , timestamp ) ; 
                 continue;
             };
             if let Some(found) =

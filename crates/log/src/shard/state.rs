@@ -11,7 +11,6 @@ use super::{
     control::ApplicationControl,
     effects::Channels,
     history::{History, OutputRange},
-    input_digests::InputDigests,
     kafka::KafkaState,
     output_times::OutputTimes,
     producers::Producers,
@@ -115,22 +114,6 @@ impl ShardState {
     #[inline]
     pub fn get_latest_deployment(&self, app: AppId) -> DeploymentId {
         DeploymentId(self.list_deployments(app).len() as u32)
-    }
-
-    /// Loads the fields that applying a record reads, in one short loop.
-    #[inline]
-    pub(super) fn preload_workloads(&self, indexes: impl Iterator<Item = WorkloadIndex>) {
-        let workloads = indexes.filter_map(|index| self.get_workload(index));
-        let combine_fields = |workload: &Workload| {
-            workload.input_tail.0
-                ^ workload.position.output_tail.0
-                ^ u64::from(matches!(workload.input_digests, InputDigests::Empty))
-                ^ workload.boundaries.len() as u64
-                ^ u64::from(workload.control.is_some())
-                ^ u64::from(workload.position.chain_hash.0[0])
-                ^ u64::from(workload.input_deployment.0)
-        };
-        std::hint::black_box(workloads.map(combine_fields).fold(0, u64::wrapping_add));
     }
 
     #[cold]

@@ -95,7 +95,7 @@ impl Workload {
             app,
             key: key.into(),
             input_tail: InputOffset(0),
-            input_digests: InputDigests::Empty,
+            input_digests: InputDigests::default(),
             position: Position::new_initial(deployment),
             last_progress_at: time,
             initial_deployment: deployment.id,
@@ -106,6 +106,11 @@ impl Workload {
             key_bounds: None,
             snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
         }
+    }
+
+    #[inline]
+    pub fn has_key(&self, app: AppId, key: &str) -> bool {
+        self.app == app && self.key == key
     }
 
     pub fn has_waiting_inputs(&self) -> bool {

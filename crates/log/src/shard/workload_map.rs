@@ -1,6 +1,6 @@
 //! A leader's value for each workload, in pages that are allocated at their first use.
 
-use tailfold_protocol::WorkloadIndex;
+use tailfold_protocol::{WorkloadIndex, prefetch::prefetch_value};
 
 const VALUES_PER_PAGE: usize = 64;
 
@@ -21,6 +21,11 @@ impl<T: Default> WorkloadMap<T> {
     pub fn get(&self, index: WorkloadIndex) -> Option<&T> {
         let page = self.pages.get(index.0 as usize / VALUES_PER_PAGE)?.as_ref()?;
         Some(&page[index.0 as usize % VALUES_PER_PAGE])
+    }
+
+    #[inline]
+    pub fn prefetch_workload(&self, index: WorkloadIndex) {
+        self.get(index).into_iter().for_each(prefetch_value);
     }
 
     /// `index` must be that of an existing workload.

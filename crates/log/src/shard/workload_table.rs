@@ -5,8 +5,14 @@
 
 use std::{hash::BuildHasher, ops::Index};
 
+use arrayvec::ArrayVec;
 use hashbrown::HashTable;
-use tailfold_protocol::{AppId, WorkloadIndex, codec::DecodeError};
+use tailfold_protocol::{
+    AppId, WorkloadIndex,
+    codec::{DecodeError, decode_prefix},
+    prefetch::prefetch_value,
+    records::AppendRecord,
+};
 
 use super::{
     control::IncidentIndex,
@@ -16,6 +22,14 @@ use super::{
 
 const WORKLOADS_PER_PAGE: usize = 512;
 const KEY_INDEX_PART_COUNT: usize = 256;
+/// A smaller index has one part, which occupies a third of the cache lines.
+const MIN_DIVIDED_INDEX_LEN: usize = 8192;
+/// Workloads are looked up in groups of this size, so that their cache misses overlap.
+pub(super) const LOOKUP_GROUP_SIZE: usize = 16;
+
+/// Consecutive records of a batch, each with the index of its workload if that exists.
+pub(super) type RecordGroup<'a> =
+    ArrayVec<(AppendRecord<'a>, Option<WorkloadIndex>), LOOKUP_GROUP_SIZE>;
 
 #[derive(Debug, Default)]
 struct Page {
@@ -52,7 +66,7 @@ pub struct WorkloadTable {
 impl Default for WorkloadTable {
     fn default() -> Self {
         let (pages, len, key_hasher, application_counts, changed, key_bytes) = Default::default();
-        let key_index = vec![HashTable::new(); KEY_INDEX_PART_COUNT];
+        let key_index = vec![HashTable::new()];
         Self {
             incidents: IncidentIndex::default(),
             effect_rows: EffectRows::default(),
@@ -135,14 +149,44 @@ impl WorkloadTable {
 
     #[inline]
     pub fn find_index(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
-        let (part_index, hash) = self.hash_key(app, key);
-        let has_key = |entry: &KeyEntry| {
-            entry.hash == hash && {
-                let workload = &self[entry.index];
-                workload.app == app && workload.key == key
+        self.find_by_hash(self.hash_key(app, key), |index| self[index].has_key(app, key))
+    }
+
+    /// Like [`Self::find_index`], but reads no workload, so a hash collision yields another key's index.
+    #[inline]
+    pub(super) fn find_probable_index(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
+        self.find_by_hash(self.hash_key(app, key), |_| true)
+    }
+
+    /// Replaces `group` with the records at the start of the batch encoding `records`, which it
+    /// advances. `prefetch` can start loading the caller's own data of each workload.
+    #[inline]
+    pub(super) fn look_up_group<'a>(
+        &self,
+        records: &mut &'a [u8],
+        group: &mut RecordGroup<'a>,
+        prefetch: impl Fn(WorkloadIndex),
+    ) -> Result<(), DecodeError> {
+        group.clear();
+        while !records.is_empty() && !group.is_full() {
+            let record: AppendRecord<'_> = decode_prefix(records)?;
+            let index = self.find_probable_index(record.app, record.key).inspect(|&index| {
+                self.prefetch_workload(index);
+                prefetch(index);
+            });
+            group.push((record, index));
+        }
+        for (AppendRecord { app, key, .. }, index) in group {
+            if index.is_some_and(|index| !self[index].has_key(*app, key)) {
+                *index = self.find_index(*app, key);
             }
-        };
-        self.key_index[part_index].find(widen_hash(hash), has_key).map(|entry| entry.index)
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn prefetch_workload(&self, index: WorkloadIndex) {
+        self.get(index).into_iter().for_each(prefetch_value);
     }
 
     /// Adds a workload whose key is not in the table, and marks it as changed.
@@ -155,10 +199,12 @@ impl WorkloadTable {
     /// Adds a workload that the latest checkpoint holds.
     pub(super) fn push_stored(&mut self, workload: Workload) -> WorkloadIndex {
         let index = WorkloadIndex(self.len.try_into().expect("the quota bounds the table"));
-        let (part_index, hash) = self.hash_key(workload.app, &workload.key);
-        let get_hash = |entry: &KeyEntry| widen_hash(entry.hash);
-        let entry = KeyEntry { hash, index };
-        self.key_index[part_index].insert_unique(get_hash(&entry), entry, get_hash);
+        if self.len == MIN_DIVIDED_INDEX_LEN {
+            let parts = vec![HashTable::new(); KEY_INDEX_PART_COUNT];
+            let entries = std::mem::replace(&mut self.key_index, parts).into_iter().flatten();
+            entries.for_each(|entry| self.insert_key(entry));
+        }
+        self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
         let (app, counts) = (workload.app.0 as usize, &mut self.application_counts);
         counts.resize(counts.len().max(app + 1), 0);
         counts[app] += 1;
@@ -192,11 +238,32 @@ impl WorkloadTable {
         }
     }
 
-    /// Returns the part of the index that holds the key, and the key's hash within that part.
     #[inline]
-    fn hash_key(&self, app: AppId, key: &str) -> (usize, u32) {
-        let hash = self.key_hasher.hash_one((app, key));
-        ((hash >> 32) as usize % KEY_INDEX_PART_COUNT, hash as u32)
+    fn hash_key(&self, app: AppId, key: &str) -> u32 {
+        self.key_hasher.hash_one((app, key)) as u32
+    }
+
+    /// Uses bits that `HashTable` does not use in a part of up to 131,072 buckets.
+    #[inline]
+    fn select_part(&self, hash: u32) -> usize {
+        (hash >> 17) as usize & (self.key_index.len() - 1)
+    }
+
+    #[inline]
+    fn find_by_hash(
+        &self,
+        hash: u32,
+        has_key: impl Fn(WorkloadIndex) -> bool,
+    ) -> Option<WorkloadIndex> {
+        let part = &self.key_index[self.select_part(hash)];
+        part.find(widen_hash(hash), |entry| entry.hash == hash && has_key(entry.index))
+            .map(|entry| entry.index)
+    }
+
+    fn insert_key(&mut self, entry: KeyEntry) {
+        let get_hash = |entry: &KeyEntry| widen_hash(entry.hash);
+        let part_index = self.select_part(entry.hash);
+        self.key_index[part_index].insert_unique(get_hash(&entry), entry, get_hash);
     }
 }
 
@@ -221,7 +288,7 @@ impl FromIterator<Workload> for WorkloadTable {
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::InputOffset;
+    use tailfold_protocol::{InputOffset, records::AppendBatch};
 
     use super::*;
     use crate::shard::tests::create_workload;
@@ -230,6 +297,28 @@ mod tests {
         let mut indexes = Vec::new();
         table.drain_changes(|index, _| indexes.push(index.0));
         indexes
+    }
+
+    #[test]
+    fn tells_keys_with_equal_hashes_apart_in_a_divided_index() {
+        let mut table: WorkloadTable = (0..=MIN_DIVIDED_INDEX_LEN)
+            .map(|number| create_workload(AppId(1), &number.to_string()))
+            .collect();
+        let (app, mut keys_by_hash) = (AppId(0), hashbrown::HashMap::new());
+        let find_collision =
+            |key: String| Some([keys_by_hash.insert(table.hash_key(app, &key), key.clone())?, key]);
+        let keys = (0u32..).map(|number| number.to_string()).find_map(find_collision).unwrap();
+        let mut batch = AppendBatch::default();
+        for (app, key) in [(AppId(1), "7"), (app, &keys[0]), (app, &keys[1])] {
+            batch.push(&AppendRecord { app, key, idempotency_key: b"", data: b"" });
+        }
+        let mut expected = [Some(WorkloadIndex(7)), None, None];
+        for (key_index, key) in keys.iter().enumerate() {
+            expected[key_index + 1] = Some(table.push(create_workload(app, key)));
+            let mut group = RecordGroup::new();
+            table.look_up_group(&mut batch.0.as_slice(), &mut group, |_| ()).unwrap();
+            assert!(group.iter().map(|(_, index)| *index).eq(expected), "{group:?}");
+        }
     }
 
     #[test]

@@ -101,6 +101,12 @@ impl GroupStore {
         });
     }
 
+    /// Starts loading what appending an input or an output of `workload` reads.
+    #[inline]
+    pub fn prefetch_workload(&self, workload: WorkloadIndex) {
+        self.active.prefetch_workload(workload.0);
+    }
+
     /// `sequence` is dense from 0.
     #[inline]
     pub fn append_output(

@@ -430,6 +430,11 @@ impl Dispatcher {
 
 impl ApplyObserver for Dispatcher {
     #[inline]
+    fn prefetch_workload(&self, index: WorkloadIndex) {
+        self.router.routes.prefetch_workload(index);
+    }
+
+    #[inline]
     fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
         self.router.route_input(index, workload, input);
     }

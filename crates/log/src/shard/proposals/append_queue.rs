@@ -67,7 +67,7 @@ impl QueuedAppend {
         let (mut app, mut record_count, mut key_fingerprints) = (None, 0, Vec::new());
         let mut new_workloads = HashSet::new();
         for record in list_records(&command) {
-            if state.find_workload(record.app, record.key).is_none() {
+            if state.workloads.find_probable_index(record.app, record.key).is_none() {
                 new_workloads.insert(fingerprint_workload(record.app, record.key));
             }
             app.get_or_insert(record.app);
