@@ -98,6 +98,11 @@ pub trait Service: Send {
         data: &[u8],
     ) -> Result<(), StorageError>;
 
+    /// Returns the uncompressed size of an entry, in proportion to which applying it takes time.
+    fn measure_entry(&self, data: &[u8]) -> usize {
+        data.len()
+    }
+
     /// Returns the group's store. The lane seals and polls it.
     fn get_store(&mut self) -> &mut GroupStore;
 

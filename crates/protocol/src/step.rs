@@ -48,9 +48,9 @@ impl Position {
 
 /// The result of folding consecutive inputs of one workload from the position `expected`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Step<'a> {
+pub struct Step<'a, P = Position> {
     pub workload: WorkloadIndex,
-    pub expected: Position,
+    pub expected: P,
     /// One verdict for each boundary at `expected.next_input_offset`. No other boundary may lie
     /// within the consumed inputs.
     pub migrations: Vec<MigrationVerdict>,
@@ -71,6 +71,25 @@ pub struct Step<'a> {
     pub revision: Revision,
     #[serde(borrow, default, with = "since_v2")]
     pub effects: StepEffects<'a>,
+}
+
+impl<'a, P> Step<'a, P> {
+    /// Returns the step with another representation of its expected position.
+    #[inline]
+    pub fn with_expected<Q>(self, expected: Q) -> Step<'a, Q> {
+        Step {
+            workload: self.workload,
+            expected,
+            migrations: self.migrations,
+            input_count: self.input_count,
+            chain_hash: self.chain_hash,
+            is_snapshot_point: self.is_snapshot_point,
+            outputs: self.outputs,
+            input_digest: self.input_digest,
+            revision: self.revision,
+            effects: self.effects,
+        }
+    }
 }
 
 impl<'a> Step<'a> {

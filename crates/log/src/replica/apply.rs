@@ -238,10 +238,9 @@ impl Replica {
                 }
                 Err(error) => return Err(error),
             }
-            applied_bytes += entry.data.len() + size_of::<LogEntry>();
-            lane.proposal_interval.record_applied_bytes(
-                (entry.data.len() + size_of::<LogEntry>()).min(MAX_COUNTED_ENTRY_BYTES),
-            );
+            let size_bytes = self.get_service().measure_entry(&entry.data) + size_of::<LogEntry>();
+            applied_bytes += size_bytes;
+            lane.proposal_interval.record_applied_bytes(size_bytes.min(MAX_COUNTED_ENTRY_BYTES));
             self.raft.advance_applied_index(index);
             self.record_backup_entry(lane, index, &entry);
             if entry.kind == EntryKind::Seal || self.get_service().get_store().should_seal() {

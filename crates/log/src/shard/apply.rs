@@ -19,15 +19,17 @@ use tailfold_protocol::{
     relay::DeliveryReceipt,
     release::Releases,
     shard::{Append, AppendResult},
-    step::{SnapshotPart, Step, StepBatch, StepVerdict},
+    step::{SnapshotPart, Step, StepVerdict},
     version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, KeyRecord, StorageError};
 
 use super::{
     command::Command,
+    entry_compression::with_decompressed_entry,
     history::OutputRange,
     keys::{FoundKeys, hash_idempotency_key},
+    logged_step::{LoggedPosition, LoggedStep},
     state::ShardState,
     workload::{SnapshotRefusal, StepSummary, Workload},
     workload_table::{LOOKUP_GROUP_SIZE, RecordGroup},
@@ -97,6 +99,16 @@ impl ApplyObserver for () {}
 impl ShardState {
     pub fn apply_entry(
         &mut self,
+        entry: &[u8],
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        with_decompressed_entry(entry, |entry| self.apply_commands(entry, store, observer))
+            .map_err(StorageError::Malformed)?
+    }
+
+    fn apply_commands(
+        &mut self,
         mut entry: &[u8],
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
@@ -128,7 +140,14 @@ impl ShardState {
                 Command::SetWorkloadLimit(limit) => self.workload_limit = Some(limit),
                 Command::Kafka(command) => self.apply_kafka_command(command, store, observer)?,
                 Command::Steps { agent, steps } => {
-                    self.apply_steps(agent, &steps, store, observer);
+                    let steps = steps.iter().map_while(Result::ok).map(|step| {
+                        let expected = LoggedPosition::Explicit(step.expected);
+                        step.with_expected(expected)
+                    });
+                    self.apply_steps(agent, steps, store, observer);
+                }
+                Command::ShortenedSteps { agent, steps } => {
+                    self.apply_steps(agent, steps.iter().map_while(Result::ok), store, observer);
                 }
                 Command::BacklogStep { agent, step, stored_digest } => {
                     for step in step.iter().map_while(Result::ok) {
@@ -377,18 +396,15 @@ impl ShardState {
         offset
     }
 
-    /// Ignores the remainder of a malformed batch.
-    fn apply_steps(
+    fn apply_steps<'a>(
         &mut self,
         agent: NodeId,
-        batch: &StepBatch,
+        mut steps: impl Iterator<Item = LoggedStep<'a>>,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
-        let mut steps = batch.iter().map_while(Result::ok);
         let mut group = ArrayVec::<_, LOOKUP_GROUP_SIZE>::new();
         loop {
-            group.clear();
             for step in steps.by_ref().take(LOOKUP_GROUP_SIZE) {
                 self.workloads.prefetch_workload(step.workload);
                 store.prefetch_workload(step.workload);
@@ -398,8 +414,13 @@ impl ShardState {
             if group.is_empty() {
                 return;
             }
-            for step in &group {
-                self.apply_step(agent, step, None, store, observer);
+            for step in group.drain(..) {
+                let Some(workload) = self.workloads.get(step.workload) else {
+                    self.counters.refused_step_count += 1;
+                    continue;
+                };
+                let expected = step.expected.resolve(&workload.position);
+                self.apply_step(agent, &step.with_expected(expected), None, store, observer);
             }
         }
     }

@@ -1,7 +1,8 @@
 //! The commands of a shard's Raft log.
 //!
 //! An entry is a version marker, a proposed timestamp and concatenated [`Command`] encodings. The
-//! first entry in a version activates that version in the shard.
+//! first entry in a version activates that version in the shard. From version 2 an entry can be
+//! compressed: see `entry_compression`.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,7 @@ use tailfold_protocol::{
 use super::{
     effects::{Directory, OutboundChannel},
     keys::FoundKeys,
+    logged_step::LoggedStepBatch,
     workload_limit::WorkloadLimit,
 };
 
@@ -64,6 +66,11 @@ pub enum Command {
         agent: NodeId,
         step: StepBatch,
         stored_digest: InputDigest,
+    },
+    /// Replaces `Steps` in the log from format version 2.
+    ShortenedSteps {
+        agent: NodeId,
+        steps: LoggedStepBatch,
     },
     /// A leader's first command. Later outputs and producer ids differ from any that a rewind lost.
     BeginBranch {

@@ -15,6 +15,7 @@ mod configuration;
 mod control;
 pub mod dispatch;
 mod effects;
+mod entry_compression;
 pub mod history;
 pub mod input_digests;
 mod job_results;
@@ -23,6 +24,7 @@ mod keys;
 mod latency;
 mod leader;
 mod live_queries;
+mod logged_step;
 mod output_times;
 mod producers;
 pub mod proposals;
@@ -122,6 +124,10 @@ impl Service for Shard {
             leader.close(context);
         }
         result
+    }
+
+    fn measure_entry(&self, data: &[u8]) -> usize {
+        entry_compression::measure_entry(data)
     }
 
     fn into_store(self: Box<Self>) -> GroupStore {

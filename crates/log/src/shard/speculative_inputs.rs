@@ -120,6 +120,7 @@ impl SpeculativeInputs {
             | Command::BeginBranch { .. }
             | Command::BeginEpoch { .. }
             | Command::Steps { .. }
+            | Command::ShortenedSteps { .. }
             | Command::BacklogStep { .. }
             | Command::Snapshot { .. }
             | Command::RetriedAppend { .. }
@@ -199,7 +200,17 @@ impl SpeculativeInputs {
             matches!(append, ProposedAppend::Session(Append { stops_at_conflict: true, .. }));
         let lifetime = state.retention.idempotency_key_lifetime;
         let key_expiry = state.key_expiry.max(timestamp.saturating_sub(lifetime));
-let ( mut records , mut group ) = ( records.0.as_slice ( ) , RecordGroup::new ( ) ) ; for record_index in 0u32.. { let group_index = record_index as usize % LOOKUP_GROUP_SIZE ; if group_index == 0 { ( state.workloads.look_up_group ( & mut records , & mut group , | _ | ( ) ) ) .expect ( "the leader validated the records before proposing them" ) ; } let Some ( & ( record , index ) ) = group.get ( group_index ) else { break } ; let Some ( index ) = index else { self.unpredicted_workloads .insert ( fingerprint_workload ( record.app , record.key ) , timestamp ) ; 
+        let (mut records, mut group) = (records.0.as_slice(), RecordGroup::new());
+        for record_index in 0u32.. {
+            let group_index = record_index as usize % LOOKUP_GROUP_SIZE;
+            if group_index == 0 {
+                (state.workloads.look_up_group(&mut records, &mut group, |_| ()))
+                    .expect("the leader validated the records before proposing them");
+            }
+            let Some(&(record, index)) = group.get(group_index) else { break };
+            let Some(index) = index else {
+                self.unpredicted_workloads
+                    .insert(fingerprint_workload(record.app, record.key), timestamp);
                 continue;
             };
             if let Some(found) =

@@ -35,6 +35,7 @@ use crate::{isolation::Isolation, request::Requester};
 
 mod effects;
 mod keys;
+mod logged_steps;
 mod pauses;
 mod releases;
 

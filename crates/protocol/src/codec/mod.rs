@@ -48,6 +48,8 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("malformed encoding: {0} trailing bytes")]
     TrailingBytes(usize),
+    #[error("malformed encoding: the block does not decompress to {0} bytes")]
+    Decompression(usize),
     #[error("unknown format version {0}; this release reads up to {latest}", latest = FormatVersion::LATEST)]
     UnsupportedVersion(u8),
 }

@@ -28,7 +28,8 @@ use self::{
     caused_queue::CausedQueue,
 };
 use super::{
-    command::Command, reads::PendingRead, speculative_inputs::SpeculativeInputs, state::ShardState,
+    command::Command, entry_compression::compress_entry, logged_step::shorten_steps,
+    reads::PendingRead, speculative_inputs::SpeculativeInputs, state::ShardState,
 };
 use crate::{isolation::Isolation, request::Requester, service::Context};
 
@@ -281,7 +282,10 @@ impl Proposals {
                     has_serial_append,
                 });
                 self.appends.record_proposed_entry();
-                context.consensus.propose_entry(entry.into());
+                context.consensus.propose_entry(match self.version {
+                    FormatVersion::V1 => entry.into(),
+                    FormatVersion::V2 => compress_entry(entry),
+                });
             }
             if content.is_full {
                 self.due_at = now;
@@ -386,6 +390,12 @@ impl Proposals {
                 // In version 1 each replica repeats the lookup.
                 Command::RetriedAppend { append, .. } if self.version == FormatVersion::V1 => {
                     &Command::Append(append.clone())
+                }
+                Command::Steps { agent, steps } if self.version >= FormatVersion::V2 => {
+                    &Command::ShortenedSteps {
+                        agent: *agent,
+                        steps: shorten_steps(&state.workloads, steps),
+                    }
                 }
                 command => command,
             };
