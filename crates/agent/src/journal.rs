@@ -191,6 +191,7 @@ impl Journal {
             if let Some((offset, effects)) = self.effects.get(effect_index)
                 && *offset < entry.position.next_input_offset
             {
+                step_effects.reserve(effects.len() + 16);
                 for effect in decode_sequence::<Effect<'_>>(effects) {
                     encode_into(
                         &(input_count, effect.expect("the runtime encoded it")),

@@ -114,6 +114,9 @@ impl Auditor {
         explanation: &mut Explanation,
         can_audit: impl Fn(&str, &str) -> bool,
     ) -> Result<(), AuditError> {
+        if explanation.inputs.iter().all(|input| input.effects.is_empty()) {
+            return Ok(());
+        }
         let (_, _, admission) = &self.admit_query(client, app, key).await?;
         let (map, client) = (client.get_cluster_map(), &client.with_timeout(SEARCH_TIMEOUT));
         let mut searches = Vec::new();

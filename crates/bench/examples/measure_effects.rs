@@ -23,16 +23,17 @@ use tokio::time::sleep;
 const SECOND_US: i64 = 1_000_000;
 const HOP_COUNT: i64 = 5;
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 enum Scenario {
     /// Sets 20,000 timers a second, and measures from each deadline to the receipt of its output
     Timers,
     /// Fires 10 timers of each account at one time, during live traffic
     Midnight,
-    /// Sends messages at `--rate`, in chains of five
-    Messages,
+
     /// Compares idle CPU and live traffic without and with 250 pending timers in each account
     Pending,
+    /// Sends messages at `--rate`, in chains of five. Runs last, because later timers would send too
+    Messages,
 }
 
 #[derive(Parser)]
@@ -230,7 +231,8 @@ impl Driver {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let (arguments, directory) = (Arguments::parse(), tempfile::tempdir()?);
+    let (mut arguments, directory) = (Arguments::parse(), tempfile::tempdir()?);
+    arguments.scenarios.sort();
     let options = LocalOptions {
         agent_count: arguments.agents,
         ..LocalOptions::new(arguments.binary.canonicalize()?)

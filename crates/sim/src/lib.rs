@@ -61,13 +61,13 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
         _ => Profile::generate_targeted(&mut scheduler),
     };
     profile.variant = variant;
-    if variant == Variant::Restore {
+    if variant.has_restores() {
         profile.round_count = 3;
     }
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
     for round_index in 0..simulation.profile.round_count {
-        if round_index > 0 && variant == Variant::Restore {
+        if round_index > 0 && variant.has_restores() {
             simulation.restore_cluster()?;
         } else if round_index > 0 {
             simulation.stop_faults()?;

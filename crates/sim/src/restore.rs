@@ -235,6 +235,10 @@ impl Simulation {
         self.world.start_process(OBSERVER)?;
         nodes.try_for_each(|node| self.start_node(node))?;
         self.require_progress()?;
+        if self.profile.variant.has_transfers() {
+            // The restored time can precede the first deployment.
+            self.deploy_transfers()?;
+        }
         self.require_convergence()
     }
 }

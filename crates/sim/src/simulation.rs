@@ -45,7 +45,7 @@ impl Simulation {
         if is_upgrade {
             std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V1;
         }
-        if profile.variant == crate::Variant::Restore {
+        if profile.variant.has_restores() {
             crate::restore::create_archive(&mut config, &mut scheduler);
         }
         let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
@@ -67,7 +67,7 @@ impl Simulation {
         };
         let request = simulation.build_deploy_request();
         simulation.require_response(GroupId::METADATA, request)?;
-        if simulation.profile.variant == crate::Variant::Transfers {
+        if simulation.profile.variant.has_transfers() {
             simulation.deploy_transfers()?;
         }
         Traffic::CLIENTS.into_iter().try_for_each(|client| simulation.start_node(client))?;

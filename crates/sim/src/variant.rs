@@ -32,12 +32,26 @@ pub enum Variant {
     KeepsQueuedInputs,
     /// After each round, a new cluster is restored from the backup as it was at a random step
     Restore,
+    /// Both `restore` and `transfers`
+    RestoredTransfers,
 }
 
 impl Variant {
+    pub(crate) fn has_restores(self) -> bool {
+        matches!(self, Self::Restore | Self::RestoredTransfers)
+    }
+
+    pub(crate) fn has_transfers(self) -> bool {
+        matches!(self, Self::Transfers | Self::RestoredTransfers)
+    }
+
     pub(crate) fn get_agent_defect(self) -> Option<SpeculationDefect> {
         match self {
-            Self::Plain | Self::Upgrade | Self::Transfers | Self::Restore => None,
+            Self::Plain
+            | Self::Upgrade
+            | Self::Transfers
+            | Self::Restore
+            | Self::RestoredTransfers => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),
             Self::KeepsInstanceInJob => Some(SpeculationDefect::KeepsInstanceInJob),
             Self::KeepsQueuedInputs => Some(SpeculationDefect::KeepsQueuedInputs),

@@ -49,8 +49,10 @@ fn an_old_disk_and_a_lagging_replica_form_no_majority() {
 #[test]
 fn conserves_transfers_under_random_faults() {
     let (mut message_count, mut timer_count) = (0, 0);
-    for seed in 0..60 {
-        let summary = run_variant(seed, Variant::Transfers)
+
+    let runs = (0..60).map(|seed| (seed, Variant::Transfers));
+    for (seed, variant) in runs.chain((60..70).map(|seed| (seed, Variant::RestoredTransfers))) {
+        let summary = run_variant(seed, variant)
             .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
         message_count += summary.counts["delivered messages"];
         timer_count += summary.counts["fired timers"];

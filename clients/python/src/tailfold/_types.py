@@ -28,10 +28,16 @@ class Receipt(NamedTuple):
     timestamp: datetime
 
 
-class Input(NamedTuple):
+class _InputFields(NamedTuple):
     offset: int
     timestamp: datetime
     data: bytes
+
+
+class Input(_InputFields):
+    """One input. `cause` describes a timer or a message, and is not an item of the tuple."""
+
+    cause: dict[str, Any] | None = None
 
 
 class Output(NamedTuple):
@@ -123,7 +129,10 @@ def parse_exact_json(body: bytes) -> dict[str, Any]:
 
 def parse_input(line: dict[str, Any]) -> Input:
     timestamp = datetime.fromisoformat(line["timestamp"])
-    return Input(line["offset"], timestamp, a2b_base64(line["data"]))
+    record = Input(line["offset"], timestamp, a2b_base64(line["data"]))
+    if "cause" in line:
+        record.cause = line["cause"]
+    return record
 
 
 def parse_output(key: str, line: dict[str, Any]) -> Output:

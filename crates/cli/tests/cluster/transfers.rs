@@ -9,9 +9,9 @@ use tailfold_cluster::{LocalCluster, LocalOptions};
 use tailfold_protocol::{NodeId, Role};
 use tailfold_transfer_guest::Request;
 
-use crate::support::{BINARY, acquire_cluster_permit, run_json_command};
+use crate::support::{BINARY, acquire_cluster_permit, run_json_command, start_cluster, wait_until};
 
-const ACCOUNT_COUNT: usize = 64;
+pub const ACCOUNT_COUNT: usize = 64;
 
 fn build_options() -> LocalOptions {
     let mut options = LocalOptions { agent_count: 2, ..LocalOptions::new(BINARY) };
@@ -20,7 +20,7 @@ fn build_options() -> LocalOptions {
 }
 
 /// Returns while timers are pending and transfers are in flight.
-async fn start_transfers(transfers: &TransferClient) -> anyhow::Result<()> {
+pub async fn start_transfers(transfers: &TransferClient) -> anyhow::Result<()> {
     let deposit =
         Request::Deposit { amount: 1000, hop_count: 100, account_count: ACCOUNT_COUNT as i64 };
     for _ in 0..10 {
@@ -36,7 +36,7 @@ async fn start_transfers(transfers: &TransferClient) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn verify_transfers(
+pub async fn verify_transfers(
     cluster: &LocalCluster,
     transfers: &TransferClient,
 ) -> anyhow::Result<()> {
@@ -77,4 +77,24 @@ async fn conserves_money_through_crashes_freezes_and_an_upgrade() -> anyhow::Res
     cluster.start_nodes()?;
     cluster.wait_until_ready()?;
     verify_transfers(&cluster, &transfers).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_above_the_workload_quota_is_kept_and_reported() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster =
+        start_cluster("--shards 1 --tuning isolation.max_workloads_per_application=1").await?;
+    let client = Client::connect(cluster.get_access().client_config.clone()).await?;
+    let transfers = TransferClient::deploy_guest(client.clone(), 2, 0).await?;
+    let deposit = Request::Deposit { amount: 10, hop_count: 1, account_count: 1 };
+    transfers.append_inputs([(1, deposit.encode())].into_iter()).await?;
+    wait_until("the message is reported", async || {
+        let status = client.describe_application(transfers.app).await.unwrap().effects;
+        status.pending_message_count == 1
+            && status
+                .undelivered
+                .iter()
+                .any(|message| message.reason.contains("max_workloads_per_application=1"))
+    })
+    .await
 }

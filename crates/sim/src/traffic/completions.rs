@@ -35,7 +35,7 @@ impl Simulation {
                 }
                 Completion::Chunk { client, shard, result: Err(error) } => {
                     if let Error::PositionLost { resume, .. } = error
-                        && self.profile.variant == crate::Variant::Restore
+                        && self.profile.variant.has_restores()
                         && let Some(cursor) = self.traffic.cursors.get_mut(&(client, shard))
                     {
                         cursor.start = resume.into();

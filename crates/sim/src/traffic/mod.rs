@@ -138,7 +138,7 @@ impl Simulation {
         let gap =
             scheduler.draw_duration(Duration::from_micros(200), self.profile.max_operation_gap);
         self.traffic.next_operation_at = Some(scheduler.now + gap);
-        if self.profile.variant == crate::Variant::Transfers && scheduler.random.random_bool(0.5) {
+        if self.profile.variant.has_transfers() && scheduler.random.random_bool(0.5) {
             return self.start_transfer_operation();
         }
         let client = scheduler.draw_item(&Traffic::CLIENTS);

@@ -119,7 +119,7 @@ impl Simulation {
                 "the horizon of workload {workload} is not replayable"
             );
         }
-        if self.profile.variant == crate::Variant::Transfers {
+        if self.profile.variant.has_transfers() {
             self.verify_transfers()?;
         }
         let request = Request::Shard(ShardRequest::GetStatus);

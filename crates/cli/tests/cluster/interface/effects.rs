@@ -1,10 +1,16 @@
 //! Timers and messages through the command line and HTTP.
 
 use serde_json::{Value, json};
+use tailfold_bench::transfers::TransferClient;
+use tailfold_client::Client;
 use tailfold_example_modules::MARKETPLACE;
+use tailfold_protocol::Timestamp;
 
-use super::fixture::Fixture;
-use crate::support::wait_until;
+use super::{backup::wait_for_backup, fixture::Fixture};
+use crate::{
+    support::{create_directory_archive, wait_until},
+    transfers::{ACCOUNT_COUNT, start_transfers, verify_transfers},
+};
 
 const SALES: &str = include_str!("../../../../../examples/marketplace/inputs.jsonl");
 /// Sends each input twice to its own key in `sink`.
@@ -31,12 +37,11 @@ const SINK: &str = r#"(module
     (call $emit (i32.const 0) (call $read_sender (i32.const 0)))))"#;
 
 impl Fixture {
-    async fn wait_for_inputs(&self, app: &str, key: &str, input_count: usize) -> Vec<Value> {
+    async fn wait_for_offset(&self, app: &str, key: &str, input_count: usize) {
         let path = format!("/v1/apps/{app}/workloads/{key}");
         let is_processed =
             async || self.get(&format!("{path}/state")).await.parse_json()["offset"] == input_count;
         wait_until("the inputs are processed", is_processed).await.unwrap();
-        self.get(&format!("{path}/inputs")).await.parse_lines()
     }
 }
 
@@ -48,7 +53,8 @@ async fn audits_cover_a_marketplace_split() {
     fixture.write_file("sales.jsonl", SALES);
     fixture.run_checked("deploy marketplace marketplace.wasm").await;
     fixture.run_command("append marketplace --key-field account", SALES).await.get_text();
-    let inputs = fixture.wait_for_inputs("marketplace", "potter", 1).await;
+    fixture.wait_for_offset("marketplace", "potter", 1).await;
+    let inputs = fixture.get("/v1/apps/marketplace/workloads/potter/inputs").await.parse_lines();
     assert_eq!(
         inputs[0]["cause"],
         json!({"message": {"app": "marketplace", "key": "shop", "sent_by": 2}})
@@ -110,7 +116,7 @@ async fn a_message_needs_permission_and_waits_visibly_for_its_application() {
     assert_eq!(report["send_to"], json!(["echo", "sink"]));
     assert_eq!(fixture.send("PUT /v1/apps/source", FORWARDER).await.parse_json(), report);
     fixture.run_checked("redrive source").await;
-    fixture.wait_for_inputs("source", "a", 2).await;
+    fixture.wait_for_offset("source", "a", 2).await;
     fixture
         .assert_problem(
             "2 messages from source to sink are undelivered: unknown application",
@@ -120,7 +126,7 @@ async fn a_message_needs_permission_and_waits_visibly_for_its_application() {
     assert_eq!(fixture.send("PUT /v1/apps/source?send_to=", FORWARDER).await.status, 409);
 
     fixture.send("PUT /v1/apps/sink", SINK).await.parse_json();
-    fixture.wait_for_inputs("sink", "a", 2).await;
+    fixture.wait_for_offset("sink", "a", 2).await;
     fixture.run_checked("redrive sink").await;
     fixture.send("POST /v1/apps/sink/workloads/a/inputs?wait=30s", "source/a").await.parse_json();
     let outputs =
@@ -173,4 +179,63 @@ async fn an_exponential_loop_does_not_stop_other_applications_and_can_be_paused(
     wait_until("the outbox is empty", is_drained).await.unwrap();
     fixture.write_file("sink.wat", FORWARDER);
     fixture.run_command("run sink.wat", "data").await.assert_command_failure("endless loop");
+}
+
+#[tokio::test]
+async fn a_full_outbox_delays_only_its_application_until_the_receiver_exists() {
+    let fixture = Fixture::start().await;
+    fixture
+        .send(
+            "PUT /v1/apps/source?send_to=sink",
+            FORWARDER.replace(r#""memory") 1"#, r#""memory") 9"#),
+        )
+        .await
+        .parse_json();
+    for input_count in 0..80 {
+        // The outbox has room for the messages of 68 inputs.
+        let (wait, expected_status) = if input_count < 68 { ("30s", 200) } else { ("50ms", 202) };
+        let reply = fixture
+            .send(&format!("POST /v1/apps/source/workloads/a/inputs?wait={wait}"), vec![0; 500_000])
+            .await;
+        assert_eq!(reply.status, expected_status, "input {input_count}");
+        assert_eq!(
+            fixture
+                .send(
+                    &format!("POST /v1/apps/echo/workloads/{input_count}/inputs?wait=30s"),
+                    "data"
+                )
+                .await
+                .status,
+            200
+        );
+    }
+    fixture.send("PUT /v1/apps/sink", SINK).await.parse_json();
+    fixture.wait_for_offset("sink", "a", 160).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_to_a_time_with_transfers_in_flight_conserves_money() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let archive = Some(create_directory_archive(directory.path()));
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
+    let deploy_guest = async |fixture: &Fixture| {
+        TransferClient::deploy_guest(
+            Client::connect(fixture.cluster.get_client_config()).await?,
+            ACCOUNT_COUNT,
+            0,
+        )
+        .await
+    };
+    let transfers = deploy_guest(&fixture).await?;
+    start_transfers(&transfers).await?;
+    let time = Timestamp(jiff::Timestamp::now().as_microsecond());
+    start_transfers(&transfers).await?;
+    let lost_totals = transfers.wait_until_settled().await?;
+    wait_for_backup(&fixture).await;
+
+    fixture.restore_cluster(Some(time), None);
+    let transfers = deploy_guest(&fixture).await?;
+    verify_transfers(&fixture.cluster, &transfers).await?;
+    assert!(transfers.fetch_totals().await?.deposited < lost_totals.deposited);
+    Ok(())
 }

@@ -91,10 +91,10 @@ impl AgentConnector {
         context: &mut Context<'_>,
         agent_table: &mut AgentTable,
         has_workloads: bool,
-        has_waiting_inputs: bool,
+        needs_agent: bool,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
-        let is_outage = has_waiting_inputs && !agent_table.has_responsive_agent();
+        let is_outage = needs_agent && !agent_table.has_responsive_agent();
         let should_dial =
             |link: &Link| link.is_home && !link.is_connected() && (is_outage || !link.is_draining);
         for link in

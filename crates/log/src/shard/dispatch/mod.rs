@@ -63,6 +63,8 @@ use crate::{
 
 /// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
 const MAX_QUEUED_AGENT_BYTES: usize = 256 << 20;
+/// Longer than the interval at which an unanswered query is offered again.
+const QUERY_WAIT_DURATION: Duration = Duration::from_millis(100);
 
 /// The parts of a shard that its dispatcher uses.
 pub struct ShardAccess<'a> {
@@ -109,6 +111,8 @@ pub struct Dispatcher {
     next_check_at: MonotonicTime,
     /// The first check at which inputs waited and no agent responded.
     outage_since: Option<MonotonicTime>,
+    /// Until this time, a live query counts like a waiting input toward an outage.
+    query_waits_until: MonotonicTime,
     deployment_count: usize,
     /// The shard time at the last poll.
     committed_time: Timestamp,
@@ -143,6 +147,7 @@ impl Dispatcher {
             next_tick_at: now,
             next_check_at: now,
             outage_since: None,
+            query_waits_until: now,
             deployment_count: 0,
             committed_time: state.time,
             sweeper,
@@ -372,10 +377,12 @@ impl Dispatcher {
     /// no owner can take it, or if the owner's connection is `asked`.
     pub fn send_query(
         &mut self,
+        now: MonotonicTime,
         state: &ShardState,
         query: LiveQuery,
         asked: Option<ConnectionId>,
     ) -> Option<ConnectionId> {
+        self.query_waits_until = now + QUERY_WAIT_DURATION;
         let link = self.router.assign_owner(state, query.workload)?;
         let window_bytes = self.router.agent_table.config.window_bytes;
         let channel = &mut self.router.agent_table.get_link_mut(link).channel;

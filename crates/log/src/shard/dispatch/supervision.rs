@@ -28,6 +28,7 @@ impl Dispatcher {
         self.router.set_time(now);
         let is_changed = self.router.agent_table.update_statuses(now);
         let has_waiting_inputs = state.count_runnable_inputs() > 0;
+        let needs_agent = has_waiting_inputs || now < self.query_waits_until;
         let is_handover =
             self.router.agent_table.links.iter().any(|link| link.status == Status::Leaving);
         if is_changed || (is_handover && self.sweeper.get_deadline().is_none()) {
@@ -57,11 +58,11 @@ impl Dispatcher {
         let agent_table = &mut self.router.agent_table;
         let has_workloads = !state.workloads.is_empty();
         let dial_deadline =
-            self.connector.dial_agents(context, agent_table, has_workloads, has_waiting_inputs);
+            self.connector.dial_agents(context, agent_table, has_workloads, needs_agent);
         for link in agent_table.links.iter_mut().filter(|link| link.is_connected()) {
             link.channel.send_deployments(context, &state.deployments);
         }
-        let is_outage = has_waiting_inputs
+        let is_outage = needs_agent
             && !agent_table
                 .links
                 .iter()

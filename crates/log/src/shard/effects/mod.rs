@@ -98,7 +98,7 @@ impl ShardState {
         let (workload, rows) = self.workloads.get_workload_and_effect_rows(step.workload);
         let (index, app) = (step.workload, workload.app);
         let deployment = self.deployments[app.0 as usize].last().expect("the workload has one");
-        let (mut cause, mut next_message) = (Vec::new(), (0, 0));
+        let (mut cause, mut next_message) = (Vec::with_capacity(EncodedCause::MAX_BYTES), (0, 0));
         for (input_index, effect) in step.effects.decode().flatten() {
             let offset = step.expected.next_input_offset + u64::from(input_index);
             match effect {

@@ -50,7 +50,7 @@ impl Destination {
 }
 
 /// Consecutive messages of one channel. There is at least one.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct MessageChunk {
     last_id: MessageId,
     messages: MessageBatch,
@@ -125,7 +125,10 @@ impl Outbox {
         }
         let is_full = |row: &u32| chunks[*row].messages.get_size_bytes() >= CHUNK_BYTES;
         if channel.chunk_rows.back().is_none_or(is_full) {
-            channel.chunk_rows.push_back(chunks.insert(MessageChunk::default()));
+            channel.chunk_rows.push_back(chunks.insert(MessageChunk {
+                last_id: message.id,
+                messages: MessageBatch(Vec::with_capacity(CHUNK_BYTES / 4)),
+            }));
         }
         let chunk = chunks.get_mut(*channel.chunk_rows.back().expect("a chunk has room"));
         let previous_bytes = chunk.messages.get_size_bytes();

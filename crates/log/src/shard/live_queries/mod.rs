@@ -174,7 +174,8 @@ impl LiveQueries {
             {
                 let query =
                     LiveQuery { workload, id, min_offset, argument: evaluation.argument.clone() };
-                if let Some(connection) = dispatcher.send_query(state, query, evaluation.connection)
+                if let Some(connection) =
+                    dispatcher.send_query(now, state, query, evaluation.connection)
                 {
                     (evaluation.connection, deadline) = (Some(connection), now);
                 }

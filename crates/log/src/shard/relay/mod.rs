@@ -237,7 +237,7 @@ fn build_delivery(
     (key, channel): (OutboundChannel, &Channel),
     delivered_id: MessageId,
 ) -> Delivery {
-    let (mut messages, mut last_id) = (MessageBatch::default(), delivered_id);
+    let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), delivered_id);
     for message in channel.list_messages_after(&state.workloads.effect_rows.messages, delivered_id)
     {
         messages.push(&message);
