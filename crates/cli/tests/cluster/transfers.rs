@@ -82,11 +82,11 @@ async fn conserves_money_through_crashes_freezes_and_an_upgrade() -> anyhow::Res
 #[tokio::test(flavor = "multi_thread")]
 async fn a_message_above_the_workload_quota_is_kept_and_reported() -> anyhow::Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let cluster =
-        start_cluster("--shards 1 --tuning isolation.max_workloads_per_application=1").await?;
+    let cluster = start_cluster("--tuning isolation.max_workloads_per_application=1").await?;
     let client = Client::connect(cluster.get_access().client_config.clone()).await?;
     let transfers = TransferClient::deploy_guest(client.clone(), 2, 0).await?;
-    let deposit = Request::Deposit { amount: 10, hop_count: 1, account_count: 1 };
+    // Each shard has room for one account.
+    let deposit = Request::Deposit { amount: 1000, hop_count: 100, account_count: 100_000 };
     transfers.append_inputs([(1, deposit.encode())].into_iter()).await?;
     wait_until("the message is reported", async || {
         let status = client.describe_application(transfers.app).await.unwrap().effects;

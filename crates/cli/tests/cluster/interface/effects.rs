@@ -1,6 +1,6 @@
 //! Timers and messages through the command line and HTTP.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tailfold_bench::transfers::TransferClient;
 use tailfold_client::Client;
 use tailfold_example_modules::MARKETPLACE;
