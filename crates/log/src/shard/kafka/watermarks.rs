@@ -29,6 +29,11 @@ impl Watermarks {
         self.tails[index] = sequence + 1;
     }
 
+    /// Returns a sequence from which `app` has no output.
+    pub fn get_tail(&self, app: AppId, outputs: OutputRange) -> OutputSequence {
+        self.tails.get(app.0 as usize).copied().or(self.first_recorded).unwrap_or(outputs.tail)
+    }
+
     /// `find_first_since` returns a sequence before every output committed at or after a time.
     pub fn locate_outputs(
         &self,
@@ -37,8 +42,7 @@ impl Watermarks {
         target: OutputTarget,
         find_first_since: impl Fn(Timestamp) -> OutputSequence,
     ) -> OutputLocation {
-        let tail = self.tails.get(app.0 as usize).copied().or(self.first_recorded);
-        let tail = tail.unwrap_or(outputs.tail);
+        let tail = self.get_tail(app, outputs);
         // An epoch that starts at `tail` must not move the end of the earlier outputs.
         let end = (tail.0.checked_sub(1))
             .map_or(tail, |last| history.get_public_sequence(OutputSequence(last)) + 1);
