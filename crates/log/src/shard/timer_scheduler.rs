@@ -4,14 +4,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailfold_protocol::{AppId, MonotonicTime};
+use tailfold_protocol::{AppId, MonotonicTime, Timestamp};
 
 use super::{proposals::Proposals, state::ShardState};
 use crate::service::Context;
 
-/// For one application in the whole cluster. Spreads timers with equal deadlines over time, so that
-/// producers' inputs do not wait behind all of them.
-const MAX_TIMERS_PER_SECOND: u32 = 300_000;
+/// For one application in the whole cluster.
+const MAX_TIMERS_PER_SECOND: u32 = 400_000;
+/// The same during a burst, which wakes many idle workloads in addition to the live traffic.
+const BURST_TIMERS_PER_SECOND: u32 = 125_000;
+/// Timers with one deadline are a burst after this many batches.
+const BURST_BATCH_COUNT: u32 = 2;
 /// A batch has the timers that this much time allows.
 const BATCH_DURATION: Duration = Duration::from_millis(10);
 /// The clocks can jump, so a distant deadline is computed again after this time.
@@ -22,6 +25,9 @@ struct RateLimit {
     /// When the rate limit allows the next batch.
     ready_at: MonotonicTime,
     has_unapplied_batch: bool,
+    /// The first deadline of the last batch, and the number of consecutive batches that started with it.
+    deadline: Timestamp,
+    batch_count: u32,
 }
 
 #[derive(Default)]
@@ -41,8 +47,7 @@ impl TimerScheduler {
         let Some(time) = context.consensus.get_majority_time(context.now) else {
             return Some(now + BATCH_DURATION);
         };
-        let timer_duration = Duration::from_secs(context.cluster_map.shards.len().max(1) as u64)
-            / MAX_TIMERS_PER_SECOND;
+        let shard_count = context.cluster_map.shards.len().max(1) as u64;
         let wake_times = table.list_next_deadlines().filter_map(|(app, deadline)| {
             let limit = self.limits.entry(app).or_default();
             if limit.has_unapplied_batch {
@@ -50,6 +55,13 @@ impl TimerScheduler {
             } else if deadline > time || limit.ready_at > now {
                 return Some(limit.ready_at.max(now + deadline.duration_since(time).min(MAX_WAIT)));
             }
+            let batch_count = if limit.deadline == deadline { limit.batch_count } else { 0 };
+            let rate = if batch_count < BURST_BATCH_COUNT {
+                MAX_TIMERS_PER_SECOND
+            } else {
+                BURST_TIMERS_PER_SECOND
+            };
+            let timer_duration = Duration::from_secs(shard_count) / rate;
             // Slow commits make the batches larger, and do not lower the rate.
             let batch_duration =
                 proposals.commit_latency.clamp(BATCH_DURATION, 10 * BATCH_DURATION);
@@ -57,6 +69,8 @@ impl TimerScheduler {
             let timers: Vec<_> = table.list_due_timers(app, time).take(max_count).collect();
             *limit = RateLimit {
                 has_unapplied_batch: true,
+                deadline,
+                batch_count: batch_count.saturating_add(1),
                 ready_at: now + timer_duration * timers.len() as u32,
             };
             proposals.push_timers(app, timers);
