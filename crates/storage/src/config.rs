@@ -78,7 +78,7 @@ impl Default for StoreConfig {
             archive_after: tailfold_protocol::archive::DEFAULT_ARCHIVE_AFTER,
             archive_deletion_delay: Duration::from_secs(24 * 60 * 60),
             backup_interval: Duration::from_secs(2),
-            backup_checkpoint_bytes: 64 << 20,
+            backup_checkpoint_bytes: 32 << 20,
             restore_window: tailfold_protocol::archive::DEFAULT_RESTORE_WINDOW,
         }
     }

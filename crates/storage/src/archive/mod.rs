@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::Xxh3;
 pub use self::memory::MemoryArchive;
 use crate::{
     StorageError,
+    backup::SearchOrder,
     file::{
         BlockHandle, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow, StoredFile,
     },
@@ -87,7 +88,9 @@ pub(crate) fn read_archived_block<'a>(
         range.start..readahead_end.min(range.start + PIECE_SIZE_BYTES).max(range.end);
     let stored = window.get_or_read(range, fetched_range.clone(), |buffer, _| {
         let result = match segment.is_inherited() {
-            true => storage.read_inherited_range(&object, fetched_range),
+            true => {
+                storage.read_inherited_range(&object, fetched_range, SearchOrder::OwnArchiveFirst)
+            }
             false => archive.read_range(&object, fetched_range),
         };
         match result {

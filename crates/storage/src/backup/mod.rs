@@ -38,4 +38,8 @@ pub use self::{
     sources::open_source_archives,
     uploader::{BackupActions, BackupTick, GroupBackup},
 };
-pub(crate) use self::{catalog::Registration, chain::Chain, sources::Sources};
+pub(crate) use self::{
+    catalog::Registration,
+    chain::Chain,
+    sources::{SearchOrder, Sources},
+};

@@ -47,9 +47,9 @@ pub enum RestoreError {
     #[error("the backups of the groups cover no common time at or before {requested}")]
     NoCommonTime { requested: Timestamp },
     #[error(
-        "{cause}; a restore to {time} needs it, so put it back or pass an earlier --restore-time"
+        "{cause}; a restore to {time} needs it, so put it back or try --restore-time {earlier_time}"
     )]
-    Damaged { time: Timestamp, cause: StorageError },
+    Damaged { time: Timestamp, earlier_time: Timestamp, cause: StorageError },
 }
 
 /// A time that the backups of all groups cover.
@@ -208,8 +208,12 @@ impl<'a> GroupRestore<'a> {
 
     /// Adds to the error of a missing or damaged object what the operator can do.
     pub fn explain_error(&self, cause: StorageError) -> RestoreError {
-        match cause {
-            StorageError::DamagedObject { .. } => RestoreError::Damaged { time: self.time, cause },
+        let StorageError::DamagedObject { object, .. } = &cause else { return cause.into() };
+        let intact_count = self.list_batch_names().position(|name| name == *object).unwrap_or(0);
+        match self.chain.find_header((0..self.checkpoint.first_batch + intact_count as u64).rev()) {
+            Ok(Some(batch)) => {
+                RestoreError::Damaged { time: self.time, earlier_time: batch.time, cause }
+            }
             _ => cause.into(),
         }
     }

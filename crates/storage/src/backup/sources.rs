@@ -23,6 +23,14 @@ pub(crate) struct Sources {
     pub(super) archives: Vec<ReadOnlyArchive>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum SearchOrder {
+    /// For an archived segment, which is still read when the sources are gone.
+    OwnArchiveFirst,
+    /// For a file, which is read only until it is copied.
+    SourcesFirst,
+}
+
 /// Refuses every change, so that no defect elsewhere can damage a source.
 pub(super) struct ReadOnlyArchive(Arc<dyn Archive>);
 
@@ -82,10 +90,19 @@ impl Storage {
 
     /// Returns `range` of the object `name` from the first archive that has it: this cluster's or
     /// a source. Fails with `NotFound` only if every archive answers that, and no source is empty.
-    pub(crate) fn read_inherited_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+    pub(crate) fn read_inherited_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        order: SearchOrder,
+    ) -> io::Result<Bytes> {
         let sources = self.sources.archives.iter().map(|archive| archive as &dyn Archive);
         let mut failure = io::Error::from(io::ErrorKind::NotFound);
-        for archive in self.archive.as_deref().into_iter().chain(sources) {
+        let (first, last) = match order {
+            SearchOrder::OwnArchiveFirst => (self.archive.as_deref(), None),
+            SearchOrder::SourcesFirst => (None, self.archive.as_deref()),
+        };
+        for archive in first.into_iter().chain(sources).chain(last) {
             match archive.read_range(name, range.clone()) {
                 Ok(bytes) if bytes.len() as u64 == range.end - range.start => return Ok(bytes),
                 Ok(_) => failure = io::ErrorKind::UnexpectedEof.into(),
@@ -109,7 +126,7 @@ impl Storage {
         let mut hasher = Box::new(Xxh3::new());
         (0..size_bytes).step_by(READ_SIZE_BYTES as usize).map(move |start| {
             let end = size_bytes.min(start + READ_SIZE_BYTES);
-            let piece = (self.read_inherited_range(name, start..end))
+            let piece = (self.read_inherited_range(name, start..end, SearchOrder::SourcesFirst))
                 .map_err(|error| convert_read_error(name, error))?;
             hasher.update(&piece);
             if end == size_bytes && hasher.digest128() != hash {

@@ -14,6 +14,7 @@ use super::{BlockHandle, StoredFile, decode_block};
 use crate::{
     StorageError,
     archive::create_archive_error,
+    backup::SearchOrder,
     fs::{AlignedBuffer, BLOCK_SIZE_BYTES, File, WriteMode},
 };
 
@@ -116,7 +117,8 @@ fn read_remote_range(
     offset: u64,
 ) -> Result<(), StorageError> {
     let range = offset..offset + buffer.len() as u64;
-    let bytes = file.get_directory().storage.read_inherited_range(name, range);
+    let bytes =
+        file.get_directory().storage.read_inherited_range(name, range, SearchOrder::SourcesFirst);
     bytes
         .map(|bytes| buffer.copy_from_slice(&bytes))
         .map_err(|error| create_archive_error(name, error))

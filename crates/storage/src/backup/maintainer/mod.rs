@@ -120,7 +120,9 @@ impl Maintenance {
         self.collect_job(tick.now, store);
         let published_number = batch.checkpoint.map(|checkpoint| checkpoint.number);
         self.unpublished_checkpoint.take_if(|uploaded| Some(uploaded.number) <= published_number);
-        let interval = MAX_CHECKPOINT_INTERVAL.min(restore_window / CHECKPOINTS_PER_WINDOW);
+        let interval = MAX_CHECKPOINT_INTERVAL
+            .min(restore_window / CHECKPOINTS_PER_WINDOW)
+            .max(config.backup_interval);
         let is_due = self.is_checkpoint_requested
             || self.entry_bytes >= config.backup_checkpoint_bytes
             || (batch.get_base_checkpoint())
