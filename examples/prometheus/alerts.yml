@@ -164,6 +164,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a corrupt file and repairs it from a peer. Check its disk."
 
+      - alert: TailfoldBackupStale
+        expr: max(tailfold_backup_age_seconds) > 30
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "A restore would lose the last {{ $value | humanizeDuration }}. Run `tailfold backup status`."
+
+      - alert: TailfoldBackupDamaged
+        expr: sum(tailfold_backup_damaged_objects) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The backup has missing or damaged objects. Follow \"Damaged objects\" in docs/backup.md."
+
       - alert: TailfoldArchiveFailing
         expr: rate(tailfold_archive_errors_total[10m]) > 0
         for: 30m

@@ -33,6 +33,7 @@ pub fn create_archive(config: &mut ProcessConfig, scheduler: &mut Scheduler) {
     let failure_probability = scheduler.draw_item(&[0.0, 0.01, 0.05]);
     let recorder = RecordingArchive::new(archive, failure_probability, scheduler.random.random());
     config.recorder = Some(recorder.into());
+    config.store.backup_buffer_bytes = scheduler.draw_item(&[8 << 10, 1 << 20]);
     config.store.restore_window = Duration::from_secs(scheduler.draw_item(&[1, 4, 1_000]));
     config.store.archive_deletion_delay = Duration::from_secs(scheduler.draw_item(&[10, 1_000]));
 }
@@ -240,5 +241,41 @@ impl Simulation {
             self.deploy_transfers()?;
         }
         self.require_convergence()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::{Variant, profile::Profile};
+
+    #[test]
+    fn followers_archive_segments_without_uploading_them() {
+        let mut scheduler = Scheduler::new(0);
+        let profile = Profile {
+            variant: Variant::Restore,
+            short_audit_horizon: None,
+            ..Profile::generate(&mut scheduler)
+        };
+        let mut simulation = Simulation::start(profile, scheduler).unwrap();
+        simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
+        simulation.run_for(MAX_STALL).unwrap();
+        let changes = simulation.world.config.recorder.as_ref().unwrap().take_changes();
+        let uploads: Vec<_> = changes
+            .iter()
+            .map(|(name, _)| name)
+            .filter(|name| name.ends_with(".segment"))
+            .collect();
+        let segment_count = BTreeSet::from_iter(&uploads).len();
+        // A leader repeats an upload whose response was lost.
+        assert!(segment_count >= 10 && uploads.len() < segment_count * 3 / 2, "{uploads:?}");
+        for node in simulation.world.config.initial_map.shards[0].replicas.clone() {
+            let files = simulation.world.get_host(node).disk.list_files();
+            assert!(
+                files.iter().any(|(path, _)| path.extension().is_some_and(|name| name == "stub"))
+            );
+        }
     }
 }

@@ -54,6 +54,8 @@ pub struct StoreConfig {
     pub backup_interval: Duration,
     /// The size of a group's entries after which it uploads a checkpoint. A restore replays them.
     pub backup_checkpoint_bytes: u64,
+    /// The limit on a group's entries that wait in memory for the archive.
+    pub backup_buffer_bytes: u64,
     /// How far back a restore can go, within the audit horizon. Set by the node's `[archive]`.
     #[serde(skip)]
     pub restore_window: Duration,
@@ -79,6 +81,7 @@ impl Default for StoreConfig {
             archive_deletion_delay: Duration::from_secs(24 * 60 * 60),
             backup_interval: Duration::from_secs(2),
             backup_checkpoint_bytes: 32 << 20,
+            backup_buffer_bytes: 64 << 20,
             restore_window: tailfold_protocol::archive::DEFAULT_RESTORE_WINDOW,
         }
     }

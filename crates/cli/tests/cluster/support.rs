@@ -61,6 +61,17 @@ pub fn create_directory_archive(directory: &Path) -> ArchiveConfig {
     ArchiveConfig { url: format!("file://{}", directory.display()), ..ArchiveConfig::default() }
 }
 
+/// Returns an archive of its own for each `name`, on the server of scripts/with-minio.
+pub fn create_s3_archive(name: &str) -> ArchiveConfig {
+    let [url, endpoint] = ["TAILFOLD_TEST_S3_URL", "TAILFOLD_TEST_S3_ENDPOINT"]
+        .map(|variable| std::env::var(variable).expect(variable));
+    ArchiveConfig {
+        url: format!("{url}/{name}"),
+        endpoint: Some(endpoint),
+        ..ArchiveConfig::default()
+    }
+}
+
 /// Polls `condition` for up to a minute.
 pub async fn wait_until(
     description: &str,

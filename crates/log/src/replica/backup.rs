@@ -11,9 +11,8 @@ use tailfold_storage::{BackupTick, StampedEntry};
 use super::Replica;
 use crate::lane_state::LaneState;
 
-/// A leader's entries wait in memory for the archive up to the lower of these limits. The second
-/// is a part of the node's memory budget, which all shards divide.
-const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// The entries of all shards that wait for the archive, relative to the node's memory budget. They
+/// are not charged to it, because an outage of the archive must not delay appends.
 const BUFFER_MEMORY_PERCENT: usize = 25;
 
 impl Replica {
@@ -43,7 +42,7 @@ impl Replica {
             leading_term: self.raft.get_leading_term(),
             shard_count: shard_count as u32,
             audit_horizon: lane.map.retention.audit_horizon,
-            max_buffered_bytes: MAX_BUFFERED_BYTES.min(share_bytes / shard_count) as u64,
+            max_buffered_bytes: (share_bytes / shard_count) as u64,
         };
         let service = self.service.as_deref_mut().expect("a replica has a service between calls");
         service.get_store().set_uploader(self.raft.is_leader());

@@ -35,7 +35,7 @@ pub struct BackupTick {
     pub leading_term: Option<Term>,
     pub shard_count: u32,
     pub audit_horizon: Duration,
-    /// The limit on the entries that the replica holds.
+    /// The replica's share of the node's memory for entries.
     pub max_buffered_bytes: u64,
 }
 
@@ -92,10 +92,12 @@ impl GroupBackup {
         }
         let actions =
             self.uploader.as_mut().map(|uploader| uploader.tick(tick, store, &self.buffer));
-        let retention = RETAINED_INTERVAL_COUNT * store.get_storage().config.backup_interval;
+        let config = &store.get_storage().config;
+        let max_bytes = config.backup_buffer_bytes.min(tick.max_buffered_bytes);
+        let retention = RETAINED_INTERVAL_COUNT * config.backup_interval;
         let retention_start = self.buffer.get_time().saturating_sub(retention);
         self.buffer.drop_entries(|entry, size_bytes| match &self.uploader {
-            _ if size_bytes > tick.max_buffered_bytes => true,
+            _ if size_bytes > max_bytes => true,
             Some(uploader) => uploader.last_batch.is_some_and(|batch| entry.time < batch.time),
             None => size_bytes > MIN_RETAINED_BYTES && entry.time < retention_start,
         });

@@ -15,7 +15,7 @@ use super::{
     fixture::{ECHO_MODULE, Fixture, Reply, WORKLOAD},
     rewinds::{OUTPUTS, read_outputs},
 };
-use crate::support::{create_directory_archive, wait_until};
+use crate::support::{create_directory_archive, create_s3_archive, wait_until};
 
 async fn start_fixture() -> (Fixture, TempDir) {
     let directory = tempdir().unwrap();
@@ -124,13 +124,7 @@ async fn a_restore_keeps_histories_keys_deployments_and_pauses() {
 #[tokio::test]
 #[ignore = "needs an S3 server; run it through scripts/with-minio"]
 async fn restores_from_s3_to_the_same_url() {
-    let [url, endpoint] = ["TAILFOLD_TEST_S3_URL", "TAILFOLD_TEST_S3_ENDPOINT"]
-        .map(|name| std::env::var(name).unwrap());
-    let archive = ArchiveConfig {
-        url: url + "-restore",
-        endpoint: Some(endpoint),
-        ..ArchiveConfig::default()
-    };
+    let archive = create_s3_archive("same-url");
     check_restore_of_everything(archive.clone(), archive).await;
 }
 

@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod backup;
+mod backup_under_load;
 mod calls;
 mod capacity;
 mod commands;
