@@ -36,7 +36,7 @@ pub struct SettingsArguments {
     #[arg(long, value_name = "REGION", requires = "object_store")]
     archive_region: Option<String>,
     /// Take S3 credentials from the machine's instance role
-    #[arg(long, requires = "archive_url")]
+    #[arg(long, requires = "object_store")]
     archive_instance_role: bool,
     /// The age at which a segment moves to the archive [default: 1d]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "archive_url")]

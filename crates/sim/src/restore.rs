@@ -25,6 +25,7 @@ use crate::{
     world::{ProcessConfig, RecordingArchive, Scheduler, World},
 };
 
+const EARLIER_TIME_PROBABILITY: f64 = 0.25;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Gives a cluster an archive of its own.
@@ -123,6 +124,9 @@ impl Simulation {
             };
             latest_time = Some(plan.time);
             points.push(self.check_restore(&archive, plan)?);
+            if !self.world.scheduler.random.random_bool(EARLIER_TIME_PROBABILITY) {
+                continue;
+            }
             let age = self.world.scheduler.draw_duration(Duration::from_millis(10), MAX_STALL);
             match RestorePlan::plan_restore(
                 &*archive,

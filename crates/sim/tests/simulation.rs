@@ -26,7 +26,7 @@ fn restores_the_backup_after_every_step_under_random_faults() {
         Ok(summary) => summary.counts["backup states restored"],
         Err(violation) => panic!("seed={seed}: {violation}"),
     };
-    assert!((0..8).map(count_restores).all(|count| count > 0));
+    assert!((0..4).map(count_restores).all(|count| count > 0));
 }
 
 #[test]

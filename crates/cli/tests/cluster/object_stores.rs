@@ -95,7 +95,7 @@ async fn uses_an_unlistable_bucket_with_an_instance_role_and_the_region_variable
         ("NO_PROXY", "127.0.0.1"),
     ];
     options.environment = environment.map(|(name, value)| (name.into(), value.into())).into();
-    let _cluster = LocalCluster::start(directory.path(), options)?;
+    let mut cluster = LocalCluster::start(&directory.path().join("old"), options.clone())?;
     wait_until("the archive is marked and a second key is used", async || {
         let Mock { objects, credentials, .. } = &*mock.lock().unwrap();
         objects.keys().any(|path| path.ends_with("/identity"))
@@ -105,5 +105,24 @@ async fn uses_an_unlistable_bucket_with_an_instance_role_and_the_region_variable
     ensure!(
         mock.lock().unwrap().credentials.iter().all(|credential| credential[2] == "eu-north-1")
     );
+
+    let run_command = async |arguments: &str| {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(arguments.split_whitespace()).envs(environment).current_dir(&directory);
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    };
+    let archive = format!(
+        "--archive-url s3://bucket/prefix --archive-endpoint {endpoint} --archive-instance-role"
+    );
+    run_command("backup wait --cluster old").await;
+    cluster.kill_nodes();
+    run_command(&format!(
+        "init new --log {} --restore-from s3://bucket/prefix {archive}",
+        cluster.describe_cluster().nodes[0].address
+    ))
+    .await;
+    let _restored_cluster = LocalCluster::start(&directory.path().join("new"), options)?;
+    run_command("backup verify --cluster new").await;
     Ok(())
 }

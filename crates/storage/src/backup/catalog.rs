@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Archive, Storage, StorageError,
-    archive::{ObjectStoreArchive, create_archive_error},
+    archive::{MARKER_NAME, ObjectStoreArchive, create_archive_error},
 };
 
 const CATALOG_PREFIX: &str = "clusters";
@@ -159,11 +159,18 @@ pub fn select_source(
         None => Catalog::read_catalog(config)?.cluster_ids,
     };
     let mut candidates = Vec::new();
-    for cluster_id in cluster_ids {
-        // The prefix of a retired cluster is deleted, and its object in the catalog remains.
-        let archive: &dyn Archive = &ObjectStoreArchive::new(config, &cluster_id)?;
-        if archive.has_object(crate::archive::MARKER_NAME)? || archive.has_object(RECORD_NAME)? {
-            candidates.push(Candidate::read_candidate(config, cluster_id)?);
+    for cluster_id in cluster_ids.into_iter().rev() {
+        // The prefix of a retired cluster is deleted, and its object in the catalog remains. A refusal
+        // can mean the same, but must not hide the cluster that has the latest history.
+        let marker = ObjectStoreArchive::new(config, &cluster_id)?.read_range(MARKER_NAME, 0..1);
+        match (
+            marker.map_err(|error| error.kind()),
+            Candidate::read_candidate(config, cluster_id.clone()),
+        ) {
+            (Err(io::ErrorKind::NotFound), Err(StorageError::DamagedObject { .. })) => {}
+            (Err(io::ErrorKind::PermissionDenied), Err(_)) if !candidates.is_empty() => {}
+            (_, Err(cause)) => return Err(RestoreError::UnreadableCluster { cluster_id, cause }),
+            (_, Ok(candidate)) => candidates.push(candidate),
         }
     }
     let starts_later = |candidate: &&Candidate| {

@@ -1,7 +1,7 @@
 //! Names and finds the objects of one group's backup, without listing them.
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::{GroupId, Timestamp};
+use tailfold_protocol::{GroupId, Timestamp, backup::Period};
 
 use super::{
     batch::{BatchHeader, CheckpointRef},
@@ -21,8 +21,8 @@ const MAX_HEADER_BYTES: u64 = 256;
 pub(crate) struct Index {
     /// A batch that existed when the index was written.
     pub recent_batch: u64,
-    /// The end of that batch's restorable period.
-    pub restorable_time: Timestamp,
+    /// That batch's.
+    pub restorable_period: Option<Period>,
     /// Earlier checkpoints and their batches have expired. `None` until one has.
     pub oldest_checkpoint: Option<CheckpointRef>,
     /// Batches with a lower number are deleted.

@@ -2,7 +2,7 @@
 //!
 //! The index declares them expired before the first deletion, so no reader takes one for damage.
 
-use tailfold_protocol::{GroupId, Timestamp};
+use tailfold_protocol::{GroupId, Timestamp, backup::Period};
 
 use super::{
     batch::{BatchHeader, CheckpointRef},
@@ -44,12 +44,15 @@ impl Chain<'_> {
         if find_checkpoint(window_start)?.is_none() {
             return Ok(None);
         }
-        let mut time = window_start;
+        let mut periods = Vec::new();
         for group in (0..shard_count).map(GroupId).chain([GroupId::METADATA]) {
-            let other = Chain { group, ..*self }.read_index()?;
-            time = time.min(other.unwrap_or_default().restorable_time);
+            periods.push(
+                Chain { group, ..*self }.read_index()?.and_then(|other| other.restorable_period),
+            );
         }
-        find_checkpoint(time)
+        // Without an intersection, the last common time precedes some group's latest run.
+        Period::intersect_all(periods)
+            .map_or(Ok(None), |common| find_checkpoint(window_start.min(common.end)))
     }
 
     /// Deletes some of the expired objects, and records the progress in `index`.
@@ -83,5 +86,54 @@ impl Chain<'_> {
         unused.iter().try_for_each(|object| self.archive.remove_object(&object.name))?;
         self.archive.remove_object(&self.get_checkpoint_name(number))?;
         Ok(unused.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryArchive, backup::batch::encode_batch};
+
+    /// Batch N ends at time 10 N. The runs cover the times 5 to 100 and 195 to 400.
+    fn build_header(number: u64) -> BatchHeader {
+        let restorable_number = if (11..20).contains(&number) { 10 } else { number };
+        let [time, end] = [number, restorable_number].map(|number| Timestamp(10 * number as i64));
+        let start = Timestamp(if number < 20 { 5 } else { 195 });
+        BatchHeader {
+            number,
+            run_start: if number > 10 { 11 } else { 0 },
+            position: Default::default(),
+            time,
+            checkpoint: Some(CheckpointRef {
+                number: restorable_number,
+                time: Timestamp(end.0 - 5),
+                first_batch: restorable_number,
+            }),
+            restorable_period: Some(Period { start, end }),
+        }
+    }
+
+    #[test]
+    fn keeps_the_last_time_that_every_group_covers() {
+        let (archive, last) = (MemoryArchive::default(), build_header(40));
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        for number in 0..=last.number {
+            let object = encode_batch(&build_header(number), &[]);
+            chain.archive.insert_object(&chain.get_batch_name(number), object).unwrap();
+        }
+        let index = Index {
+            recent_batch: last.number,
+            restorable_period: last.restorable_period,
+            ..Index::default()
+        };
+        chain.write_index(&index).unwrap();
+        for (other_end, expected_time) in [(400, Some(285)), (250, Some(235)), (150, None)] {
+            let restorable_period =
+                Some(Period { start: Timestamp(120), end: Timestamp(other_end) });
+            let other = Chain { group: GroupId::METADATA, ..chain };
+            other.write_index(&Index { restorable_period, ..index }).unwrap();
+            let oldest = chain.select_oldest_checkpoint(&index, last, 1, Timestamp(300)).unwrap();
+            assert_eq!(oldest.map(|checkpoint| checkpoint.time.0), expected_time);
+        }
     }
 }

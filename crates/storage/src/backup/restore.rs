@@ -36,6 +36,10 @@ pub enum RestoreError {
         "{url} holds the backups of several clusters; choose one with --restore-cluster ID:{candidates}"
     )]
     AmbiguousSource { url: String, candidates: String },
+    #[error(
+        "cannot read the backup of cluster {cluster_id} (--restore-cluster chooses another): {cause}"
+    )]
+    UnreadableCluster { cluster_id: String, cause: StorageError },
     #[error("the first backup of {} was never completed", group.describe_group())]
     Incomplete { group: GroupId },
     #[error(

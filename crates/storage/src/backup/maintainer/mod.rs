@@ -177,7 +177,8 @@ impl Maintenance {
         match task {
             Task::UploadCheckpoint => false,
             Task::UpdateIndex => {
-                index.restorable_time <= checkpoint.time && index.recent_batch < batch.number
+                index.restorable_period.is_none_or(|period| period.end <= checkpoint.time)
+                    && index.recent_batch < batch.number
             }
             Task::DeleteObjects => index.has_expired_objects(),
             Task::CopyObjects => report.inherited_bytes > 0,

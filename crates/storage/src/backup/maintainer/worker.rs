@@ -196,9 +196,9 @@ impl Worker {
     ) -> Result<(), StorageError> {
         let stored =
             self.report.index.map_or_else(|| chain.read_index(), |index| Ok(Some(index)))?;
-        let restorable_time = batch.restorable_period.map(|period| period.end).unwrap_or_default();
+        let restorable_period = batch.restorable_period;
         let mut index =
-            Index { recent_batch: batch.number, restorable_time, ..stored.unwrap_or_default() };
+            Index { recent_batch: batch.number, restorable_period, ..stored.unwrap_or_default() };
         let interval = MAX_EXPIRY_INTERVAL.min(restore_window / EXPIRIES_PER_WINDOW);
         if batch.time.duration_since(self.expiry_time) >= interval {
             self.expiry_time = batch.time;
