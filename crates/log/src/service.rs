@@ -9,6 +9,7 @@ use tailfold_protocol::{
     codec::DecodeError,
     machine::{Executor, Network},
     message::Message,
+    replication::ReplicaId,
 };
 use tailfold_storage::{GroupStore, StorageError};
 
@@ -28,7 +29,7 @@ pub trait Consensus {
     /// Returns the term if this replica leads and has applied an entry of that term.
     fn get_leading_term(&self) -> Option<Term>;
     fn get_leader(&self) -> Option<NodeId>;
-    fn list_voters(&self) -> Vec<NodeId>;
+    fn list_voters(&self) -> Vec<ReplicaId>;
 
     /// Returns how often an operator has overridden the group, which can have lost entries.
     fn get_override_count(&self) -> u32;

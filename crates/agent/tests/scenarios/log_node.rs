@@ -13,6 +13,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     codec::encode_stored_in,
     machine::{Event, Executor},
+    replication::ReplicaId,
     version::FormatVersion,
 };
 use tailfold_storage::{
@@ -40,8 +41,8 @@ impl Consensus for SingleReplica {
         Some(LOG)
     }
 
-    fn list_voters(&self) -> Vec<NodeId> {
-        vec![LOG]
+    fn list_voters(&self) -> Vec<ReplicaId> {
+        vec![ReplicaId { node_index: LOG.index, incarnation: ReplicaId::INITIAL_INCARNATION }]
     }
 
     fn get_override_count(&self) -> u32 {

@@ -9,7 +9,7 @@ use tailfold_protocol::{
     codec::decode_stored,
     machine::Network,
     message::Message,
-    replication::{EntryKind, LogEntry, Membership},
+    replication::{EntryKind, LogEntry, Membership, ReplicaId},
     time::select_earliest,
 };
 use tailfold_storage::StorageError;
@@ -48,8 +48,8 @@ impl Consensus for ConsensusView<'_> {
         self.raft.get_leader()
     }
 
-    fn list_voters(&self) -> Vec<NodeId> {
-        self.raft.list_voter_nodes()
+    fn list_voters(&self) -> Vec<ReplicaId> {
+        self.raft.get_membership().voters.clone()
     }
 
     fn get_override_count(&self) -> u32 {

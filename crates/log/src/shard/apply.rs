@@ -202,10 +202,11 @@ impl ShardState {
                     self.channels.outbox.set_directory(chunks, directory, self.time);
                 }
                 Command::SetPlacement(placement) => self.placement = placement,
-                Command::BeginBranch { nonce } => {
+                Command::BeginBranch { nonce, voters } => {
                     let first = self.output_times.find_first_unexpired(self.horizon_start);
                     let outputs = OutputRange { first, tail: self.next_output_sequence };
                     self.history.begin_branch(self.time, nonce, outputs);
+                    self.history.record_voters(self.time, voters, outputs.tail);
                     self.history.record_time_gap(previous_time, self.time);
                     self.producers.skip_ids(self.time);
                 }

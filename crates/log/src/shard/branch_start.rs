@@ -22,7 +22,8 @@ impl BranchStart {
         let Some(nonce) = self.nonce.take_if(|_| state.active_version >= FormatVersion::V2) else {
             return;
         };
-        proposals.push_command(Command::BeginBranch { nonce });
+        proposals
+            .push_command(Command::BeginBranch { nonce, voters: context.consensus.list_voters() });
         let override_count = context.consensus.get_override_count();
         if override_count != state.history.get_override_count() {
             proposals.push_command(Command::BeginEpoch { override_count });

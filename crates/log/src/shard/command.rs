@@ -20,6 +20,7 @@ use tailfold_protocol::{
     pause::{Directive, Revision},
     records::AppendBatch,
     relay::{Delivery, MessageId},
+    replication::ReplicaId,
     shard::Append,
     step::{SnapshotPart, StepBatch},
 };
@@ -75,6 +76,7 @@ pub enum Command {
     /// A leader's first command. Later outputs and producer ids differ from any that a rewind lost.
     BeginBranch {
         nonce: u32,
+        voters: Vec<ReplicaId>,
     },
     /// Follows a known rewind. Later output sequences and producer ids exceed all that it lost.
     /// `override_count` is the group's current one.

@@ -67,7 +67,7 @@ impl ConfigurationSync {
         {
             proposals.push_command(Command::ReviewPauses { app });
         }
-        let versions = (map.version, state.history.get_epoch_start());
+        let versions = (map.version, state.history.get_rewind_time());
         if self.synchronized_versions == versions {
             return None;
         }

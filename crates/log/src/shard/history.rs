@@ -3,9 +3,9 @@
 //! Each leadership starts a *branch* with a random id. Every rewind is followed by an election, so
 //! the outputs after it are in another branch than those that were lost, also if no node noticed.
 //!
-//! A known rewind also starts an *epoch*. The store's sequences stay dense, and clients see them
-//! increased by the epoch's start time in microseconds. That exceeds every lost sequence, provided
-//! that a shard commits less than one output per microsecond on average.
+//! A known or possible rewind also starts an *epoch*. The store's sequences stay dense, and clients
+//! see them increased by the epoch's start time in microseconds. That exceeds every lost sequence,
+//! provided that a shard commits less than one output per microsecond on average.
 //!
 //! # Invariants
 //!
@@ -19,6 +19,7 @@ use tailfold_protocol::{
     Error, GroupId, InputOffset, OutputSequence, Timestamp,
     history::{HistoryId, OutputPosition},
     records::{KeyedOutput, KeyedOutputBatch},
+    replication::ReplicaId,
     shard::{ShardResponse, SubscriptionStart},
 };
 
@@ -32,6 +33,9 @@ pub struct History {
     epochs: Vec<Epoch>,
     /// The group's count of overrides when the last epoch started.
     override_count: u32,
+    known_rewind_at: Option<Timestamp>,
+    /// The group's voters when the last branch started.
+    voters: Vec<ReplicaId>,
     /// The times between the last entry of each recent leader and the first of its successor. The
     /// inputs that a rewind lost were stamped in such a gap.
     time_gaps: VecDeque<Range<Timestamp>>,
@@ -74,8 +78,27 @@ impl History {
         override_count: u32,
         tail: OutputSequence,
     ) {
-        self.override_count = override_count;
-        if Some(time) > self.get_epoch_start() {
+        (self.override_count, self.known_rewind_at) = (override_count, Some(time));
+        self.push_epoch(time, tail);
+    }
+
+    /// Starts an epoch unless a majority of the previous branch's voters have kept their ids. Disks
+    /// that no id proves can be restored copies, and a Kafka offset identifies no branch.
+    pub(super) fn record_voters(
+        &mut self,
+        time: Timestamp,
+        voters: Vec<ReplicaId>,
+        tail: OutputSequence,
+    ) {
+        let previous = std::mem::replace(&mut self.voters, voters);
+        let kept_count = previous.iter().filter(|voter| self.voters.contains(voter)).count();
+        if !previous.is_empty() && 2 * kept_count <= previous.len() {
+            self.push_epoch(time, tail);
+        }
+    }
+
+    fn push_epoch(&mut self, time: Timestamp, tail: OutputSequence) {
+        if self.epochs.last().is_none_or(|last| time > last.started_at) {
             self.epochs.push(Epoch { started_at: time, first_sequence: tail });
         }
     }
@@ -105,8 +128,8 @@ impl History {
     }
 
     /// Returns `None` if the shard knows of no rewind.
-    pub fn get_epoch_start(&self) -> Option<Timestamp> {
-        self.epochs.last().map(|epoch| epoch.started_at)
+    pub fn get_rewind_time(&self) -> Option<Timestamp> {
+        self.known_rewind_at
     }
 
     /// Converts a dense sequence to the one that clients see.

@@ -26,9 +26,9 @@ impl<'a> RecoveryReport<'a> {
         state: &'a ShardState,
         map: &ClusterMap,
     ) -> Option<Self> {
-        let epoch_start = state.history.get_epoch_start();
-        if epoch_start > map.recoveries.get(&shard).copied() {
-            return Some(Self::Epoch(shard, epoch_start?));
+        let rewind_time = state.history.get_rewind_time();
+        if rewind_time > map.recoveries.get(&shard).copied() {
+            return Some(Self::Epoch(shard, rewind_time?));
         }
         map.recoveries.get(&GroupId::METADATA)?;
         (0..state.deployments.len() as u32).map(AppId).find_map(|app| {

@@ -65,7 +65,13 @@ impl Describer<'_, '_> {
             owner,
             standby,
             log_leader: self.context.node,
-            log_replicas: self.context.consensus.list_voters(),
+            log_replicas: self
+                .context
+                .consensus
+                .list_voters()
+                .iter()
+                .map(|voter| voter.get_node())
+                .collect(),
         })
     }
 

@@ -9,7 +9,10 @@ use tailfold_protocol::{
 };
 use tokio::process::Command;
 
-use super::fixture::{ECHO_MODULE, Fixture};
+use super::{
+    fixture::{ECHO_MODULE, Fixture},
+    kafka::{consumers::fetch_records, support::Peer},
+};
 use crate::support::{find_mark_directory, wait_until};
 
 pub const OUTPUTS: &str = "/v1/apps/echo/outputs?encoding=text";
@@ -50,6 +53,20 @@ async fn check_cursors(fixture: &Fixture, intact_cursor: &str, lost_cursor: &str
     assert_eq!(resume_after_error(fixture, &error).await, "cd");
     let reply = fixture.run_command(&format!("subscribe echo --cursor {lost_cursor}"), "").await;
     reply.assert_command_failure(error["resume_cursor"].as_str().unwrap());
+}
+
+/// A Kafka consumer that has read `ab` is at offset 2, and must not skip `c`.
+async fn check_kafka_offset(fixture: &Fixture) {
+    let workload = fixture.get("/v1/apps/echo/workloads/m1").await.parse_json();
+    let position = (workload["shard"].as_i64().unwrap() as i32, 2);
+    let mut peer = Peer::connect(fixture).await;
+    let mut records = Vec::new();
+    let has_records = async || {
+        records = fetch_records(&mut peer, "echo.outputs", position).await.unwrap();
+        !records.is_empty()
+    };
+    wait_until("a fetch returns records", has_records).await.unwrap();
+    assert_eq!(records[0].value, Some("c".into()));
 }
 
 async fn create_token(fixture: &Fixture, name: &str) -> String {
@@ -132,6 +149,7 @@ async fn lossy_override_refuses_every_way_to_resume_and_reuses_no_sequence() {
     // The gateway's producer session is ahead of the survivor's.
     append_payloads(&fixture, "cd").await;
     check_cursors(&fixture, &intact_cursor, &lost_cursor).await;
+    check_kafka_offset(&fixture).await;
     let last_line = stream.read_record().await.unwrap();
     assert_eq!(resume_after_error(&fixture, &last_line["error"]).await, "cd");
     assert_eq!(follower.next_batch().await, Err(Error::OutputLost { offset: OutputOffset(1) }));
@@ -189,6 +207,7 @@ async fn restored_copy_of_all_disks_refuses_a_later_cursor() {
     fixture.cluster.start_nodes().unwrap();
     append_payloads(&fixture, "cd").await;
     check_cursors(&fixture, &intact_cursor, &lost_cursor).await;
+    check_kafka_offset(&fixture).await;
     check_revocation(&mut fixture).await;
 }
 
