@@ -58,7 +58,14 @@ fn a_rolling_restart_that_loses_every_mark_causes_no_stall() {
                 simulation.wait_for_exit(node)?;
                 simulation.world.get_host(node).mark_disk = MemoryFileSystem::new();
                 simulation.start_node(node)?;
-                simulation.require_append_latency(SECOND, 250)
+                // The next node stops once this one is ready, which must take under 1 s.
+                let deadline = simulation.world.scheduler.now + SECOND;
+                simulation.require_append_latency(SECOND / 4, 250)?;
+                while simulation.fetch_status(node)?.unwrap().unconfirmed_reason.is_some() {
+                    assert!(simulation.world.scheduler.now < deadline, "{node} is unconfirmed");
+                    simulation.require_append_latency(APPEND_INTERVAL, 250)?;
+                }
+                Ok(())
             })
         });
     }

@@ -85,3 +85,35 @@ async fn status_names_the_token_of_looping_queries_and_disconnecting_cancels_the
     queries.shutdown().await;
     fixture.get(path).await.assert_error(422, "query_failed", "unreachable");
 }
+
+#[tokio::test]
+async fn token_with_too_many_open_requests_gets_429_until_they_end() {
+    let mut fixture = Fixture::start().await;
+    let cluster = &mut fixture.cluster;
+    let gateway = cluster.list_nodes(Role::Gateway)[0];
+    cluster.kill_node(gateway).unwrap();
+    cluster
+        .update_config(gateway, |config| config.set_tuning("memory", "budget_bytes", 128 << 20))
+        .unwrap();
+    cluster.start_nodes().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let is_connected = async || fixture.build_request("GET /healthz").send().await.is_ok();
+    wait_until("the client reaches the new process", is_connected).await.unwrap();
+    let mut streams = Vec::new();
+    loop {
+        let request = fixture.build_request(&format!("GET {WORKLOAD}/outputs?follow=true"));
+        let response = request.send().await.unwrap();
+        if response.status() != 200 {
+            break;
+        }
+        streams.push(response);
+        assert!(streams.len() <= 512, "the token exceeds half of the gateway's 1,024 requests");
+    }
+    let path = format!("POST {WORKLOAD}/inputs");
+    let reply = fixture.send(&path, "a").await;
+    assert_eq!(reply.assert_error(429, "overloaded", "requests")["outcome"], "not_saved");
+    drop(streams);
+    let is_accepted = async || fixture.send(&path, "a").await.status == 200;
+    wait_until("the gateway accepts an append", is_accepted).await.unwrap();
+    assert_eq!(fixture.get(WORKLOAD).await.parse_json()["input_tail"], 1);
+}
