@@ -63,6 +63,7 @@ struct FaultScanner {
     info: WorkloadInfo,
     /// The inputs whose outputs remain to be read.
     ranges: VecDeque<Range<InputOffset>>,
+    scans_history: bool,
 }
 
 impl FaultScanner {
@@ -76,7 +77,7 @@ impl FaultScanner {
             client.find_first_unexpired(info.app, &info.key, LogKind::Inputs, from).await?,
         );
         ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
-        Ok(Self { client, info, ranges })
+        Ok(Self { client, info, ranges, scans_history })
     }
 
     /// Returns the next faults, or none at the end.
@@ -99,7 +100,8 @@ impl FaultScanner {
                 next_offset = input_offset + 1;
                 if let Some((kind, reason)) = body.find_fault().filter(|_| input_offset < range.end)
                 {
-                    let is_open = input_offset >= *closed_fault_offset;
+                    let is_open = input_offset >= *closed_fault_offset
+                        || self.info.untracked_fault_range.contains(&input_offset);
                     faults.push(Fault {
                         key: key.clone(),
                         input_offset,
@@ -157,9 +159,8 @@ impl FaultScanner {
     async fn send_redrive(&self, inputs: InputBatch, end: InputOffset) -> Result<usize, Error> {
         let (app, key) = (self.info.app, self.info.key.clone());
         let shard = self.client.locate_shard(app, &key);
-        let response = self
-            .client
-            .request_shard(shard, ShardRequest::Redrive(Redrive { app, key, inputs, end }));
+        let redrive = Redrive { app, key, inputs, end, scans_history: self.scans_history };
+        let response = self.client.request_shard(shard, ShardRequest::Redrive(redrive));
         Ok(expect_variant!(response.await?, ShardResponse::Origins)?.len())
     }
 }

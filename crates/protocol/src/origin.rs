@@ -24,4 +24,6 @@ pub struct Redrive {
     /// The originals, in ascending order of offset.
     pub inputs: InputBatch,
     pub end: InputOffset,
+    /// Whether the request also covers the faults that format version 1 committed.
+    pub scans_history: bool,
 }

@@ -240,6 +240,9 @@ pub struct WorkloadInfo {
     /// Every fault below this offset is redriven or dismissed.
     #[serde(default, with = "crate::version::since_v2")]
     pub closed_fault_offset: InputOffset,
+    /// The exception to `closed_fault_offset`: faults that version 1 committed here are open.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub untracked_fault_range: std::ops::Range<InputOffset>,
     /// Whether a deployment after `position.deployment` governs new inputs.
     #[serde(default, with = "crate::version::since_v2")]
     pub has_newer_deployment: bool,

@@ -56,6 +56,7 @@ impl Describer<'_, '_> {
             skips: workload.list_skips().to_vec(),
             open_faults: workload.get_faults().list_open().to_vec(),
             closed_fault_offset: workload.get_faults().get_closed_offset(),
+            untracked_fault_range: workload.get_faults().get_untracked_range(),
             has_newer_deployment: self
                 .state
                 .get_releases(workload.app)

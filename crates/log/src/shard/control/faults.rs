@@ -3,6 +3,8 @@
 //! The output log has each fault's reason. The ledger only narrows the search, so its size is
 //! bounded however many inputs fault.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{InputOffset, Timestamp, fault::FaultRange, origin::InputOrigin};
 
@@ -31,21 +33,37 @@ impl CopyRun {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultLedger {
-    /// Every fault below this offset is redriven or dismissed. Never decreases.
+    /// Every fault below this offset and outside `untracked` is redriven or dismissed. Never decreases.
     closed_offset: InputOffset,
+    /// The inputs before the first recorded fault whose faults are open. Only format version 1 can
+    /// have committed those, and only a scan of the history finds and closes them.
+    untracked: Option<Range<InputOffset>>,
     /// Disjoint, ascending, and at or above `closed_offset`.
     open_ranges: Vec<FaultRange>,
-    /// Ascending in both offsets.
+    /// Ascending in `offset`.
     copies: Vec<CopyRun>,
 }
 
 impl FaultLedger {
     pub(super) const fn new() -> Self {
-        Self { closed_offset: InputOffset(0), open_ranges: Vec::new(), copies: Vec::new() }
+        Self {
+            closed_offset: InputOffset(0),
+            untracked: None,
+            open_ranges: Vec::new(),
+            copies: Vec::new(),
+        }
     }
 
     pub fn get_closed_offset(&self) -> InputOffset {
         self.closed_offset
+    }
+
+    pub fn get_untracked_range(&self) -> Range<InputOffset> {
+        self.untracked.clone().unwrap_or_default()
+    }
+
+    pub(super) fn is_open(&self, offset: InputOffset) -> bool {
+        offset >= self.closed_offset || self.get_untracked_range().contains(&offset)
     }
 
     pub fn list_open(&self) -> &[FaultRange] {
@@ -62,14 +80,24 @@ impl FaultLedger {
         runs.iter().flat_map(move |run| run.list_origins(from.0.saturating_sub(run.offset.0)))
     }
 
-    /// Returns the copy of the input at `original`, if it was redriven.
-    pub(super) fn find_copy(&self, original: InputOffset) -> Option<(InputOffset, InputOrigin)> {
-        let preceding_count = self.copies.partition_point(|run| run.original_offset <= original);
-        let run = self.copies[..preceding_count].last()?;
-        run.list_origins(original.0 - run.original_offset.0).next()
+    /// Returns the copies of the inputs at `originals`, which ascend.
+    pub(super) fn list_copies(&self, originals: &[InputOffset]) -> Vec<(InputOffset, InputOrigin)> {
+        let mut copies = Vec::new();
+        for run in &self.copies {
+            let count_below = |end| originals.partition_point(|original| *original < end);
+            let range =
+                count_below(run.original_offset)..count_below(run.original_offset + run.count);
+            for original in &originals[range] {
+                copies.extend(run.list_origins(original.0 - run.original_offset.0).next());
+            }
+        }
+        copies
     }
 
     pub(super) fn record_fault(&mut self, offset: InputOffset) {
+        if self.untracked.is_none() {
+            self.untracked = Some(std::mem::replace(&mut self.closed_offset, offset)..offset);
+        }
         let ranges = &mut self.open_ranges;
         if let Some(last) = ranges.last_mut().filter(|last| last.end == offset) {
             (last.end, last.fault_count) = (offset + 1, last.fault_count + 1);
@@ -95,7 +123,7 @@ impl FaultLedger {
         original_offset: InputOffset,
         saved_at: Timestamp,
     ) -> u64 {
-        assert!(original_offset >= self.closed_offset, "input {original_offset} is closed");
+        assert!(self.is_open(original_offset), "input {original_offset} is closed");
         let continues_run = |run: &&mut CopyRun| {
             (run.offset + run.count, run.original_offset + run.count) == (offset, original_offset)
         };
@@ -112,7 +140,13 @@ impl FaultLedger {
         closed_count + self.close_faults(original_offset + 1)
     }
 
-    /// Closes the faults below `end`. Returns the fault count of the ranges that this empties.
+    pub(super) fn close_untracked_faults(&mut self, end: InputOffset) {
+        if let Some(range) = &mut self.untracked {
+            range.start = range.start.max(end);
+        }
+    }
+
+    /// Closes the tracked faults below `end`. Returns the fault count of the ranges that this empties.
     pub(super) fn close_faults(&mut self, end: InputOffset) -> u64 {
         self.closed_offset = self.closed_offset.max(end);
         let is_empty = |range: &&FaultRange| range.end <= end || range.fault_count == 0;
@@ -149,10 +183,10 @@ mod tests {
                 1000 - index as u64
             );
             let offset = InputOffset(1_000_000 + index as u64);
-            assert_eq!(ledger.find_copy(original_offset), None);
+            assert_eq!(ledger.list_copies(&[original_offset]), []);
             assert_eq!(ledger.record_copy(offset, original_offset, Timestamp(0)), 1);
             let expected = Some((offset, InputOrigin::Redrive { original_offset }));
-            assert_eq!(ledger.find_copy(original_offset), expected);
+            assert_eq!(ledger.list_copies(&[original_offset]), expected.as_slice());
             assert_eq!(ledger.list_origins(offset).next(), expected);
         }
         assert_eq!(ledger.list_open(), []);

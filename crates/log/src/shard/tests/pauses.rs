@@ -11,6 +11,33 @@ use super::{releases::TestCluster, *};
 const GAS_REASON: &str = "gas limit exceeded: limit=5";
 
 impl TestCluster {
+    /// Returns the counts of appended inputs and of open faults.
+    fn redrive_inputs(&mut self, offsets: &[u64], end: u64, scans_history: bool) -> (u64, u64) {
+        let mut inputs = InputBatch::default();
+        for offset in offsets.iter().copied().map(InputOffset) {
+            inputs.push(&InputRecord {
+                offset,
+                timestamp: Timestamp(0),
+                data: b"input",
+                cause: Default::default(),
+            });
+        }
+        let redrive = Redrive {
+            app: APP,
+            key: "merchant".into(),
+            inputs,
+            end: InputOffset(end),
+            scans_history,
+        };
+        let appended_count = self.shard.state.counters.input_count;
+        self.shard.apply_command(Command::Redrive(redrive));
+        let state = &self.shard.state;
+        (
+            state.counters.input_count - appended_count,
+            state.describe_application(APP).open_fault_count,
+        )
+    }
+
     fn reject_input(&mut self, input_index: u32, reason: &str) -> StepVerdict {
         let outputs =
             &encode_value(&StepOutput { input_index, body: OutputBody::Rejected { reason } });
@@ -122,28 +149,24 @@ fn overlapping_redrives_append_each_input_once() {
     cluster.shard.append_inputs(6);
     (0..3)
         .for_each(|_| assert_eq!(cluster.reject_input(1, "panicked: no"), StepVerdict::Committed));
-    let mut redrive_inputs = |offsets: &[u64], end| {
-        let mut inputs = InputBatch::default();
-        for offset in offsets.iter().copied().map(InputOffset) {
-            inputs.push(&InputRecord {
-                offset,
-                timestamp: Timestamp(0),
-                data: b"input",
-                cause: Default::default(),
-            });
-        }
-        let redrive = Redrive { app: APP, key: "merchant".into(), inputs, end: InputOffset(end) };
-        let appended_count = cluster.shard.state.counters.input_count;
-        cluster.shard.apply_command(Command::Redrive(redrive));
-        let state = &cluster.shard.state;
-        (
-            state.counters.input_count - appended_count,
-            state.describe_application(APP).open_fault_count,
-        )
-    };
+    let mut redrive_inputs = |offsets: &[u64], end| cluster.redrive_inputs(offsets, end, false);
     assert_eq!(redrive_inputs(&[3, 1], 4), (0, 3));
     assert_eq!(redrive_inputs(&[1], 7), (0, 3));
     assert_eq!(redrive_inputs(&[1, 3], 4), (2, 1));
     assert_eq!(redrive_inputs(&[1, 3, 5], 6), (1, 0));
     assert_eq!(redrive_inputs(&[1, 3], 4), (0, 0));
+}
+
+#[test]
+fn faults_of_version_1_stay_open_when_a_later_fault_is_redriven() {
+    let mut cluster = TestCluster::new();
+    cluster.shard.append_inputs(6);
+    // Like faults of version 1, the rejections of inputs 1 and 3 leave no trace in the ledger.
+    for reason in ["untracked", "untracked", "panicked: no"] {
+        assert_eq!(cluster.reject_input(1, reason), StepVerdict::Committed);
+    }
+    assert_eq!(cluster.redrive_inputs(&[5], 6, false), (1, 0));
+    assert_eq!(cluster.redrive_inputs(&[1], 2, true), (1, 0));
+    assert_eq!(cluster.redrive_inputs(&[1, 3, 5], 6, true), (1, 0));
+    assert_eq!(cluster.redrive_inputs(&[1, 3, 5], 6, true), (0, 0));
 }
