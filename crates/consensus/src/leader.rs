@@ -204,6 +204,11 @@ impl RaftNode {
 
     pub(crate) fn handle_follower_message(&mut self, from: ReplicaId, term: Term, body: RaftBody) {
         let Role::Leader(leader) = &mut self.role else { return };
+        // A node runs one id at a time, so a learner whose node answers under another is not promoted.
+        let learners = &self.log.get_committed_membership().learners;
+        for peer in leader.followers.iter_mut().filter(|peer| learners.contains(&peer.replica)) {
+            peer.is_active &= peer.replica == from || peer.replica.node_index != from.node_index;
+        }
         let Some(follower) = leader.followers.iter_mut().find(|peer| peer.replica == from) else {
             return;
         };
