@@ -197,7 +197,7 @@ impl KeyRun {
         Ok(Self { file, root, key_count, extent, partitions: Arc::new(partitions.into()) })
     }
 
-    /// Loads the cache lines that `find_key` needs in each of `runs`. This loop has no branch that
+    /// Loads the cache lines that a search needs in each of `runs`. This loop has no branch that
     /// depends on a fingerprint, so the cache misses of the runs overlap.
     pub fn preload_buckets(runs: &[Self], hash: u128) {
         let load_bucket = |run: &Self| {
@@ -223,23 +223,8 @@ impl KeyRun {
         Some(filter.list_fingerprints(bucket % BUCKETS_PER_PARTITION))
     }
 
-    pub fn find_key(&self, hash: u128) -> Result<Option<KeyRecord>, StorageError> {
-        let partitions = self.get_partitions()?;
-        let bucket = compute_bucket(hash, partitions.len());
-        let Some(partition) = partitions.get(bucket / BUCKETS_PER_PARTITION) else {
-            return Ok(None);
-        };
-        let find_page = |filter: &Filter| filter.find_page(bucket % BUCKETS_PER_PARTITION, hash);
-        let page = match partition.filter.get() {
-            Some((filter, _)) => find_page(filter),
-            None => {
-                metrics::counter!("tailfold_key_filter_reads_total").increment(1);
-                self.load_filter(partition, find_page)?
-            }
-        };
-        let Some(page) = page else { return Ok(None) };
-        let entries = self.read_page(&mut self.open_reader(), &page, 0)?;
-        Ok(entries.iter().find(|entry| entry.hash == hash).map(|entry| entry.record))
+    pub fn start_search(&self) -> RunSearch<'_> {
+        RunSearch { run: self, reader: self.open_reader(), unretained_filter: None }
     }
 
     /// Returns whether the run was written, searched or loaded since it was opened.
@@ -249,20 +234,20 @@ impl KeyRun {
 
     /// Loads the filters, so that the lane can exclude keys without a job.
     pub fn load_filters(&self) -> Result<(), StorageError> {
+        let mut reader = self.open_reader();
         let mut partitions =
             self.get_partitions()?.iter().filter(|partition| partition.filter.get().is_none());
-        partitions.try_for_each(|partition| self.load_filter(partition, |_| ()))
+        partitions.try_for_each(|partition| self.load_filter(&mut reader, partition).map(drop))
     }
 
-    fn load_filter<T>(
+    /// Returns the filter if `partition` does not retain it.
+    fn load_filter(
         &self,
+        reader: &mut FileReader<'_>,
         partition: &Partition,
-        inspect: impl FnOnce(&Filter) -> T,
-    ) -> Result<T, StorageError> {
-        let filter = self.open_reader().read_value(&partition.handle)?;
-        let result = inspect(&filter);
-        partition.retain_filter(self.file.get_directory(), self.extent.level, filter);
-        Ok(result)
+    ) -> Result<Option<Filter>, StorageError> {
+        let filter = reader.read_value(&partition.handle)?;
+        Ok(partition.retain_filter(self.file.get_directory(), self.extent.level, filter))
     }
 
     fn get_partitions(&self) -> Result<&[Partition], StorageError> {
@@ -293,19 +278,64 @@ impl KeyRun {
 }
 
 impl Partition {
-    /// Keeps `filter` in memory if the quota allows it for a run of `level`.
+    /// Keeps `filter` in memory if the quota allows it for a run of `level`, and else returns it.
     ///
     /// A run without its filters costs each lookup one read, whatever its size. Larger runs therefore
     /// leave a part of the quota to smaller ones.
-    fn retain_filter(&self, directory: &Directory, level: u8, mut filter: Filter) {
+    fn retain_filter(
+        &self,
+        directory: &Directory,
+        level: u8,
+        mut filter: Filter,
+    ) -> Option<Filter> {
         let storage = &directory.storage;
         let size_bytes = (size_of::<Filter>() + filter.fingerprints.len()) as u64;
         let reserved_bytes =
             storage.config.key_filter_size_bytes / LEVEL_RESERVE_DIVISOR * u64::from(level);
-        if let Some(permit) = storage.key_filter_quota.try_acquire(size_bytes, reserved_bytes) {
-            filter.fingerprints.shrink_to_fit();
-            self.filter.get_or_init(|| (Box::new(filter), permit));
+        let Some(permit) = storage.key_filter_quota.try_acquire(size_bytes, reserved_bytes) else {
+            return Some(filter);
+        };
+        filter.fingerprints.shrink_to_fit();
+        self.filter.get_or_init(|| (Box::new(filter), permit));
+        None
+    }
+}
+
+/// Searches one run through one open file. Ascending hashes read each filter and page once.
+pub(crate) struct RunSearch<'a> {
+    run: &'a KeyRun,
+    reader: FileReader<'a>,
+    /// The last filter for which the quota had no room, after the index of its partition.
+    unretained_filter: Option<(usize, Filter)>,
+}
+
+impl RunSearch<'_> {
+    pub fn find_key(&mut self, hash: u128) -> Result<Option<KeyRecord>, StorageError> {
+        let Self { run, reader, unretained_filter } = self;
+        let partitions = run.get_partitions()?;
+        let bucket = compute_bucket(hash, partitions.len());
+        let index = bucket / BUCKETS_PER_PARTITION;
+        let Some(partition) = partitions.get(index) else { return Ok(None) };
+        if partition.filter.get().is_none()
+            && unretained_filter.as_ref().is_none_or(|(other, _)| *other != index)
+        {
+            metrics::counter!("tailfold_key_filter_reads_total").increment(1);
+            *unretained_filter = run.load_filter(reader, partition)?.map(|filter| (index, filter));
         }
+        let filter = match partition.filter.get() {
+            Some((filter, _)) => filter,
+            None => &unretained_filter.as_ref().expect("load_filter returned it").1,
+        };
+        let Some(page) = filter.find_page(bucket % BUCKETS_PER_PARTITION, hash) else {
+            return Ok(None);
+        };
+        // Pages are not compressed.
+        let stored = reader.read_range(page.offset..page.get_end(), 0)?;
+        page.verify_checksum(stored).map_err(|reason| run.file.report_damage(reason))?;
+        let next = decode_sequence::<KeyEntry>(stored)
+            .find(|entry| !entry.as_ref().is_ok_and(|entry| entry.hash < hash));
+        let next = next.transpose().map_err(|error| run.file.report_damage(error))?;
+        Ok(next.filter(|entry| entry.hash == hash).map(|entry| entry.record))
     }
 }
 

@@ -51,6 +51,8 @@ struct Arguments {
     seal_size_bytes: usize,
     #[arg(long, default_value_t = StoreConfig::default().merge_fan_in)]
     merge_fan_in: usize,
+    #[arg(long, default_value_t = StoreConfig::default().final_segment_size_bytes)]
+    final_segment_size_bytes: u64,
     #[arg(long, default_value_t = StoreConfig::default().key_filter_size_bytes)]
     key_filter_size_bytes: u64,
     /// Move segments to this archive after two minutes of shard time
@@ -73,6 +75,7 @@ impl Arguments {
             block_size_bytes: self.block_size_bytes,
             seal_size_bytes: self.seal_size_bytes,
             merge_fan_in: self.merge_fan_in,
+            final_segment_size_bytes: self.final_segment_size_bytes,
             key_filter_size_bytes: self.key_filter_size_bytes,
             scrub_interval: Duration::from_secs(24 * 60 * 60),
             ..StoreConfig::default()

@@ -17,6 +17,12 @@ pub struct KeySearch {
     pub after_index: LogIndex,
 }
 
+impl KeySearch {
+    fn needs_run(&self, run: &KeyRun) -> bool {
+        run.extent.last_time >= self.not_before && run.extent.last_index > self.after_index
+    }
+}
+
 /// The files with the keys that were inserted up to one log index. Cheap to clone.
 #[derive(Clone)]
 pub struct KeyFiles(Arc<Manifest>);
@@ -26,26 +32,38 @@ impl KeyFiles {
         self.0.get_index()
     }
 
-    /// Returns false if memory alone shows that [`Self::find_key`] finds nothing.
+    /// Returns false if memory alone shows that [`Self::find_keys`] finds nothing.
     pub fn may_contain(&self, search: KeySearch) -> bool {
         let runs = self.select_runs(search);
         KeyRun::preload_buckets(runs, search.hash);
         runs.iter().any(|run| run.may_contain(search.hash))
     }
 
-    /// Blocks on the disk.
-    pub fn find_key(&self, search: KeySearch) -> Result<Option<KeyRecord>, StorageError> {
-        let runs = self.select_runs(search);
-        KeyRun::preload_buckets(runs, search.hash);
-        runs.iter().rev().find_map(|run| run.find_key(search.hash).transpose()).transpose()
+    /// Returns the tag and the record of each search that finds one. Blocks on the disk.
+    ///
+    /// Each run is opened once and read in hash order, so that searches share its filters and pages.
+    pub fn find_keys<T>(
+        &self,
+        mut searches: Vec<(T, KeySearch)>,
+    ) -> Result<Vec<(T, KeyRecord)>, StorageError> {
+        searches.sort_by_key(|(_, search)| search.hash);
+        let mut found = Vec::new();
+        for run in self.0.key_runs.iter().rev() {
+            let (mut run_search, mut unresolved) = (run.start_search(), Vec::new());
+            for (tag, search) in searches.into_iter().filter(|(_, search)| search.needs_run(run)) {
+                match run_search.find_key(search.hash)? {
+                    Some(record) => found.push((tag, record)),
+                    None => unresolved.push((tag, search)),
+                }
+            }
+            searches = unresolved;
+        }
+        Ok(found)
     }
 
     fn select_runs(&self, search: KeySearch) -> &[KeyRun] {
-        let is_needed = |run: &&KeyRun| {
-            run.extent.last_time >= search.not_before && run.extent.last_index > search.after_index
-        };
         let runs = &self.0.key_runs;
-        &runs[runs.len() - runs.iter().rev().take_while(is_needed).count()..]
+        &runs[runs.len() - runs.iter().rev().take_while(|run| search.needs_run(run)).count()..]
     }
 }
 
@@ -80,8 +98,11 @@ impl GroupStore {
     ) -> Result<Option<KeyRecord>, StorageError> {
         let not_before = not_before.max(self.times.key_expiry);
         let search = KeySearch { hash, not_before, after_index: LogIndex(0) };
+        let files = self.get_key_files();
         let found = match self.find_unflushed_key(hash) {
-            None => self.get_key_files().find_key(search)?,
+            None if files.may_contain(search) => {
+                files.find_keys(vec![((), search)])?.pop().map(|(_, record)| record)
+            }
             found => found,
         };
         Ok(found.filter(|record| record.timestamp >= not_before))

@@ -266,5 +266,21 @@ fn check_keys(replica: &Replica, model: &Model) -> CheckResult {
         // This hash has the same bucket and fingerprint.
         assert_eq!(replica.store.find_key(hash ^ (1 << 40), expiry)?, None);
     }
+    let mut flushed: BTreeMap<_, _> = model.keys.iter().copied().collect();
+    flushed.retain(|hash, record| {
+        record.timestamp >= expiry && replica.store.find_unflushed_key(*hash).is_none()
+    });
+    let searches = (flushed.keys().rev().flat_map(|hash| [*hash, hash ^ (1 << 40)])).map(|hash| {
+        (
+            hash,
+            tailfold_storage::KeySearch {
+                hash,
+                not_before: expiry,
+                after_index: Default::default(),
+            },
+        )
+    });
+    let found = replica.store.get_key_files().find_keys(searches.collect())?;
+    assert_eq!(BTreeMap::from_iter(found), flushed);
     Ok(())
 }

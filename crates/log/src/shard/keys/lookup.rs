@@ -84,12 +84,7 @@ impl<T: Send + 'static> KeyReader<T> {
         let (FileSearch { files, searches }, send_result) = (search, self.add_job());
         let is_small = searches.len() <= MAX_FOREGROUND_KEY_COUNT
             && self.get_running_count() <= MAX_FOREGROUND_JOB_COUNT;
-        let job = move || {
-            let results = searches.into_iter().filter_map(|(index, search)| {
-                Some(files.find_key(search).transpose()?.map(|record| (index, record)))
-            });
-            send_result((tag, results.collect()));
-        };
+        let job = move || send_result((tag, files.find_keys(searches).map(FoundKeys::from_iter)));
         executor
             .spawn(if is_small { JobClass::Foreground } else { JobClass::History }, Box::new(job));
     }
