@@ -100,7 +100,7 @@ impl Shares {
         let entry = state.tenants.entry(tenant);
         let tenant = entry.or_insert(TenantState { part_count, ..TenantState::default() });
         tenant.recent_size += size;
-        // Only large records and new workloads cost more than their size.
+        // Only large records, new workloads and small records with random keys cost more than their size.
         let is_ordinary = tenant.recent_size.cost <= tenant.recent_size.size_bytes as u64;
         let burst = match class {
             WorkClass::Queries | WorkClass::Snapshots => LONG_BURST_DURATION,

@@ -65,6 +65,8 @@ pub struct WorkSize {
 impl WorkSize {
     /// What an input adds if it creates its workload.
     pub const NEW_WORKLOAD_COST: u64 = 512;
+    /// What an input adds if its idempotency key needs a lookup, which a time-ordered key does not.
+    pub const KEY_LOOKUP_COST: u64 = 64;
     /// For each idempotency key that is searched in files.
     pub const KEY_SEARCH_COST: u64 = 128;
 

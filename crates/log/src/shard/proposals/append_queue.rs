@@ -65,17 +65,23 @@ impl QueuedAppend {
         token_hash: Option<Digest>,
     ) -> Self {
         let (mut app, mut record_count, mut key_fingerprints) = (None, 0, Vec::new());
-        let mut new_workloads = HashSet::new();
+        let (mut new_workloads, mut lookup_count) = (HashSet::new(), 0);
         for record in list_records(&command) {
-            if state.workloads.find_probable_index(record.app, record.key).is_none() {
-                new_workloads.insert(fingerprint_workload(record.app, record.key));
+            match state.workloads.find_probable_index(record.app, record.key) {
+                None => drop(new_workloads.insert(fingerprint_workload(record.app, record.key))),
+                Some(_) if record.idempotency_key.is_empty() => {}
+                Some(index) => {
+                    let earliest_use = state.find_earliest_key_use(index, record.idempotency_key);
+                    lookup_count += u64::from(earliest_use.is_some());
+                }
             }
             app.get_or_insert(record.app);
             record_count += 1;
             key_fingerprints.extend(fingerprint_key(&record));
         }
         let mut size = WorkSize::new(command.estimate_size_bytes(), record_count);
-        size.cost += new_workloads.len() as u64 * WorkSize::NEW_WORKLOAD_COST;
+        size.cost += new_workloads.len() as u64 * WorkSize::NEW_WORKLOAD_COST
+            + lookup_count * WorkSize::KEY_LOOKUP_COST;
         let tenant = Tenant { class: WorkClass::Appends, app, token_hash };
         Self {
             command,
