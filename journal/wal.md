@@ -71,4 +71,4 @@ overwrites on a busy machine, `O_DSYNC` lowered the p99 from 9,111, 934 and 559 
 
 - Reading old entries back for a lagging follower was written and removed: followers get checkpoints, and the log in
   memory reaches back to the last one.
-- Compression was not tried. The disk is at about 60% at 1,000,000 inputs/s, and CPU per input is the tighter limit.
+- The WAL compresses nothing itself. The leader does that once for all replicas: see [entry-size.md](entry-size.md).
