@@ -37,7 +37,7 @@ The guess was that the lookup which admission had gained made the lanes slower. 
 all five missed the cache: an index of 1,700 keys was spread over 256 tables. Now a small index has one table, groups of
 16 records prefetch their workloads, routes and memtable slots, a slot has one hot cache line, up to three input digests
 need no allocation, and a flush sorts by radix. These were measured only together. The key lookups and the memtable's
-appends went from 22% of the lanes' samples to about 13%, which includes their callers.
+appends went from 22% of the lanes' samples to about 16%, which includes their callers.
 
 ## Result
 

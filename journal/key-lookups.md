@@ -35,3 +35,14 @@ a 32-vCPU machine with a noisy host and the files in the page cache:
 The first version trusted the greatest key unless a field said that version 1 had saved keys. A version 1 checkpoint does
 not hold that field, so a leader that had just restarted took old keys for unused, and could save a retry again. The
 lookup now ignores the bounds while version 1 is active.
+
+## Random keys beside other traffic
+
+With filters limited to 500 KB, a flood of random keys raised the ledger's p99 from 7.9 to 39.7 ms on an idle 32-vCPU machine.
+
+- Each key opened every run, read a filter of 9 KB and decoded a page. A request's keys now visit each run together, in
+  hash order. In profiles of two simultaneous clusters, the search threads had 5,638 samples for 770,000 keys before, and
+  626 for 1,155,000 after.
+- The flood saved 2.4 million records in 7 s, where the share of searches allows 1.4 million. Until the first flush no key
+  is searched in files, so the records counted as ordinary ones with a burst of 1 s. A key that needs any lookup now costs 64
+  when it is queued. The p99 with both changes has not been measured on an idle machine.

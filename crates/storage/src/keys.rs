@@ -423,7 +423,7 @@ mod tests {
             }
             for number in (0..2 * end).step_by(end as usize / 100 + 1) {
                 let (hash, record) = create_key(number);
-                let found = runs.iter().find_map(|run| run.find_key(hash).unwrap());
+                let found = runs.iter().find_map(|run| run.start_search().find_key(hash).unwrap());
                 assert_eq!(found, (number < end).then_some(record));
             }
             assert!(sum_filter_bytes(&runs) <= QUOTA_BYTES);
