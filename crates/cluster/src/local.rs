@@ -302,18 +302,25 @@ impl LocalCluster {
                 let log_tail = self.nodes[&node].read_log_tail(LOG_TAIL_LINES);
                 return Err(ClusterError::NodeExited { node, status, log_tail });
             }
-            let mut cause = None;
-            let map = client.get_cluster_map();
+            // The probe also refreshes the map; one that a log node has stored can be out of date.
+            let mut cause = probe_groups(&client).err().map(|error| error.to_string());
+            // The log nodes refuse a removed gateway.
+            for node in client
+                .get_cluster_map()
+                .removed_nodes
+                .iter()
+                .filter(|node| node.role == Role::Gateway)
+            {
+                self.nodes.remove(node).iter_mut().for_each(NodeProcess::kill_process);
+            }
             unready_nodes.retain(|node| {
-                // The log nodes refuse a removed gateway, so it never becomes ready.
-                if node.role == Role::Gateway && map.removed_nodes.contains(node) {
-                    self.nodes.remove(node).iter_mut().for_each(NodeProcess::kill_process);
-                    return false;
-                }
-                let result = probe_node(&self.nodes[node].config);
-                result.inspect_err(|error| cause = Some(format!("{node}: {error}"))).is_err()
+                let result =
+                    self.nodes.get(node).map_or(Ok(()), |process| probe_node(&process.config));
+                result
+                    .inspect_err(|error| _ = cause.get_or_insert(format!("{node}: {error}")))
+                    .is_err()
             });
-            match probe_groups(&client).err().map(|error| error.to_string()).or(cause) {
+            match cause {
                 None => return Ok(()),
                 Some(cause) if Instant::now() >= deadline => {
                     let directory = self.directory.get_path().to_owned();
