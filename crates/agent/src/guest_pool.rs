@@ -85,7 +85,7 @@ impl GuestPool {
     pub fn select_job_class(&self, key: FlowKey) -> JobClass {
         let long_flow = self.flows.get(&FlowKey { tier: Tier::Long, ..key });
         match key.tier {
-            Tier::Restore => JobClass::Foreground,
+            Tier::Restore => JobClass::Restore,
             _ if long_flow.is_some_and(|flow| flow.waiting.len() >= IDLE_CLASS_WAITER_COUNT) => {
                 JobClass::IdleGuest
             }

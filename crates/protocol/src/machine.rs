@@ -96,8 +96,10 @@ pub trait StateMachine {
 pub enum JobClass {
     /// WAL writes.
     Commit,
-    /// Work that a request or a takeover waits for: reads, restores and compilation.
+    /// Work that a request or a takeover waits for: reads and compilation.
     Foreground,
+    /// Restores of small states, of which a takeover has thousands.
+    Restore,
     /// Reads for subscribers that are behind, and large lookups of idempotency keys.
     History,
     /// Flushes and snapshot compression.

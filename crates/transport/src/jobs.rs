@@ -7,12 +7,15 @@ use std::{
     collections::VecDeque,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     task::Waker,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tailfold_protocol::machine::{Executor, Job, JobClass};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Creating an instance interrupts every running thread of the process for a TLB flush, so the restore
+/// pool grows by one thread in this interval at most. See journal/takeover-policy.md.
+const RESTORE_THREAD_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Above the range of nice values. It selects the scheduling policy `SCHED_IDLE`.
 const IDLE_NICE_INCREMENT: i32 = 20;
@@ -22,6 +25,7 @@ const IDLE_NICE_INCREMENT: i32 = 20;
 pub struct JobPools {
     commit: Arc<Pool>,
     foreground: Arc<Pool>,
+    restore: Arc<Pool>,
     history: Arc<Pool>,
     background: Arc<Pool>,
     maintenance: Arc<Pool>,
@@ -44,6 +48,12 @@ impl JobPools {
         Self {
             commit: Pool::new("commit", 4, 0),
             foreground: Pool::new("foreground", core_count.clamp(4, 16), 0),
+            restore: Pool::with_start_interval(
+                "restore",
+                (core_count / 4).clamp(2, 8),
+                5,
+                RESTORE_THREAD_INTERVAL,
+            ),
             history: Pool::new("history", (core_count / 4).clamp(2, 8), 5),
             background: Pool::new("background", (core_count / 4).clamp(2, 8), 5),
             maintenance: Pool::new("maintenance", (core_count / 8).clamp(2, 4), 10),
@@ -66,6 +76,7 @@ impl JobPools {
         let pool = match class {
             JobClass::Commit => &self.commit,
             JobClass::Foreground => &self.foreground,
+            JobClass::Restore => &self.restore,
             JobClass::History => &self.history,
             JobClass::Background => &self.background,
             JobClass::Maintenance => &self.maintenance,
@@ -112,6 +123,8 @@ struct Pool {
     max_thread_count: usize,
     /// Added to the nice value of the thread that starts a worker.
     nice_increment: i32,
+    /// The least time between the starts of two threads.
+    start_interval: Duration,
     state: Mutex<PoolState>,
     job_available: Condvar,
 }
@@ -122,12 +135,29 @@ struct PoolState {
     thread_count: usize,
     /// Threads that are executing a job.
     busy_count: usize,
+    last_start: Option<Instant>,
 }
 
 impl Pool {
     fn new(name: &'static str, max_thread_count: usize, nice_increment: i32) -> Arc<Self> {
+        Self::with_start_interval(name, max_thread_count, nice_increment, Duration::ZERO)
+    }
+
+    fn with_start_interval(
+        name: &'static str,
+        max_thread_count: usize,
+        nice_increment: i32,
+        start_interval: Duration,
+    ) -> Arc<Self> {
         let (state, job_available) = Default::default();
-        Arc::new(Self { name, max_thread_count, nice_increment, state, job_available })
+        Arc::new(Self {
+            name,
+            max_thread_count,
+            nice_increment,
+            start_interval,
+            state,
+            job_available,
+        })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, PoolState> {
@@ -139,7 +169,10 @@ impl Pool {
         state.jobs.push_back((job, waker));
         if state.busy_count + state.jobs.len() > state.thread_count
             && state.thread_count < self.max_thread_count
+            && (state.thread_count == 0
+                || state.last_start.is_some_and(|time| time.elapsed() >= self.start_interval))
         {
+            state.last_start = Some(Instant::now());
             let pool = self.clone();
             match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.run_jobs())
             {

@@ -220,7 +220,7 @@ impl World {
         {
             while let Some((class, job)) = event_loop.executor.take_job() {
                 let factor = match class {
-                    JobClass::Commit | JobClass::Foreground => 1,
+                    JobClass::Commit | JobClass::Foreground | JobClass::Restore => 1,
                     _ => self.scheduler.draw_item(&[1, 4, 16]),
                 };
                 let duration = self.scheduler.draw_duration(
