@@ -50,7 +50,7 @@ impl JobPools {
             foreground: Pool::new("foreground", core_count.clamp(4, 16), 0),
             restore: Pool::with_start_interval(
                 "restore",
-                (core_count / 4).clamp(2, 8),
+                (core_count / 8).clamp(2, 4),
                 5,
                 RESTORE_THREAD_INTERVAL,
             ),

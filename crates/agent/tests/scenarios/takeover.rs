@@ -245,3 +245,14 @@ fn a_slow_agent_is_named_and_gets_no_workloads_until_it_recovers() {
     assert_eq!(cluster.get_status().degradations, []);
     assert!(cluster.list_owners().contains(&owner));
 }
+
+#[test]
+fn a_successor_that_pauses_during_its_restores_is_not_suspected() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    cluster.run_load(3500);
+    cluster.kill_agent(owner);
+    cluster.run_load(20);
+    let successor = cluster.describe_workload(&to_key(0)).owner.unwrap();
+    measure_freeze(&mut cluster, successor, 70);
+    assert_eq!(cluster.get_status().hedge_count, 0);
+}

@@ -21,6 +21,8 @@ const HEDGE_REFILL_INTERVAL: Duration = Duration::from_secs(2);
 const OVERLOAD_TIMEOUT_FACTOR: u32 = 5;
 /// An overload begins after this long with recurring backpressure, and ends after as long without.
 const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
+/// An agent that answers within this time of a change of the agents can be about to restore workloads.
+const TAKEOVER_DURATION: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct FailureDetector {
@@ -29,6 +31,7 @@ pub(super) struct FailureDetector {
     /// The latest period in which appends had to wait.
     overload_interval: Range<MonotonicTime>,
     commit_delay: Duration,
+    takeover_ends_at: MonotonicTime,
 }
 
 impl FailureDetector {
@@ -44,6 +47,20 @@ impl FailureDetector {
     pub fn record_recovery(&mut self, now: MonotonicTime) {
         let empty_until = now + HEDGE_REFILL_INTERVAL * (HEDGE_BURST_COUNT + 1);
         self.budget_full_at = empty_until.min(self.budget_full_at.max(now) + HEDGE_REFILL_INTERVAL);
+    }
+
+    pub fn record_takeover(&mut self, now: MonotonicTime) {
+        self.takeover_ends_at = now + TAKEOVER_DURATION;
+    }
+
+    /// Gives an agent that has just reported its initial timeout during a takeover. Restores delay its
+    /// answers, and a hedge would pass them on to the next successor.
+    pub fn extend_successor_timeout(&self, now: MonotonicTime, link: &mut Link) {
+        if let Some(timeout) = &mut link.health.hedge_timeout
+            && now < self.takeover_ends_at
+        {
+            timeout.restart_measurement(now);
+        }
     }
 
     pub fn set_commit_delay(&mut self, commit_delay: Duration) {

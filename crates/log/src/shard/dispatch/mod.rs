@@ -210,6 +210,7 @@ impl Dispatcher {
         if link.handle_report(now, report.acknowledged_bytes, policy) {
             self.detector.record_recovery(now);
         }
+        self.detector.extend_successor_timeout(now, link);
         link.channel.is_saturated = report.is_saturated;
         link.channel.saturated_apps = report.saturated_apps;
         if is_first || !link.status.is_responsive() {

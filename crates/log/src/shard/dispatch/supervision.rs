@@ -27,6 +27,9 @@ impl Dispatcher {
         }
         self.router.set_time(now);
         let is_changed = self.router.agent_table.update_statuses(now);
+        if is_changed {
+            self.detector.record_takeover(now);
+        }
         let has_waiting_inputs = state.count_runnable_inputs() > 0;
         let needs_agent = has_waiting_inputs || now < self.query_waits_until;
         let is_handover =
