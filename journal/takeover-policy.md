@@ -40,6 +40,28 @@ Unless stated otherwise, these are single runs on the busy machine.
 Three of the five runs of each row in `docs/failover.md` are of commit 8d3a0f0 and two of 9ffcfda. The
 slow follower's three runs are all of the later commit.
 
+## Restore threads
+
+With a timeout of 20 ms, an agent with 8,000 workloads still stalled them for 148 ms, and the loss of a third of the agents
+tripled the unaffected p99. In a profile of the first 100 ms, guest code was under 5% of the restore threads' time. Most of it was
+the kernel's: page clearing, page-table locks and TLB flushes, which interrupt every running thread of the process. Each agent
+could start 16 threads at once.
+
+The same faults at a quarter of the scale, 62,500 inputs/s on 8-core virtual machines of unequal speed, alternating on each:
+
+| Restore threads | A third killed: stall, ms | Unaffected p99, ms | 8,000 workloads frozen: stall, ms | Runs |
+|---|---|---|---|---|
+| 16 at once | 128 to 270 | 47 to 112 | 248 to 528 | 8 and 10 |
+| One more every 20 ms, up to 8, nice 5 | 30 to 70 | 15 to 33 | 196 to 476 | 8 and 10 |
+| The same with nice 15 | 39 to 78 | 16 to 29 | 108 to 320 | 4 and 5 |
+| One more every 5 ms, up to 3, nice 5 | 37 to 58 | 21 to 23 | 202 to 357 | 4 and 5 |
+| One, nice 5 | 48 to 71 | 12 to 24 | 227 to 325 | 4 and 5 |
+
+One thread beats 16. The pool now grows by one every 20 ms, up to between 2 and 4, for replays that do need a core.
+
+The freezes needed 24 hedges, one for each shard, and had up to 51: restores delayed the successors' answers beyond their own
+timeouts. An agent that answers during a takeover therefore gets the initial timeout again.
+
 ## Wrong guesses
 
 - *The stall at a log node's resumption comes from its catch-up writes on the shared disk.* It was as
