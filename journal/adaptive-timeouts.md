@@ -16,7 +16,12 @@ The fixed values are `--tuning dispatch.hedge_timeout_ms=N --tuning replication.
 | Fixed, 20 and 76 ms | Not run; these are the adaptive minimums | 32, 56, 10 | 48, 19, 34 | 1,148, 668, 338 |
 | Adaptive | 47 to 54 and 131 ms | 0, 0, 0 | 0, 0, 0 | 406, 399, 293 |
 
-@@STAB@@
+Six minutes at 100,000 inputs/s with 12 agents, each run on its own 8-core virtual machine, with eight busy loops for the middle three:
+
+| Timeouts | Elections | Moves | Hedges | Refused steps | Longest stall, ms | CPU-s per million inputs |
+|---|---|---|---|---|---|---|
+| Fixed, 20 and 76 ms | 42 | 0 | 1,034 | 64,712 | 1,541 | 40.1 |
+| Adaptive, two runs | 0, 0 | 0, 0 | 17, 23 | 583, 774 | 204, 275 | 38.2, 36.8 |
 
 ## Design
 

@@ -60,7 +60,8 @@ The same faults at a quarter of the scale, 62,500 inputs/s on 8-core virtual mac
 One thread beats 16. The pool now grows by one every 20 ms, up to between 2 and 4, for replays that do need a core.
 
 The freezes needed 24 hedges, one for each shard, and had up to 51: restores delayed the successors' answers beyond their own
-timeouts. An agent that answers during a takeover therefore gets the initial timeout again.
+timeouts. An agent that answers during a takeover therefore gets the initial timeout again. In 20 runs with that and with other changes
+to the log, the median fell from 37 hedges to 25, and the stall was 159 to 599 ms. It still grows with the workloads that have inputs waiting.
 
 ## Wrong guesses
 
