@@ -260,6 +260,8 @@ impl RaftNode {
             self.request_heartbeats();
         } else {
             self.step_down();
+            // A quorum that returns now would otherwise wait for a whole election timeout.
+            self.timer.expire();
         }
     }
 

@@ -78,6 +78,10 @@ impl ElectionTimer {
         (self.elapsed_ticks, self.has_lease) = (0, has_leader);
     }
 
+    pub fn expire(&mut self) {
+        self.elapsed_ticks = u32::MAX;
+    }
+
     pub fn count_election(&mut self, is_voter: bool) {
         self.recovery_attempt_count += u32::from(!is_voter);
     }

@@ -34,6 +34,22 @@ fn a_clean_stop_proves_the_disk_beside_a_frozen_node() {
 }
 
 #[test]
+fn a_leader_that_lost_its_quorum_resumes_without_an_election_timeout() {
+    for outage in (14..=16).map(|tick_count| tick_count * SECOND / 20) {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.world.freeze_process(nodes[1]);
+            simulation.world.kill_process(nodes[2]);
+            simulation.run_for(outage)?;
+            simulation.start_node(nodes[2])?;
+            simulation.run_for(SECOND * 3 / 10)?;
+            let leader = simulation.fetch_status(nodes[0])?.unwrap().leader;
+            assert!(leader.is_some(), "no leader after an outage of {outage:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn five_replicas_continue_through_a_power_loss_beside_a_frozen_node() {
     for (frozen, rebooted) in [(0, 1), (1, 0), (1, 2)] {
         run_scenario(5, 5, |simulation, nodes| {
