@@ -4,14 +4,13 @@
 //! state machine and one `send` for each connection with queued messages. The wait has a timeout
 //! in microseconds, so no timer is armed.
 //!
-//! Connections to agents, gateways and clients are in a second epoll set. That set is a member of
+//! Connections from agents, gateways and clients are in a second epoll set. That set is a member of
 //! the main one, except while the state machine has a read interval. Then it is read at multiples
 //! of the interval, which spares each sender the wake-up of this thread.
 
-use std::{net::SocketAddr, os::fd::OwnedFd, task::Waker, time::Duration};
+use std::{mem::MaybeUninit, net::SocketAddr, os::fd::OwnedFd, task::Waker, time::Duration};
 
 use rustix::{
-    buffer::spare_capacity,
     event::{
         Timespec,
         epoll::{self, EventData, EventFlags},
@@ -52,6 +51,8 @@ pub struct EventLoop {
     connections: Connections,
     handle: LoopHandle,
     clock: Clock,
+    next_check: MonotonicTime,
+    shutdown_deadline: Option<MonotonicTime>,
     /// The next read of the deferrable set, unless that set wakes the loop itself.
     next_deferred_read: Option<MonotonicTime>,
     pub(crate) listener: Option<Listener>,
@@ -75,6 +76,8 @@ impl EventLoop {
             connections,
             handle,
             clock: Clock::from_environment(),
+            next_check: MonotonicTime(0),
+            shutdown_deadline: None,
             listener: None,
             next_deferred_read: None,
         })
@@ -101,61 +104,74 @@ impl EventLoop {
 
     /// Runs `machine` on the calling thread until it is stopped, and closes its connections.
     pub fn run(mut self, machine: &mut dyn StateMachine) -> Result<(), TransportError> {
-        let mut ready_events = Vec::<epoll::Event>::with_capacity(MAX_EVENTS_PER_ITERATION);
-        let mut deferred_events = Vec::with_capacity(DEFERRED_EVENTS_PER_BATCH);
-        let mut next_check = MonotonicTime::default();
-        let mut shutdown_deadline = None;
-        loop {
-            if self.handle.end_blocking() {
-                for notification in self.handle.take_notifications() {
-                    self.connections.handle_notification(notification);
-                }
-            }
-            let mut now = self.clock.read_time();
-            let started_at = now.monotonic;
-            let is_deferred_read_due =
-                self.next_deferred_read.is_some_and(|time| started_at >= time);
-            let round_count =
-                match ready_events.iter().any(|event| event.data.u64() == DEFERRABLE_SET_TOKEN) {
-                    _ if is_deferred_read_due => MAX_DEFERRED_ROUNDS,
-                    is_ready => usize::from(is_ready),
-                };
-            if !ready_events.is_empty() || round_count > 0 {
-                for event in ready_events.drain(..) {
-                    self.handle_readiness(event, now, machine);
-                }
-                self.read_deferrable_set(round_count, &mut deferred_events, now, machine)?;
-                // `poll` must not see a new interval before the messages for it are read.
-                if is_deferred_read_due || self.next_deferred_read.is_none() {
-                    now = self.clock.read_time();
-                }
-            }
-            if now.monotonic >= next_check {
-                next_check = now.monotonic + CHECK_INTERVAL;
-                self.connections.check_connections(now.monotonic);
-                if let Some(listener) = &mut self.listener {
-                    listener.check_sockets(&self.connections.epoll, now.monotonic);
-                }
-            }
-            self.deliver_events(now, machine);
-            if shutdown_deadline.is_none() && self.handle.is_shutdown_requested() {
-                shutdown_deadline = Some(now.monotonic + SHUTDOWN_TIMEOUT);
-                machine.begin_shutdown(now);
-            }
-            let deadline = machine.poll(now, &mut self.connections);
-            self.connections.flush();
-            if machine.is_stopped() {
-                return Ok(());
-            }
-            if shutdown_deadline.is_some_and(|deadline| now.monotonic >= deadline) {
-                tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the graceful stop timed out");
-                return Ok(());
-            }
-            self.schedule_deferred_read(started_at, machine.get_read_interval())?;
-            let deadlines = deadline.into_iter().chain(self.next_deferred_read);
-            let deadline = deadlines.fold(next_check, Ord::min);
-            self.wait_for_readiness(deadline, &mut ready_events)?;
+        let mut timeout = Duration::ZERO;
+        while let Some(deadline) = self.run_iteration(machine, timeout)? {
+            timeout = deadline.duration_since(Clock::read_monotonic_time());
         }
+        Ok(())
+    }
+
+    /// Returns a descriptor that is readable while the loop has an event.
+    pub(crate) fn get_epoll(&self) -> &OwnedFd {
+        &self.connections.epoll
+    }
+
+    /// Waits up to `timeout` for events, and polls `machine`. Returns the latest time for the next
+    /// iteration, or `None` after the stop.
+    pub(crate) fn run_iteration(
+        &mut self,
+        machine: &mut dyn StateMachine,
+        timeout: Duration,
+    ) -> Result<Option<MonotonicTime>, TransportError> {
+        let mut buffer = [MaybeUninit::uninit(); MAX_EVENTS_PER_ITERATION];
+        let ready_events = wait_for_events(&self.connections.epoll, &mut buffer, timeout)?;
+        if self.handle.end_blocking() {
+            for notification in self.handle.take_notifications() {
+                self.connections.handle_notification(notification);
+            }
+        }
+        let mut now = self.clock.read_time();
+        let started_at = now.monotonic;
+        let is_deferred_read_due = self.next_deferred_read.is_some_and(|time| started_at >= time);
+        let round_count =
+            match ready_events.iter().any(|event| event.data.u64() == DEFERRABLE_SET_TOKEN) {
+                _ if is_deferred_read_due => MAX_DEFERRED_ROUNDS,
+                is_ready => usize::from(is_ready),
+            };
+        if !ready_events.is_empty() || round_count > 0 {
+            for event in ready_events {
+                self.handle_readiness(*event, now, machine);
+            }
+            self.read_deferrable_set(round_count, now, machine)?;
+            // `poll` must not see a new interval before the messages for it are read.
+            if is_deferred_read_due || self.next_deferred_read.is_none() {
+                now = self.clock.read_time();
+            }
+        }
+        if now.monotonic >= self.next_check {
+            self.next_check = now.monotonic + CHECK_INTERVAL;
+            self.connections.check_connections(now.monotonic);
+            if let Some(listener) = &mut self.listener {
+                listener.check_sockets(&self.connections.epoll, now.monotonic);
+            }
+        }
+        self.deliver_events(now, machine);
+        if self.shutdown_deadline.is_none() && self.handle.is_shutdown_requested() {
+            self.shutdown_deadline = Some(now.monotonic + SHUTDOWN_TIMEOUT);
+            machine.begin_shutdown(now);
+        }
+        let deadline = machine.poll(now, &mut self.connections);
+        self.connections.flush();
+        if machine.is_stopped() {
+            return Ok(None);
+        }
+        if self.shutdown_deadline.is_some_and(|deadline| now.monotonic >= deadline) {
+            tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "the graceful stop timed out");
+            return Ok(None);
+        }
+        self.schedule_deferred_read(started_at, machine.get_read_interval())?;
+        let deadlines = deadline.into_iter().chain(self.next_deferred_read);
+        Ok(Some(self.begin_wait(deadlines.fold(self.next_check, Ord::min))))
     }
 
     fn handle_readiness(&mut self, event: epoll::Event, now: Now, machine: &mut dyn StateMachine) {
@@ -174,7 +190,6 @@ impl EventLoop {
     fn read_deferrable_set(
         &mut self,
         max_round_count: usize,
-        ready_events: &mut Vec<epoll::Event>,
         now: Now,
         machine: &mut dyn StateMachine,
     ) -> Result<(), TransportError> {
@@ -184,14 +199,16 @@ impl EventLoop {
         while round_count < max_round_count
             && (event_count < MIN_DEFERRED_EVENT_COUNT || Clock::read_monotonic_time() < deadline)
         {
-            wait_for_events(&self.connections.deferrable_epoll, ready_events, Duration::ZERO)?;
+            let mut buffer = [MaybeUninit::uninit(); DEFERRED_EVENTS_PER_BATCH];
+            let ready_events =
+                wait_for_events(&self.connections.deferrable_epoll, &mut buffer, Duration::ZERO)?;
             if ready_events.is_empty() {
                 break;
             }
             event_count += ready_events.len();
             round_count += usize::from(ready_events.len() < DEFERRED_EVENTS_PER_BATCH);
-            for event in ready_events.drain(..) {
-                self.handle_readiness(event, now, machine);
+            for event in ready_events {
+                self.handle_readiness(*event, now, machine);
             }
         }
         Ok(())
@@ -219,30 +236,24 @@ impl EventLoop {
         }
     }
 
-    fn wait_for_readiness(
-        &mut self,
-        deadline: MonotonicTime,
-        ready_events: &mut Vec<epoll::Event>,
-    ) -> Result<(), TransportError> {
-        let mut timeout = Duration::ZERO;
-        if self.connections.events.is_empty() {
-            timeout = deadline.duration_since(Clock::read_monotonic_time());
-        }
-        if !timeout.is_zero() && !self.handle.begin_blocking() {
-            timeout = Duration::ZERO;
-        }
-        wait_for_events(&self.connections.epoll, ready_events, timeout)
+    /// Returns `deadline`, or a past time if work is pending.
+    fn begin_wait(&self, deadline: MonotonicTime) -> MonotonicTime {
+        let can_block = self.connections.events.is_empty()
+            && deadline > Clock::read_monotonic_time()
+            && self.handle.begin_blocking();
+        if can_block { deadline } else { MonotonicTime(0) }
     }
 }
 
-fn wait_for_events(
+pub(crate) fn wait_for_events<'a>(
     epoll: &OwnedFd,
-    ready_events: &mut Vec<epoll::Event>,
+    buffer: &'a mut [MaybeUninit<epoll::Event>],
     timeout: Duration,
-) -> Result<(), TransportError> {
+) -> Result<&'a [epoll::Event], TransportError> {
     let timeout = Timespec::try_from(timeout).expect("timeout is at most CHECK_INTERVAL");
-    match epoll::wait(epoll, spare_capacity(ready_events), Some(&timeout)) {
-        Ok(_) | Err(Errno::INTR) => Ok(()),
+    match epoll::wait(epoll, buffer, Some(&timeout)) {
+        Ok((events, _)) => Ok(events),
+        Err(Errno::INTR) => Ok(&[]),
         Err(errno) => Err(TransportError::map_system("epoll_pwait2 (Linux 5.11 or later)")(errno)),
     }
 }

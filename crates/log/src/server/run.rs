@@ -1,10 +1,15 @@
-//! Runs a log node on real disks and sockets, with one thread per lane.
+//! Runs a log node on real disks and sockets.
 
 #![expect(clippy::disallowed_methods, reason = "it draws the state machines' seed")]
 
 use std::{sync::Arc, time::Duration};
 
-use tailfold_protocol::{Role, backup::RestoreSource, machine::JobClass, memory::MemoryBudget};
+use tailfold_protocol::{
+    Role,
+    backup::RestoreSource,
+    machine::{JobClass, StateMachine},
+    memory::MemoryBudget,
+};
 use tailfold_storage::{
     Storage, StoreConfig,
     fs::{OsFileSystem, open_data_file_system},
@@ -13,7 +18,7 @@ use tailfold_storage::{
 };
 use tailfold_transport::{
     Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError,
-    files::create_private_directory, read_private_memory_bytes, stop_on_signal,
+    files::create_private_directory, read_private_memory_bytes, run_loop_group, stop_on_signal,
 };
 
 use super::{
@@ -126,18 +131,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     };
     executor.spawn(JobClass::Archive, Box::new(verify_archive));
     tracing::info!(node = %config.id, address = config.listen_address, "log node started");
-    std::thread::scope(|scope| {
-        let spawn_lane = |(index, (event_loop, lane))| {
-            let thread = std::thread::Builder::new().name(format!("lane-{index}"));
-            thread.spawn_scoped(scope, || run_lane(event_loop, lane, &handles))
-        };
-        let threads: Result<Vec<_>, _> =
-            event_loops.into_iter().zip(lanes).enumerate().map(spawn_lane).collect();
-        let threads = threads
-            .inspect_err(|_| handles.iter().for_each(LoopHandle::request_shutdown))
-            .map_err(TransportError::map_system("starting a lane's thread"))?;
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a lane's panic aborts"))
-    })
+    run_lanes(event_loops, lanes, &handles)
 }
 
 /// Charges the resident memory that nothing else does, such as that of jobs and of the allocator.
@@ -151,15 +145,20 @@ fn charge_untracked_memory(memory: &MemoryBudget) {
     }
 }
 
-/// Runs one lane, and stops the others when it ends for any reason.
-fn run_lane(
-    event_loop: EventLoop,
-    mut lane: Lane,
+/// Runs the lanes until one ends for any reason and the others have stopped.
+fn run_lanes(
+    event_loops: Vec<EventLoop>,
+    mut lanes: Vec<Lane>,
     handles: &[LoopHandle],
 ) -> Result<(), NodeError> {
-    let run = std::panic::AssertUnwindSafe(|| event_loop.run(&mut lane));
-    // A node with a dead lane would keep its other lanes' leases while some shards never answer.
-    let result = std::panic::catch_unwind(run).unwrap_or_else(|_| std::process::abort());
-    handles.iter().for_each(LoopHandle::request_shutdown);
-    lane.take_failure().map_or(Ok(result?), Err)
+    let machines = lanes.iter_mut().map(|lane| lane as &mut (dyn StateMachine + Send));
+    let mut shard_loops: Vec<_> = event_loops.into_iter().zip(machines).collect();
+    // The metadata lane shares no thread, because a large map or module takes it milliseconds.
+    let metadata_loop = shard_loops.split_off(shard_loops.len() - 1);
+    let result = std::thread::scope(|scope| {
+        let metadata = scope.spawn(|| run_loop_group("metadata", metadata_loop, handles));
+        let result = run_loop_group("lanes", shard_loops, handles);
+        result.and(metadata.join().expect("a lane's panic aborts"))
+    });
+    lanes.iter_mut().find_map(Lane::take_failure).map_or(Ok(result?), Err)
 }
