@@ -62,7 +62,7 @@ impl Default for ClusterSettings {
         let (retention, archive, restore) = Default::default();
         Self {
             shard_count: 24,
-            lane_count: 4,
+            lane_count: 6,
             replica_count: 3,
             retention,
             archive,

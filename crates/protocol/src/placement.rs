@@ -7,6 +7,9 @@ use crate::{
     cluster::{ClusterMap, GroupPlacement},
 };
 
+/// A node leads on this many threads, because one cannot lead its share of the highest rates.
+const MIN_BUNDLES_PER_NODE: usize = 2;
+
 /// The replicas and leaders assigned so far, by node and lane.
 #[derive(Default)]
 struct Assignment {
@@ -19,15 +22,21 @@ fn get_counts(counts: &BTreeMap<(NodeId, Option<u16>), u32>, node: NodeId, lane:
     [None, Some(lane)].map(|lane| counts.get(&(node, lane)).copied().unwrap_or(0))
 }
 
-fn increment_counts(counts: &mut BTreeMap<(NodeId, Option<u16>), u32>, node: NodeId, lane: u16) {
+fn increment_counts(
+    counts: &mut BTreeMap<(NodeId, Option<u16>), u32>,
+    node: NodeId,
+    lane: u16,
+    group_count: usize,
+) {
     for lane in [None, Some(lane)] {
-        *counts.entry((node, lane)).or_default() += 1;
+        *counts.entry((node, lane)).or_default() += group_count as u32;
     }
 }
 
 impl Assignment {
-    fn place_group(&mut self, map: &ClusterMap, group: GroupId) -> GroupPlacement {
-        let lane = map.get_lane(group).0;
+    /// Returns one placement for all `groups`, which are in the same lane.
+    fn place_groups(&mut self, map: &ClusterMap, groups: &[GroupId]) -> GroupPlacement {
+        let lane = map.get_lane(groups[0]).0;
         let list_nodes = || map.list_nodes(Role::Log);
         let mut replicas = Vec::new();
         let leader = list_nodes().min_by_key(|(node, _)| {
@@ -35,7 +44,7 @@ impl Assignment {
             (get_counts(&self.leader_counts, *node, lane), replica_count)
         });
         if let Some((node, _)) = leader {
-            increment_counts(&mut self.leader_counts, node, lane);
+            increment_counts(&mut self.leader_counts, node, lane, groups.len());
             replicas.push(node);
         }
         while replicas.len() < map.replica_count.into() {
@@ -49,20 +58,45 @@ impl Assignment {
             replicas.push(node);
         }
         for node in &replicas {
-            increment_counts(&mut self.replica_counts, *node, lane);
+            increment_counts(&mut self.replica_counts, *node, lane, groups.len());
         }
         GroupPlacement { replicas }
     }
 }
 
+/// Divides the shards into bundles, largest first. The shards of a bundle have one lane and get one
+/// placement, so they share each frame. Every log node can lead the same number of the largest ones.
+fn list_bundles(map: &ClusterMap, shard_count: u32) -> Vec<Vec<GroupId>> {
+    let node_count = map.list_nodes(Role::Log).count().max(1);
+    let lane_count = usize::from(map.lane_count);
+    let bundle_size =
+        (shard_count as usize / (node_count * MIN_BUNDLES_PER_NODE).max(lane_count)).max(1);
+    let mut bundles = BTreeMap::<_, Vec<_>>::new();
+    for shard in (0..shard_count).map(GroupId) {
+        let index_in_lane = shard.0 as usize / lane_count;
+        bundles.entry((index_in_lane / bundle_size, map.get_lane(shard))).or_default().push(shard);
+    }
+    let (mut full, partial): (Vec<_>, Vec<_>) =
+        bundles.into_values().partition(|bundle| bundle.len() == bundle_size);
+    let excess = full.split_off(full.len() - full.len() % node_count);
+    full.extend(excess.into_iter().chain(partial).flatten().map(|shard| vec![shard]));
+    full
+}
+
 /// Sets `map.shards` and `map.metadata_group` from the map's log nodes, `lane_count` and
 /// `replica_count`. Each group spans as many zones as possible; within that constraint, replicas
-/// and preferred leaders are spread evenly over nodes and lanes. A group has fewer than
+/// and preferred leaders are spread evenly over nodes. A group has fewer than
 /// `replica_count` replicas if there are fewer log nodes.
 pub fn assign_initial_placements(map: &mut ClusterMap, shard_count: u32) {
     let mut assignment = Assignment::default();
-    map.shards = (0..shard_count).map(|id| assignment.place_group(map, GroupId(id))).collect();
-    map.metadata_group = assignment.place_group(map, GroupId::METADATA);
+
+    let mut placements = BTreeMap::new();
+    for bundle in list_bundles(map, shard_count) {
+        let placement = assignment.place_groups(map, &bundle);
+        placements.extend(bundle.into_iter().map(|shard| (shard, placement.clone())));
+    }
+    map.shards = placements.into_values().collect();
+    map.metadata_group = assignment.place_groups(map, &[GroupId::METADATA]);
 }
 
 #[cfg(test)]
@@ -101,6 +135,16 @@ mod tests {
                 assert!(leader_count.abs_diff(24 / node_count) <= 1, "{node}: {leader_count}");
             }
         }
+    }
+
+    #[test]
+    fn gives_each_of_six_lanes_one_leader_among_three_nodes() {
+        let mut map = ClusterMap { lane_count: 6, ..create_map(3, 3) };
+        assign_initial_placements(&mut map, 24);
+        let leaders = map.shards.iter().map(|shard| shard.replicas[0]);
+        let pairs: BTreeSet<_> =
+            map.list_shards().map(|shard| map.get_lane(shard)).zip(leaders).collect();
+        assert_eq!(pairs.len(), 6);
     }
 
     #[test]
