@@ -21,6 +21,7 @@ use crate::{
     instance::{FoldCost, WorkloadInstance},
     loop_time::LoopTime,
     memory::MemoryAccounts,
+    utilization::FoldTimeMeter,
 };
 
 /// The result of a job.
@@ -53,6 +54,7 @@ pub struct Host {
     pub metrics: Metrics,
     /// The estimated fold time and the input count since the last tick.
     pub fold_ns: u64,
+    pub fold_time_meter: FoldTimeMeter,
     pub input_count: u64,
     pub loop_time: LoopTime,
     pub guest_pool: GuestPool,
@@ -93,6 +95,7 @@ impl Host {
             seed,
             metrics,
             fold_ns: 0,
+            fold_time_meter: FoldTimeMeter::default(),
             input_count: 0,
             loop_time: LoopTime::default(),
             guest_pool: GuestPool::new(config.guest_thread_count),

@@ -22,6 +22,7 @@ mod shard;
 mod slot;
 mod sweeper;
 mod uploader;
+mod utilization;
 
 pub use config::{AgentConfig, SpeculationDefect};
 pub use machine::Agent;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, GroupId, MonotonicTime, NodeId, Now, Role, Term, WorkloadIndex,
-    agent::{AgentMessage, LEASE_RENEWAL_INTERVAL, Notice},
+    agent::{AgentMessage, LEASE_RENEWAL_INTERVAL, Notice, Utilization},
     machine::{Event, Executor, Network, StateMachine, Target},
     memory::MemoryBudget,
     message::Message,
@@ -206,8 +206,11 @@ impl Agent {
         let busy: Vec<_> = (saturated.chain(self.host.guest_pool.list_busy_flows(now)))
             .map(|(app, is_throttled)| (app, is_throttled.then_some(ThrottledResource::Compute)))
             .collect();
+        let throttled_app = busy.iter().find_map(|(app, throttled)| throttled.map(|_| *app));
+        let fold_time = self.host.fold_time_meter.take_use(now, throttled_app);
+        let utilization = Utilization { fold_time, memory: self.host.memory.get_use() };
         for shard in self.shards.values_mut() {
-            shard.report_busy_applications(network, &busy);
+            shard.report_utilization(network, utilization, &busy);
             shard.handle_tick(&mut Environment { now, host: &mut self.host, network });
         }
     }

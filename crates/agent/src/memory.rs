@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     AppId, MonotonicTime,
+    agent::ResourceUse,
     memory::{MemoryBudget, MemoryCharge},
 };
 
-use crate::application_table::ApplicationTable;
+use crate::{application_table::ApplicationTable, utilization::summarize_use};
 
 /// An application loses idle instances while it holds more than this many times the free memory.
 const EVICTION_FACTOR: usize = 6;
@@ -115,6 +116,11 @@ impl MemoryAccounts {
         self.instance_count += usize::from(new.instance_bytes > 0);
         self.instance_count -= usize::from(old.instance_bytes > 0);
         self.total_bytes = self.total_bytes + new.get_total_bytes() - old.get_total_bytes();
+    }
+
+    pub fn get_use(&self) -> ResourceUse {
+        let get_amount = |app| (app, self.footprints.get(app).get_total_bytes() as u64);
+        summarize_use(self.footprints.list_applications().map(get_amount), self.limit_bytes as u64)
     }
 
     pub fn count_instances(&self) -> usize {

@@ -41,6 +41,15 @@ pub trait Consensus {
     /// Returns the interval at whose multiples a service should propose, or zero at low load.
     fn get_proposal_interval(&self) -> Duration;
 
+    /// Counts applied inputs, whose rate determines the proposal interval.
+    fn record_applied_inputs(&mut self, input_count: u64);
+
+    /// Asks the lane not to write or replicate its leaders' entries in the current poll.
+    fn delay_replication(&mut self);
+
+    /// Returns the time from which proposed entries still wait for [`Self::delay_replication`].
+    fn get_replication_delay_start(&self) -> Option<MonotonicTime>;
+
     /// Appends an entry and returns its index. Requires [`Self::can_propose`]. The entry is either
     /// applied at that index or [`Service::handle_leadership_change`] is called first.
     fn propose_entry(&mut self, data: Bytes) -> LogIndex;

@@ -193,6 +193,52 @@ pub enum Notice {
         deployment: DeploymentId,
         reason: String,
     },
+    /// Repeated with each lease renewal.
+    Utilization(Utilization),
+}
+
+/// How much of one resource an agent uses for all its shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResourceUse {
+    pub permille: u32,
+    /// The application that uses the most.
+    pub largest_app: Option<AppId>,
+}
+
+/// How full an agent is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Utilization {
+    /// Of one core, for the new inputs and the queries of the workloads that the agent owns.
+    pub fold_time: ResourceUse,
+    /// Of its memory budget.
+    pub memory: ResourceUse,
+}
+
+/// Which of a shard's agents own an application's workloads, from the fewest to the most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Spread {
+    /// One agent in the preferred leader's zone, for all shards that this node leads in one lane.
+    Lane,
+    /// One home agent in that zone. A new application starts here.
+    #[default]
+    Shard,
+    /// All home agents in that zone.
+    Zone,
+    /// All home agents.
+    All,
+}
+
+impl Spread {
+    pub const VALUES: [Self; 4] = [Self::Lane, Self::Shard, Self::Zone, Self::All];
+
+    pub fn get_wider(self) -> Option<Self> {
+        Self::VALUES.get(self as usize + 1).copied()
+    }
+
+    pub fn get_narrower(self) -> Option<Self> {
+        Some(Self::VALUES[(self as usize).checked_sub(1)?])
+    }
 }
 
 /// Fold time in microseconds per second.
@@ -212,4 +258,7 @@ pub struct Placement {
     pub agents: Vec<NodeId>,
     /// Workloads that were moved away from their rendezvous owner because of load.
     pub overrides: std::collections::BTreeMap<WorkloadIndex, NodeId>,
+    /// The applications whose spread is not the default.
+    #[serde(default, with = "crate::version::since_v2")]
+    pub spreads: std::collections::BTreeMap<AppId, Spread>,
 }

@@ -84,8 +84,8 @@ pub trait StateMachine {
 
     fn is_stopped(&self) -> bool;
 
-    /// Lets the driver read from peers other than log nodes only at multiples of this interval, so
-    /// that their messages cause no wake-ups. Zero asks for every message at once.
+    /// Lets the driver read the inbound connections of peers other than log nodes only at multiples of
+    /// this interval, so that their messages cause no wake-ups. Zero asks for every message at once.
     fn get_read_interval(&self) -> Duration {
         Duration::ZERO
     }

@@ -12,6 +12,7 @@ use tailfold_log::{
 };
 use tailfold_protocol::{
     NodeId, Role,
+    agent::Spread,
     cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
     version::FormatVersion,
@@ -161,6 +162,7 @@ impl Profile {
                     LeaseOnly,
                 ]),
                 window_bytes: scheduler.draw_item(&[1 << 10, 1 << 20]),
+                min_spread: scheduler.draw_item(&Spread::VALUES),
                 ..DispatchConfig::default()
             },
             client: CoreConfig { timeout: self.client_timeout, ..CoreConfig::default() },
@@ -171,6 +173,9 @@ impl Profile {
                 min_available_bytes: 100 << 10,
                 seal_interval: Duration::from_secs(scheduler.draw_item(&[1, 60])),
                 dead_node_timeout: Duration::from_secs(scheduler.draw_item(&[2, 60])),
+                min_proposal_interval: Duration::from_micros(
+                    scheduler.draw_item(&[0, 0, 2048, 8192]),
+                ),
                 ..ReplicationConfig::default()
             },
             store: StoreConfig {

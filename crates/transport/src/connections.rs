@@ -40,7 +40,7 @@ const MIN_CLOSED_BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) struct Connections {
     pub(crate) epoll: OwnedFd,
-    /// Holds the established connections to peers other than log nodes.
+    /// Holds the established connections that peers other than log nodes opened.
     pub(crate) deferrable_epoll: OwnedFd,
     /// Events that the state machine has not received.
     pub(crate) events: VecDeque<Event>,
@@ -175,7 +175,7 @@ impl Connections {
                 if !was_established {
                     let is_inbound = connection.is_inbound;
                     self.events.push_back(Event::Connected { connection: id, peer, is_inbound });
-                    if peer.role != Role::Log && result.is_ok() {
+                    if peer.role != Role::Log && is_inbound && result.is_ok() {
                         result = move_to_deferrable_set(
                             &self.epoll,
                             &self.deferrable_epoll,

@@ -23,7 +23,7 @@ use crate::{Clock, EventLoop, LoopHandle, TransportError, event_loop::wait_for_e
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The loops of a busier thread would wait noticeably for each other.
-const MAX_BUSY_PERCENT: u64 = 60;
+const MAX_BUSY_PERCENT: u64 = 80;
 /// Threads merge after this many consecutive samples in which fewer would have sufficed.
 const MERGE_SAMPLE_COUNT: u32 = 10;
 

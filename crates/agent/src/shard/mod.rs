@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub use scope::Scope;
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
-    agent::{AgentMessage, Load, Notice},
+    agent::{AgentMessage, Load, Notice, Utilization},
     machine::Network,
     message::Response,
     shard::ShardResponse,
@@ -260,13 +260,15 @@ impl Shard {
         }
     }
 
-    /// Tells the leader about the applications in `busy`, and those that this shard throttles.
-    pub fn report_busy_applications(
+    /// Reports `utilization`, the applications in `busy`, and those that this shard throttles.
+    pub fn report_utilization(
         &mut self,
         network: &dyn Network,
+        utilization: Utilization,
         busy: &[(AppId, Option<ThrottledResource>)],
     ) {
         if self.has_leader && network.get_wire_version(self.port.main) >= FormatVersion::V2 {
+            self.port.push_notice(Notice::Utilization(utilization));
             let throttles =
                 self.queues.list_throttles().map(|(app, resource)| (app, Some(resource)));
             for (app, throttled) in busy.iter().copied().chain(throttles) {

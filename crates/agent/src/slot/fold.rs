@@ -222,6 +222,7 @@ impl Slot {
         match result {
             Ok(cost) => {
                 scope.host.input_count += cost.input_count;
+                self.record_utilization(scope, &cost);
                 // An input that takes long has a thread of its own, so a move would gain nothing.
                 if cost.max_input_ns <= JOB_QUANTUM_NS {
                     self.record_load(scope, cost.total_ns);
@@ -239,6 +240,17 @@ impl Slot {
             Err(error) => self.handle_failure(scope, error),
         }
         self.account_bytes(scope);
+    }
+
+    /// Omits replay, which a move causes and which would then cause the next move, and the input that
+    /// initializes a guest.
+    #[inline]
+    fn record_utilization(&self, scope: &mut Scope<'_>, cost: &FoldCost) {
+        if let InstanceState::Present(instance) = &self.instance
+            && instance.get_offset() >= self.committed_offset.max(InputOffset(1)) + cost.input_count
+        {
+            scope.host.fold_time_meter.record_time(self.app, cost.total_ns);
+        }
     }
 
     #[inline]

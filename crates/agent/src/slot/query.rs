@@ -92,6 +92,7 @@ impl Slot {
                 evaluate_query(&mut instance.workload, query, gas_allowance, INLINE_ANSWER_BYTES);
             let gas_ns = estimate_gas_ns(instance.workload.get_query_gas());
             scope.host.charge_loop_time(self.app, ATTEMPT_NS + gas_ns);
+            scope.host.fold_time_meter.record_time(self.app, ATTEMPT_NS + gas_ns);
             match result {
                 Ok(QueryAnswer { outcome: QueryOutcome::TooExpensive, .. }) => {
                     pending.expensive_id = Some(query.id)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailfold_agent::AgentConfig;
 use tailfold_log::shard::dispatch::DispatchConfig;
-use tailfold_protocol::{machine::JobClass, throttle::ThrottledResource};
+use tailfold_protocol::{agent::Spread, machine::JobClass, throttle::ThrottledResource};
 
 use crate::{
     cluster::{Cluster, NEIGHBOR_APP, WORKLOAD_COUNT, to_agent, to_key},
@@ -15,9 +15,17 @@ use crate::{
 const NORMAL_LATENCY: Duration = Duration::from_millis(10);
 
 fn start_with_neighbor(agent_count: u32, max_instance_bytes: u64) -> Cluster {
+    start_with_spread(agent_count, max_instance_bytes, Spread::default())
+}
+
+fn start_with_spread(agent_count: u32, max_instance_bytes: u64, min_spread: Spread) -> Cluster {
     let config =
         AgentConfig { guest_thread_count: 4, max_instance_bytes, ..AgentConfig::default() };
-    let mut cluster = Cluster::start(agent_count, DispatchConfig::default(), config);
+    let mut cluster = Cluster::start(
+        agent_count,
+        DispatchConfig { min_spread, ..DispatchConfig::default() },
+        config,
+    );
     cluster.deploy_neighbor();
     cluster.run_load(50);
     cluster.finish_outputs();
@@ -44,8 +52,32 @@ fn count_instances(cluster: &mut Cluster, key: &str) -> usize {
 }
 
 #[test]
-fn looping_inputs_delay_no_cheaper_input_and_get_no_second_owner() {
+fn only_the_application_with_looping_inputs_spreads_and_a_new_leader_keeps_its_owners() {
     let mut cluster = start_with_neighbor(2, 1 << 30);
+    let count_neighbor_owners = |cluster: &mut Cluster| {
+        let owners =
+            (0..60).map(|index| cluster.describe_workload(&format!("neighbor-{index}")).owner);
+        owners.collect::<std::collections::BTreeSet<_>>().len()
+    };
+    cluster.agents.values_mut().for_each(|agent| agent.held_class = Some(JobClass::LongGuest));
+    append_to_neighbor(&mut cluster, 60, InputKind::ExhaustGas);
+    cluster.run_load(100);
+    assert_eq!(count_neighbor_owners(&mut cluster), 1);
+    cluster.run_load(5000);
+    assert!(cluster.agents.values().all(|agent| agent.held_jobs.len() == 2));
+    assert!(cluster.list_owners().iter().all(|owner| *owner == to_agent(0)));
+    assert!(cluster.model.take_max_latency("") < NORMAL_LATENCY);
+
+    cluster.agents.values_mut().for_each(|agent| agent.held_class = None);
+    cluster.finish_outputs();
+    cluster.change_leader();
+    cluster.run_idle(100);
+    assert_eq!(count_neighbor_owners(&mut cluster), 2);
+}
+
+#[test]
+fn looping_inputs_delay_no_cheaper_input_and_get_no_second_owner() {
+    let mut cluster = start_with_spread(2, 1 << 30, Spread::All);
     cluster.agents.values_mut().for_each(|agent| agent.held_class = Some(JobClass::LongGuest));
     append_to_neighbor(&mut cluster, 60, InputKind::ExhaustGas);
     cluster.run_load(4000);

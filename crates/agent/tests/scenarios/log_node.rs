@@ -57,6 +57,14 @@ impl Consensus for SingleReplica {
         std::time::Duration::ZERO
     }
 
+    fn record_applied_inputs(&mut self, _input_count: u64) {}
+
+    fn delay_replication(&mut self) {}
+
+    fn get_replication_delay_start(&self) -> Option<MonotonicTime> {
+        None
+    }
+
     fn propose_entry(&mut self, data: Bytes) -> LogIndex {
         self.uncommitted.push(data);
         LogIndex(0)

@@ -26,13 +26,12 @@ fn start_loaded(agent_count: u32, takeover_policy: TakeoverPolicy) -> (Cluster, 
 
 #[test]
 fn runs_without_refusals_hedges_or_moves_when_nothing_fails() {
-    let (mut cluster, _) = start_loaded(6, TakeoverPolicy::default());
+    let (mut cluster, owner) = start_loaded(6, TakeoverPolicy::default());
     cluster.run_idle(5000);
     let status = cluster.get_status();
     assert_eq!((status.refused_step_count, status.hedge_count, status.move_count), (0, 0, 0));
     assert_eq!(status.agents, [0, 1, 2].map(to_agent));
-    let owners = cluster.list_owners();
-    assert!(status.agents.iter().all(|agent| owners.contains(agent)));
+    assert!(cluster.list_owners().iter().all(|other| *other == owner));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tailfold_protocol::MonotonicTime;
 
-const FLUSHES_PER_ROUND_TRIP: u32 = 4;
+const FLUSHES_PER_ROUND_TRIP: u32 = 8;
 
 pub(super) struct SendInterval {
     max_interval: Duration,

@@ -6,7 +6,7 @@
 //! 2. Timers advance, once per tick.
 //! 3. Leaders apply committed entries, and their services propose new ones.
 //! 4. The entries of all replicas go to the WAL in one batch, and to each peer in one frame. A
-//!    leader sends in parallel with its own write.
+//!    leader sends in parallel with its own write, and under load only once its agents have answered.
 //! 5. Followers apply committed entries.
 //! 6. After all messages are written, services do a slice of their reads of history and scans.
 //!
@@ -94,7 +94,7 @@ impl Lane {
         self.exports.poll(now, network);
         let fetch_deadline = self.fetcher.poll(&mut self.state, network, &mut self.replicas)?;
         let leader_deadline = self.poll_services(network, true)?;
-        self.flush_output(network);
+        let replication_deadline = self.flush_output(network);
         let follower_deadline = self.poll_services(network, false)?;
         network.flush();
         let replicas = self.replicas.values_mut();
@@ -104,6 +104,7 @@ impl Lane {
             failure_deadline,
             fetch_deadline,
             leader_deadline,
+            replication_deadline,
             follower_deadline,
             background_deadline,
         ];
@@ -175,8 +176,10 @@ impl Lane {
     fn tick(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         self.update_time_references()?;
         let lane = &mut self.state;
+        // Heartbeats must not wait for agents.
+        lane.replication_delay.end_delay(lane.now.monotonic);
         lane.writes.tick();
-        lane.proposal_interval.tick(lane.node.config.replication.max_proposal_interval);
+        lane.proposal_interval.tick(&lane.node.config.replication);
         let disconnected_peers = lane.peers.tick(network);
         for replica in self.replicas.values_mut() {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
@@ -263,9 +266,16 @@ impl Lane {
         Ok(deadline)
     }
 
-    fn flush_output(&mut self, network: &mut dyn Network) {
+    /// Returns the latest time for the leaders' output, if that is delayed.
+    fn flush_output(&mut self, network: &mut dyn Network) -> Option<MonotonicTime> {
         let lane = &mut self.state;
-        self.replicas.values_mut().for_each(|replica| replica.flush_output(lane));
+        let deadline =
+            lane.replication_delay.poll(lane.now.monotonic, lane.proposal_interval.get_interval());
+        for replica in self.replicas.values_mut() {
+            if deadline.is_none() || !replica.get_raft().is_leader() {
+                replica.flush_output(lane);
+            }
+        }
         for (peer, group, message) in lane.writes.submit_batch(lane.now.monotonic) {
             lane.peers.queue_message(peer, group, message);
         }
@@ -277,6 +287,7 @@ impl Lane {
         if self.replicas.values().any(has_follower_work) {
             network.flush();
         }
+        deadline
     }
 }
 
@@ -318,7 +329,9 @@ impl StateMachine for Lane {
     }
 
     fn get_read_interval(&self) -> Duration {
-        self.state.proposal_interval.get_interval()
+        // Clients send little to a lane without leaders, so a timer would only add wake-ups.
+        let has_leader = self.replicas.values().any(|replica| replica.get_raft().is_leader());
+        if has_leader { self.state.proposal_interval.get_interval() } else { Duration::ZERO }
     }
 
     fn is_stopped(&self) -> bool {

@@ -40,6 +40,7 @@ impl Lane {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             peers: Peers::new(node.config.node, id, node.config.replication.get_election_policy()),
             sessions: Default::default(),
+            replication_delay: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             catching_up_until: Default::default(),
             is_stopping: false,

@@ -4,6 +4,7 @@ mod monitor;
 mod packet_loss;
 mod peers;
 mod proposal_interval;
+mod replication_delay;
 mod round_trips;
 mod sessions;
 mod silence;
@@ -16,8 +17,11 @@ use tailfold_protocol::{
     GroupId, LaneId, MonotonicTime, NodeId, Now, cluster::ClusterMap, machine::Executor,
 };
 
-pub use self::{peers::Peers, write_queue::WriteQueue};
-use self::{proposal_interval::ProposalInterval, sessions::Sessions};
+use self::sessions::Sessions;
+pub use self::{
+    peers::Peers, proposal_interval::ProposalInterval, replication_delay::ReplicationDelay,
+    write_queue::WriteQueue,
+};
 use crate::node::{NodeState, ReplicationConfig};
 
 /// The heartbeat interval, and the unit of every replication timeout. Ticks that a stalled process
@@ -37,6 +41,7 @@ pub struct LaneState {
     pub sessions: Sessions,
     pub writes: WriteQueue,
     pub proposal_interval: ProposalInterval,
+    pub replication_delay: ReplicationDelay,
     /// Until this time, peers do not return leaderships to this lane, which reached no agent.
     pub cut_off_until: MonotonicTime,
     /// Until this time, peers do not return leaderships to this lane, one of whose replicas lags.

@@ -45,6 +45,10 @@ pub struct ReplicationConfig {
     /// The longest time between two checkpoints of a group that has new entries.
     #[serde(deserialize_with = "deserialize_duration")]
     pub seal_interval: Duration,
+    /// The time for which even an idle lane collects commands. Zero, because an interval adds half of
+    /// its length to the median latency. Raise it to save CPU; see journal/shared-commits.md.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub min_proposal_interval: Duration,
     /// The longest time for which a loaded lane collects commands before it proposes them.
     #[serde(deserialize_with = "deserialize_duration")]
     pub max_proposal_interval: Duration,
@@ -67,6 +71,7 @@ impl Default for ReplicationConfig {
             transfer_bytes_per_second: 64 << 20,
             min_available_bytes: 256 << 20,
             seal_interval: Duration::from_secs(60),
+            min_proposal_interval: Duration::ZERO,
             max_proposal_interval: Duration::from_micros(8192),
             dead_node_timeout: Duration::from_secs(60),
             election_timeout_ms: 0,

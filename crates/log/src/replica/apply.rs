@@ -20,15 +20,13 @@ use super::{
     clock::{GroupClock, list_node_times},
 };
 use crate::{
-    lane_state::{LaneState, Peers},
+    lane_state::{LaneState, Peers, ProposalInterval, ReplicationDelay},
     node::NodeError,
     service::{Consensus, Context, Service, Session},
 };
 
 /// Bounds the time for which one replica keeps its lane from handling events.
 const MAX_APPLY_BYTES_PER_POLL: usize = 1 << 20;
-/// A longer proposal interval saves nothing on a few large records, and delays all others.
-const MAX_COUNTED_ENTRY_BYTES: usize = 128 << 10;
 
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
@@ -36,7 +34,8 @@ struct ConsensusView<'a> {
     placement: &'a [NodeId],
     clock: &'a mut GroupClock,
     max_unapplied_bytes: u64,
-    proposal_interval: Duration,
+    proposal_interval: &'a mut ProposalInterval,
+    replication_delay: &'a mut ReplicationDelay,
 }
 
 impl Consensus for ConsensusView<'_> {
@@ -61,7 +60,19 @@ impl Consensus for ConsensusView<'_> {
     }
 
     fn get_proposal_interval(&self) -> Duration {
-        self.proposal_interval
+        self.proposal_interval.get_interval()
+    }
+
+    fn record_applied_inputs(&mut self, input_count: u64) {
+        self.proposal_interval.record_applied_inputs(input_count);
+    }
+
+    fn delay_replication(&mut self) {
+        self.replication_delay.request_delay();
+    }
+
+    fn get_replication_delay_start(&self) -> Option<MonotonicTime> {
+        self.replication_delay.get_start()
     }
 
     fn propose_entry(&mut self, data: Bytes) -> LogIndex {
@@ -126,7 +137,8 @@ impl Replica {
                 placement: lane.map.get_placement(self.group).map_or(&[], |group| &group.replicas),
                 clock: &mut self.clock,
                 max_unapplied_bytes,
-                proposal_interval: lane.proposal_interval.get_interval(),
+                proposal_interval: &mut lane.proposal_interval,
+                replication_delay: &mut lane.replication_delay,
             },
             executor: &lane.executor,
             cluster_map: &lane.map,
@@ -240,7 +252,6 @@ impl Replica {
             }
             let size_bytes = self.get_service().measure_entry(&entry.data) + size_of::<LogEntry>();
             applied_bytes += size_bytes;
-            lane.proposal_interval.record_applied_bytes(size_bytes.min(MAX_COUNTED_ENTRY_BYTES));
             self.raft.advance_applied_index(index);
             self.record_backup_entry(lane, index, &entry);
             if entry.kind == EntryKind::Seal || self.get_service().get_store().should_seal() {

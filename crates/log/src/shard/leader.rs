@@ -34,6 +34,7 @@ use super::{
     scans::{Listings, SummaryScanner},
     state::ShardState,
     status::Describer,
+    step_wait::StepWait,
     subscriptions::Subscriptions,
     timer_scheduler::TimerScheduler,
     workload::{SnapshotRefusal, Workload},
@@ -56,6 +57,7 @@ pub struct Leader {
     pub dispatcher: Dispatcher,
     branch_start: BranchStart,
     proposals: Proposals,
+    step_wait: StepWait,
     isolation: Arc<Isolation>,
     reads: Reads,
     key_queries: KeyQueries,
@@ -85,6 +87,7 @@ impl Leader {
             dispatcher: Dispatcher::new(context, state, config, term, seed),
             branch_start: BranchStart::new(state, seed),
             proposals: Proposals::new(isolation.clone()),
+            step_wait: StepWait::default(),
             isolation: isolation.clone(),
             reads: Reads::default(),
             key_queries: KeyQueries::default(),
@@ -296,6 +299,9 @@ impl Leader {
         }
         let is_store_full = self.proposals.is_store_full(store);
         self.replicate_workload_limit(context, state);
+        if self.step_wait.poll(context, &self.dispatcher) {
+            self.proposals.mark_steps_due();
+        }
         let deadlines = [
             self.reads.poll_queries(context, store, &self.isolation),
             self.reads.get_next_deadline(now),
@@ -310,7 +316,7 @@ impl Leader {
                 Some(_) if is_store_full => Admission::Closed,
                 _ => app.map(|app| self.dispatcher.get_admission(app)).unwrap_or_default(),
             }),
-            self.dispatch_proposed_inputs(state).then_some(now),
+            self.dispatch_proposed_inputs(context, state).then_some(now),
         ];
         if is_store_full || self.dispatcher.has_backpressure() || self.proposals.is_pipeline_full()
         {
@@ -372,16 +378,20 @@ impl Leader {
         }
     }
 
-    /// Returns whether there were any. The next poll sends them, after the followers have their entry.
-    fn dispatch_proposed_inputs(&mut self, state: &ShardState) -> bool {
-        self.dispatcher.is_early_dispatch_enabled()
+    /// Returns whether there were any. The next poll sends them.
+    fn dispatch_proposed_inputs(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
+        let has_inputs = self.dispatcher.is_early_dispatch_enabled()
             && self.proposals.commit_latency < MAX_EARLY_DISPATCH_LATENCY
             && self.proposals.speculative_inputs.visit_new_inputs(
                 state,
                 |index, workload, input| {
                     self.dispatcher.handle_proposed_input(index, workload, input);
                 },
-            )
+            );
+        if has_inputs {
+            self.step_wait.start_wait(context, &self.dispatcher);
+        }
+        has_inputs
     }
 
     fn advance_idle_time(

@@ -36,6 +36,7 @@ mod scans;
 mod speculative_inputs;
 pub mod state;
 mod status;
+mod step_wait;
 pub mod store_reader;
 mod subscriptions;
 #[cfg(test)]
@@ -115,10 +116,14 @@ impl Service for Shard {
         _index: LogIndex,
         data: &[u8],
     ) -> Result<(), StorageError> {
+        let previous_input_count = self.state.counters.input_count;
         let result = match &mut self.leader {
             Some(leader) => leader.apply_entry(context, &mut self.state, &mut self.store, data),
             None => self.state.apply_entry(data, &mut self.store, &mut ()),
         };
+        context
+            .consensus
+            .record_applied_inputs(self.state.counters.input_count - previous_input_count);
         context.consensus.record_committed_time(context.now.monotonic, self.state.time);
         if let Some(leader) = self.leader.take_if(|_| result.is_err()) {
             leader.close(context);

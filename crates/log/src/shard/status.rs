@@ -38,7 +38,7 @@ impl Describer<'_, '_> {
 
     pub fn describe_workload(&self, index: WorkloadIndex) -> Option<WorkloadInfo> {
         let workload = self.state.get_workload(index)?;
-        let (owner, standby) = self.dispatcher.get_assignment(index);
+        let (owner, standby) = self.dispatcher.get_assignment(index, workload.app);
         let majority_time = self.context.consensus.get_majority_time(self.context.now);
         Some(WorkloadInfo {
             app: workload.app,

@@ -8,7 +8,10 @@
 
 use std::collections::BTreeMap;
 
-use tailfold_protocol::{GroupId, MonotonicTime, NodeId, WorkloadIndex, agent::Placement};
+use tailfold_protocol::{
+    AppId, GroupId, MonotonicTime, NodeId, WorkloadIndex,
+    agent::{Placement, Spread},
+};
 
 use super::{
     DispatchCounters, affinity::compute_score, config::DispatchConfig, health::Status, link::Link,
@@ -22,6 +25,7 @@ pub(super) struct AgentTable {
     pub config: DispatchConfig,
     pub links: Vec<Link>,
     pub overrides: BTreeMap<WorkloadIndex, NodeId>,
+    pub spreads: BTreeMap<AppId, Spread>,
     pub epoch: u32,
     pub counters: DispatchCounters,
 }
@@ -33,6 +37,7 @@ impl AgentTable {
             config,
             links: Vec::new(),
             overrides: placement.overrides.clone(),
+            spreads: placement.spreads.clone(),
             epoch: 1,
             counters: DispatchCounters::default(),
         }
@@ -61,6 +66,19 @@ impl AgentTable {
         let mut nodes: Vec<_> = holders.map(|link| link.node).collect();
         nodes.sort_unstable();
         nodes
+    }
+
+    pub fn get_spread(&self, app: AppId) -> Spread {
+        self.spreads.get(&app).copied().unwrap_or_default().max(self.config.min_spread)
+    }
+
+    pub fn set_spread(&mut self, app: AppId, spread: Spread) {
+        self.epoch += u32::from(self.get_spread(app) != spread);
+        if spread == Spread::default() {
+            self.spreads.remove(&app);
+        } else {
+            self.spreads.insert(app, spread);
+        }
     }
 
     /// Derives each link's status, and returns whether one changed.
@@ -93,17 +111,18 @@ impl AgentTable {
 
     /// Returns the responsive agent that should own `workload`.
     ///
-    /// If the top-ranked home agent is unfit, the result is the agent that
+    /// If the top-ranked agent of its spread is unfit, the result is the agent that
     /// [`Self::select_successor`] returned for it, so that a standby becomes the owner.
-    pub fn select_owner(&self, workload: WorkloadIndex) -> Option<LinkIndex> {
+    pub fn select_owner(&self, workload: WorkloadIndex, app: AppId) -> Option<LinkIndex> {
         let pinned = self
             .overrides
             .get(&workload)
             .and_then(|node| self.find_link(|link| link.node == *node));
         let first = pinned.or_else(|| {
-            let home_links = self.enumerate_links().filter(|(_, link)| link.is_home);
+            let spread = self.get_spread(app);
+            let owners = self.enumerate_links().filter(|(_, link)| link.owns_at(spread));
             let get_score = |link: &Link| compute_score(self.shard, workload, link.node);
-            home_links.max_by_key(|(_, link)| get_score(link)).map(|(index, _)| index)
+            owners.max_by_key(|(_, link)| get_score(link)).map(|(index, _)| index)
         });
         let status = first.map_or(Status::Down, |index| self.get_link(index).status);
         if status.is_healthy() {

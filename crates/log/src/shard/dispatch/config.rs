@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tailfold_protocol::agent::Spread;
 use tailfold_protocol::delay::TimeoutPolicy;
 
 /// How workloads leave an agent that stops answering. journal/takeover-policy.md compares them.
@@ -43,6 +44,11 @@ pub struct DispatchConfig {
     pub takeover_policy: TakeoverPolicy,
     /// Whether agents receive inputs while those commit. See journal/early-dispatch.md.
     pub early_dispatch: bool,
+    /// Whether a loaded leader replicates inputs together with their steps. See journal/shared-commits.md.
+    pub shared_commits: bool,
+    /// The fewest agents that own an application's workloads. A wider spread makes each takeover
+    /// smaller, and costs frames and wake-ups. See journal/active-agents.md.
+    pub min_spread: Spread,
     /// A fixed time for which an agent may leave inputs unanswered before its successors get them.
     /// With 0, it follows each agent's answer times. journal/adaptive-timeouts.md compares the two.
     pub hedge_timeout_ms: u64,
@@ -62,6 +68,8 @@ impl Default for DispatchConfig {
         Self {
             takeover_policy: TakeoverPolicy::default(),
             early_dispatch: true,
+            shared_commits: true,
+            min_spread: Spread::Lane,
             hedge_timeout_ms: 0,
             lease_timeout_ms: 2000,
             min_agents_per_shard: 3,

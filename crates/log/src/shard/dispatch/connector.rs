@@ -3,12 +3,12 @@
 //! The home agents are always dialed. Other agents are dialed as substitutes while the shard has too few
 //! agents or zones, and many at a time while inputs wait and no agent responds.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tailfold_protocol::{MonotonicTime, NodeId, Role, Term, agent::Placement};
 
 use super::{
-    affinity::list_home_agents,
+    affinity::{list_extra_successors, list_owners_by_spread},
     agent_table::{AgentTable, LinkIndex},
     health::Status,
     link::Link,
@@ -65,7 +65,10 @@ impl AgentConnector {
         }
         self.candidates = map.list_nodes(Role::Agent).map(|(node, _)| node).collect();
         let min_count = agent_table.config.min_agents_per_shard.max(1);
-        let home = list_home_agents(&self.candidates, context.group, map.shards.len(), min_count);
+        let owners = list_owners_by_spread(map, context.group, min_count);
+        let successors =
+            list_extra_successors(&self.candidates, context.group, map.shards.len(), min_count);
+        let home: BTreeSet<_> = owners.iter().flatten().copied().chain(successors).collect();
         self.candidates.retain(|node| !home.contains(node));
         let start = self.seed % self.candidates.len().max(1) as u64;
         self.candidates.rotate_left(start as usize);
@@ -79,6 +82,8 @@ impl AgentConnector {
             is_changed |= !std::mem::replace(&mut agent_table.get_link_mut(index).is_home, true);
         }
         for link in &mut agent_table.links {
+            let is_owner = owners.each_ref().map(|nodes| nodes.contains(&link.node));
+            is_changed |= std::mem::replace(&mut link.is_owner_by_spread, is_owner) != is_owner;
             is_changed |= copy_node_info(context, link);
         }
         agent_table.epoch += u32::from(is_changed);

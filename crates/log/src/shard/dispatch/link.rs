@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailfold_protocol::{
     AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
-    agent::{AgentMessage, FeedBatch, FeedItem, Load},
+    agent::{AgentMessage, FeedBatch, FeedItem, Load, Spread, Utilization},
     codec::batch::measure_batch,
     delay::{ConfirmedTimer, TimeoutPolicy},
     deployment::Deployment,
@@ -56,6 +56,8 @@ pub(super) struct Channel {
     pub handshake_time: Option<Duration>,
     /// The total answer time and the number of answered batches in the current tick.
     answer_times: (Duration, u32),
+    /// The answer times of the last two answered batches.
+    latest_answer_times: [Duration; 2],
     pub slow_tick_count: u32,
     pub is_saturated: bool,
     pub saturated_apps: Vec<AppId>,
@@ -63,12 +65,15 @@ pub(super) struct Channel {
     pub busy_ticks: std::collections::BTreeMap<AppId, u32>,
     pub is_stopping: bool,
     pub load: Load,
+    pub utilization: Utilization,
 }
 
 pub(super) struct Link {
     pub node: NodeId,
     pub zone: String,
     pub is_home: bool,
+    /// Whether the agent owns workloads of an application with each [`Spread`].
+    pub is_owner_by_spread: [bool; Spread::VALUES.len()],
     /// Whether the cluster map marks the agent as draining or lacks it.
     pub is_draining: bool,
     /// Changes in `AgentTable::update_statuses` only.
@@ -87,6 +92,7 @@ impl Link {
             node,
             zone: String::new(),
             is_home: false,
+            is_owner_by_spread: Default::default(),
             is_draining: false,
             status: Status::Down,
             lease_epoch: 0,
@@ -95,6 +101,11 @@ impl Link {
             redial_at: MonotonicTime(0),
             redial_delay: MIN_REDIAL_DELAY,
         }
+    }
+
+    #[inline]
+    pub fn owns_at(&self, spread: Spread) -> bool {
+        self.is_owner_by_spread[spread as usize]
     }
 
     pub fn is_connected(&self) -> bool {
@@ -168,6 +179,13 @@ impl Channel {
         self.unanswered.front().map(|(_, sent_at)| *sent_at)
     }
 
+    /// Returns whether a batch needs an answer, which is likely to take less than `limit`.
+    pub fn expects_answer(&self, now: MonotonicTime, limit: Duration) -> bool {
+        let queued_since = (self.urgency == Urgency::NeedsAnswer).then_some(now);
+        self.get_unanswered_since().or(queued_since).is_some_and(|since| now < since + limit)
+            && self.latest_answer_times.iter().any(|time| *time < limit)
+    }
+
     /// Converts an agent's count of acknowledged bytes to the unit of `sent_bytes`.
     pub fn convert_acknowledged_bytes(&self, version: FormatVersion, size_bytes: u64) -> u64 {
         match version {
@@ -188,6 +206,7 @@ impl Channel {
         while let Some((_, sent_at)) =
             self.unanswered.pop_front_if(|(end, _)| *end <= acknowledged_bytes)
         {
+            self.latest_answer_times = [now.duration_since(sent_at), self.latest_answer_times[0]];
             let answer_time = now.duration_since(sent_at);
             self.answer_times = (self.answer_times.0 + answer_time, self.answer_times.1 + 1);
             max_answer_time.get_or_insert(answer_time);

@@ -18,6 +18,7 @@ mod link;
 mod route;
 mod router;
 mod slowness;
+mod spread;
 mod supervision;
 mod sweep;
 
@@ -48,6 +49,7 @@ use self::{
     history::{HistoryReader, HistoryRequest},
     link::Urgency,
     router::Router,
+    spread::SpreadController,
     sweep::Sweeper,
 };
 use crate::{
@@ -102,6 +104,7 @@ pub struct Dispatcher {
     connector: AgentConnector,
     detector: FailureDetector,
     balancer: Balancer,
+    spread_controller: SpreadController,
     dormancy_scanner: DormancyScanner,
     history_reader: HistoryReader,
     backlog_digests: BacklogDigests,
@@ -140,6 +143,7 @@ impl Dispatcher {
             connector,
             detector: FailureDetector::default(),
             balancer: Balancer::new(now, seed),
+            spread_controller: SpreadController::default(),
             dormancy_scanner: DormancyScanner::default(),
             history_reader: HistoryReader::default(),
             backlog_digests: BacklogDigests::default(),
@@ -256,6 +260,7 @@ impl Dispatcher {
                         });
                     }
                 }
+                Notice::Utilization(utilization) => channel.utilization = utilization,
                 Notice::Load(load) => channel.load = load,
                 Notice::Stopping => {
                     channel.is_stopping = true;
@@ -358,6 +363,12 @@ impl Dispatcher {
         self.router.agent_table.config.early_dispatch
     }
 
+    /// Returns whether an agent has inputs that it is likely to answer within `interval`.
+    pub fn expects_answer(&self, now: MonotonicTime, interval: Duration) -> bool {
+        let AgentTable { config, links, .. } = &self.router.agent_table;
+        config.shared_commits && links.iter().any(|link| link.channel.expects_answer(now, interval))
+    }
+
     /// Handles an input that is saved exactly as given if its proposed entry commits.
     #[inline]
     pub fn handle_proposed_input(
@@ -396,7 +407,11 @@ impl Dispatcher {
     }
 
     /// Returns the workload's owner and standby.
-    pub fn get_assignment(&self, workload: WorkloadIndex) -> (Option<NodeId>, Option<NodeId>) {
+    pub fn get_assignment(
+        &self,
+        workload: WorkloadIndex,
+        app: AppId,
+    ) -> (Option<NodeId>, Option<NodeId>) {
         let agent_table = &self.router.agent_table;
         let find_assignee = |is_owner: bool| {
             let feeds = self.router.routes.get(workload)?.list_feeds(agent_table);
@@ -404,7 +419,7 @@ impl Dispatcher {
                 feeds.filter(|feed| feed.role.is_owner == is_owner).map(|feed| feed.link);
             links.find(|link| agent_table.get_link(*link).status.is_responsive())
         };
-        let owner = find_assignee(true).or_else(|| agent_table.select_owner(workload));
+        let owner = find_assignee(true).or_else(|| agent_table.select_owner(workload, app));
         let get_node = |link| agent_table.get_link(link).node;
         (
             owner.map(get_node),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
-    InputOffset, WorkloadIndex,
+    AppId, InputOffset, WorkloadIndex,
     agent::{Assignment, AssignmentRole, FeedItem},
 };
 
@@ -167,7 +167,7 @@ impl Route {
         workload: &Workload,
     ) {
         self.epoch = agent_table.epoch;
-        let Some(plan) = self.plan_roles(agent_table, index) else { return };
+        let Some(plan) = self.plan_roles(agent_table, index, workload.app) else { return };
         self.feeds.retain(|feed| {
             let is_planned = plan.iter().any(|(link, _)| *link == feed.link);
             if !is_planned {
@@ -193,9 +193,14 @@ impl Route {
     }
 
     /// Returns `None` if no agent responds.
-    fn plan_roles(&self, agent_table: &AgentTable, index: WorkloadIndex) -> Option<Plan> {
+    fn plan_roles(
+        &self,
+        agent_table: &AgentTable,
+        index: WorkloadIndex,
+        app: AppId,
+    ) -> Option<Plan> {
         let policy = agent_table.config.takeover_policy;
-        let intended = agent_table.select_owner(index)?;
+        let intended = agent_table.select_owner(index, app)?;
         let has_second_owner = self.is_stalled || policy == TakeoverPolicy::TwoOwnersForTests;
         let requires_standby = policy.requires_standby(self.is_slow_to_restore);
         let successor = (has_second_owner || requires_standby)

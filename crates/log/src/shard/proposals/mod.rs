@@ -39,7 +39,7 @@ const APPEND_BUDGET_BYTES: usize = 1 << 20;
 const CAUSED_INPUT_BUDGET_BYTES: usize = 512 << 10;
 const SERIAL_APPEND_BUDGET_BYTES: usize = 256 << 10;
 const MAX_UNAPPLIED_BYTES: usize = 8 << 20;
-const MAX_UNAPPLIED_ENTRIES: usize = 16;
+const MAX_UNAPPLIED_ENTRIES: usize = 32;
 /// A larger entry is slow because of its own size, which is no sign of congestion.
 const MAX_SAMPLED_ENTRY_BYTES: usize = 512 << 10;
 /// The retry interval while commands wait for consensus, for the agents or for their share.
@@ -101,6 +101,8 @@ pub struct Proposals {
     pub(super) commit_latency: Duration,
     /// The next multiple of the proposal interval.
     due_at: MonotonicTime,
+    /// Whether the next poll proposes everything but appends before `due_at`.
+    are_steps_due: bool,
     /// The version of the next entry, unless the shard's active version is higher.
     version: FormatVersion,
 }
@@ -118,6 +120,7 @@ impl Proposals {
             unapplied_entries: VecDeque::new(),
             commit_latency: Duration::ZERO,
             due_at: MonotonicTime::default(),
+            are_steps_due: false,
             version: FormatVersion::default(),
         }
     }
@@ -138,6 +141,10 @@ impl Proposals {
             }
             _ => self.control_commands.push_back((command, None)),
         }
+    }
+
+    pub(super) fn mark_steps_due(&mut self) {
+        self.are_steps_due = true;
     }
 
     pub(super) fn push_idle_entry(&mut self) {
@@ -252,6 +259,13 @@ impl Proposals {
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let interval = context.consensus.get_proposal_interval();
+        // The wait for the agents is no sign of congested disks or peers.
+        if let Some(start) = context.consensus.get_replication_delay_start() {
+            let entries = self.unapplied_entries.iter_mut().rev();
+            entries
+                .take_while(|entry| entry.proposed_at >= start)
+                .for_each(|entry| entry.proposed_at = now);
+        }
         // An append that waited for a file search was due when the search started.
         let has_overdue_append =
             self.appends.collect_searches(|requester, error| requester.send_error(context, error));
@@ -261,7 +275,8 @@ impl Proposals {
         });
         let is_due = interval.is_zero() || now >= self.due_at || has_overdue_append;
         self.due_at = now.get_next_multiple(interval);
-        if !is_due || !self.has_commands() {
+        let are_steps_due = std::mem::take(&mut self.are_steps_due);
+        if !(is_due || are_steps_due) || !self.has_commands() {
             return self.has_commands().then_some(self.due_at);
         }
         let can_propose = !self.is_pipeline_full() && context.consensus.can_propose();
@@ -269,8 +284,10 @@ impl Proposals {
             let mut content = self.take_control_commands();
             content.is_full |=
                 self.agent_queue.take_commands(now, state, &self.isolation, &mut content.commands);
-            self.take_appends(context, (state, store), &get_admission, &mut content);
-            self.take_caused_inputs(context, store, &get_admission, &mut content);
+            if is_due {
+                self.take_appends(context, (state, store), &get_admission, &mut content);
+                self.take_caused_inputs(context, store, &get_admission, &mut content);
+            }
             self.appends.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {
                 let entry = self.encode_entry(state, time, content.commands);
@@ -292,7 +309,7 @@ impl Proposals {
                 return Some(now);
             }
         }
-        self.has_commands().then(|| now + RETRY_INTERVAL)
+        self.has_commands().then(|| if is_due { now + RETRY_INTERVAL } else { self.due_at })
     }
 
     fn take_control_commands(&mut self) -> EntryContent {

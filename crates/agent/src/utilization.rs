@@ -1,0 +1,41 @@
+//! Measures how full an agent is, from which its leaders size each application's set of owners.
+
+use tailfold_protocol::{AppId, MonotonicTime, agent::ResourceUse};
+
+use crate::application_table::ApplicationTable;
+
+#[derive(Default)]
+pub struct FoldTimeMeter {
+    durations_ns: ApplicationTable<u64>,
+    period_start: MonotonicTime,
+    previous_throttled_app: Option<AppId>,
+}
+
+impl FoldTimeMeter {
+    #[inline]
+    pub fn record_time(&mut self, app: AppId, duration_ns: u64) {
+        *self.durations_ns.get_mut(app) += duration_ns;
+    }
+
+    /// Returns the use of one core since the last call. A job counts only when it ends, so the agent is
+    /// also full if inputs of `throttled_app` wait for compute time at two consecutive calls.
+    pub fn take_use(&mut self, now: MonotonicTime, throttled_app: Option<AppId>) -> ResourceUse {
+        let period = now.duration_since(std::mem::replace(&mut self.period_start, now));
+        let durations_ns = std::mem::take(&mut self.durations_ns);
+        let amounts = durations_ns.list_applications().map(|app| (app, durations_ns.get(app)));
+        let used = summarize_use(amounts, period.as_nanos() as u64);
+        let previous_app = std::mem::replace(&mut self.previous_throttled_app, throttled_app);
+        if throttled_app.is_some() && throttled_app == previous_app {
+            return ResourceUse { permille: used.permille.max(1000), largest_app: throttled_app };
+        }
+        used
+    }
+}
+
+pub fn summarize_use(amounts: impl Iterator<Item = (AppId, u64)>, capacity: u64) -> ResourceUse {
+    let mut total = 0;
+    let used = amounts.filter(|(_, amount)| *amount > 0).inspect(|(_, amount)| total += amount);
+    let largest_app = used.max_by_key(|(_, amount)| *amount).map(|(app, _)| app);
+    let permille = total.saturating_mul(1000) / capacity.max(1);
+    ResourceUse { permille: permille.try_into().unwrap_or(u32::MAX), largest_app }
+}
