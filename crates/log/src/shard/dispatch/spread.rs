@@ -24,8 +24,8 @@ const NARROWING_DELAY: Duration = Duration::from_secs(120);
 /// The first two limits bound the takeover after an agent fails, which grows with its input rate.
 fn get_limits(spread: Spread) -> [u32; 2] {
     match spread {
-        Spread::Lane => [8, 500],
-        Spread::Shard => [20, 550],
+        Spread::Lane => [12, 500],
+        Spread::Shard => [25, 550],
         Spread::Zone => [300, 650],
         Spread::All => [u32::MAX; 2],
     }
@@ -137,7 +137,7 @@ mod tests {
     fn only_the_application_that_fills_an_agent_spreads_and_it_returns_after_the_load() {
         let (mut controller, mut table) = (SpreadController::default(), create_table());
         APPS.into_iter().for_each(|app| table.set_spread(app, Spread::Lane));
-        let used = ResourceUse { permille: 10, largest_app: Some(APPS[1]) };
+        let used = ResourceUse { permille: 15, largest_app: Some(APPS[1]) };
         table.links[0].channel.utilization.fold_time = used;
         assert_eq!(run_ticks(&mut controller, &mut table, 0..5), [Spread::Lane, Spread::Shard]);
         table.links[0].channel.utilization.fold_time = ResourceUse::default();
