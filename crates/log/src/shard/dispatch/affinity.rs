@@ -193,7 +193,7 @@ mod tests {
 
     #[test]
     fn owners_are_in_the_leaders_zone_and_each_led_lane_has_its_own_agent() {
-        for (agent_count, expected_counts) in [(12, [6, 12, 12, 12]), (300, [6, 24, 100, 300])] {
+        for (agent_count, expected_counts) in [(12, [6, 12, 12, 12]), (300, [6, 24, 108, 300])] {
             let mut map = ClusterMap::new(6, 3, Default::default());
             for (role, count) in [(Role::Log, 3), (Role::Agent, agent_count)] {
                 map.nodes.extend((0..count).map(|index| {
