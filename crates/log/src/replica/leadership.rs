@@ -202,6 +202,7 @@ impl Replica {
         let is_eligible = |replica: &&ReplicaId| {
             eligible_nodes.contains(&replica.get_node())
                 && !is_cut_off(lane, replica)
+                && !self.is_slow_for_majority(lane, replica.get_node())
                 && self.count_backoff_ticks(replica) == 0
                 && lane.peers.monitor.is_stable(lane.now.monotonic, replica.get_node())
                 && !self.commits_much_slower(lane, replica.get_node(), lane.get_node_id())

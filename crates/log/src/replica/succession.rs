@@ -54,6 +54,10 @@ fn get_pre_vote_interval(lane: &LaneState) -> Duration {
     MIN_PRE_VOTE_INTERVAL.max(lane.peers.monitor.get_network_delay())
 }
 
+fn is_slow_for(lane: &LaneState, node: NodeId, observer: NodeId) -> bool {
+    lane.peers.get_health(observer).is_some_and(|health| health.slow_peers.contains(node))
+}
+
 fn to_ticks(duration: Duration) -> u32 {
     duration.as_micros().div_ceil(TICK.as_micros()) as u32
 }
@@ -69,12 +73,8 @@ impl Replica {
         peers.for_each(|node| lane.peers.monitor.watch_peer(node));
 
         let Some(leader) = self.raft.get_leader() else { return };
-        let is_leader_slow_for = |node: NodeId| {
-            lane.peers.get_health(node).is_some_and(|health| health.slow_peers.contains(leader))
-        };
         let now = lane.now.monotonic;
-        if is_leader_slow_for(lane.get_node_id())
-            && voters.iter().filter(|voter| is_leader_slow_for(**voter)).count() > voters.len() / 2
+        if is_slow_for(lane, leader, lane.get_node_id()) && self.is_slow_for_majority(lane, leader)
         {
             lane.peers.monitor.record_slow_leader(now, leader);
             if now >= self.succession.next_deposition_at {
@@ -82,6 +82,12 @@ impl Replica {
                 self.begin_attempt(lane, leader, Suspicion::Slow);
             }
         }
+    }
+
+    /// Returns whether the voters would depose `node` if it led.
+    pub(super) fn is_slow_for_majority(&self, lane: &LaneState, node: NodeId) -> bool {
+        let voters = self.raft.list_voter_nodes();
+        voters.iter().filter(|voter| is_slow_for(lane, node, **voter)).count() > voters.len() / 2
     }
 
     fn begin_attempt(&mut self, lane: &LaneState, leader: NodeId, suspicion: Suspicion) {
