@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the benchmark matrix with fresh seeds and prints a Markdown table.
+"""Runs the benchmark matrix with fresh seeds, and prints a Markdown table or a line for each run.
 
 Each result is appended to OUTPUT_DIRECTORY/results.jsonl. The `load` group also draws
 OUTPUT_DIRECTORY/latency-against-load.svg from the worst run at each rate.
@@ -9,8 +9,11 @@ import argparse
 import fnmatch
 import json
 import math
+import os
 import subprocess
 import sys
+import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -21,7 +24,11 @@ Column = tuple[str, int, Callable[[Report], float | None]]
 
 PEAK = "--rate 250000 --agents 12"
 FLEET = "--rate 250000 --agents 100"
-LOAD_RATES = [1, 50, 250, 500, 1000, 1500, 2000, 2500]
+LOAD_RATES = [1, 25, 250, 500, 750, 1000, 1250, 1500, 2000, 2500]
+HTTP = "--agents 12 --distribution uniform"
+KAFKA = "--rate 500000 --agents 12 --protocol librdkafka"
+# The filters of 12 s of keys at 250,000 inputs/s take seven times this limit.
+SMALL_FILTERS = "--tuning store.key_filter_size_bytes=1000000"
 FAULTS = [
     "freeze-agent",
     "kill-agent",
@@ -70,18 +77,30 @@ POLICY_LOADS = {
 }
 CASES = {
     **{f"load/{rate}k": f"--rate {rate * 1000} --agents 12" for rate in LOAD_RATES},
-    "saturation/1250k": "--rate 1250000 --agents 12 --duration 40s",
-    "saturation/2000k": "--rate 2000000 --agents 12 --duration 40s",
-    "peak/zipf": "--rate 250000 --agents 300 --duration 60s",
-    "peak/uniform": "--rate 250000 --agents 300 --duration 60s --distribution uniform",
+    **{
+        f"saturation/{rate}k": f"--rate {rate * 1000} --agents 12 --duration 2m"
+        for rate in LOAD_RATES
+        if rate >= 500
+    },
+    "peak/zipf": "--rate 250000 --agents 300",
+    "peak/uniform": "--rate 250000 --agents 300 --distribution uniform",
+    "peak/five-replicas": f"{PEAK} --log-nodes 5 --replicas 5",
     "peak/one-merchant": f"{PEAK} --workloads 1",
     "peak/burst": f"{PEAK} --burst 10s",
     "peak/audit": f"{PEAK} --audit-rate 10",
     "peak/catch-up": f"{PEAK} --catch-up",
     "peak/idle": "--rate 0 --agents 300 --warmup 10s",
     "http/lines": f"{PEAK} --protocol http-lines",
-    "http/single": "--rate 20000 --agents 12 --protocol http-single --connections 256"
-    " --distribution uniform",
+    "http/single": f"{HTTP} --protocol http-single --rate 40000 --connections 512",
+    "http/call-idle": f"{HTTP} --protocol http-call --rate 200",
+    "http/call": f"{HTTP} --protocol http-call --rate 100000 --connections 8000",
+    "http/query": f"{PEAK} --query-rate 50000 --connections 512",
+    "kafka/1-producer": f"{KAFKA} --connections 1",
+    "kafka/4-producers": f"{KAFKA} --connections 4",
+    "keys/ordered": f"{PEAK} --idempotency-keys ordered --duration 12s {SMALL_FILTERS}",
+    "keys/random": f"{PEAK} --idempotency-keys random",
+    "keys/random-neighbor": f"{PEAK} --neighbor random-keys --fault-duration 10s"
+    " --tuning store.key_filter_size_bytes=500000",
     "guest/json-ledger": f"{PEAK} --guest json-ledger",
     "guest/fraud": f"{PEAK} --guest fraud",
     "guest/poison": f"{PEAK} --guest digest --poison",
@@ -92,6 +111,10 @@ CASES = {
     **{f"fault/{fault}": f"{FLEET} --fault {fault}" for fault in FAULTS},
     "fault/kill-all-agents-but-one": "--rate 100000 --agents 100 --fault kill-all-agents-but-one",
     "fault/freeze-large-agent": f"{PEAK} --workloads 100000 --fault freeze-agent",
+    **{
+        f"fault/mixed-{fault}": f"{PEAK} --profile mixed --disturb-after 6s --fault {fault}"
+        for fault in ("freeze-agent", "freeze-log-leader")
+    },
     "fault/large-state": f"{FLEET} --fault kill-owner-and-standby {LARGE_STATE}",
     "fault/lagging-snapshot": f"{PEAK} --workloads 1 --disturb-after 6100ms"
     " --fault kill-owner-and-standby --tuning agent.min_snapshot_interval_inputs=2200000",
@@ -108,22 +131,99 @@ CASES = {
         for load in NEIGHBOR_LOADS
         if (scale, load) != (10, "idle-workloads")
     },
-    "mixed/peak": f"{PEAK} --profile mixed --duration 60s",
+    "neighbor/one-agent": "--rate 250000 --agents 1 --neighbor new-keys"
+    " --tuning memory.budget_bytes=6000000000",
+    "mixed/peak": f"{PEAK} --profile mixed",
     "soak/mixed": f"{PEAK} --profile mixed --duration 30m --audit-horizon 2m",
     "soak/30-minutes": "--rate 250000 --agents 300 --duration 30m --audit-horizon 2m",
 }
 
 
-def run_case(binary: str, name: str, duration: str) -> Report:
-    """Returns the report of one run, also if it has violations."""
+def run_case(name: str, arguments: argparse.Namespace) -> Report | None:
+    """Returns the report of one run, also if it has violations, or `None` if the run failed."""
     options = CASES[name].split()
-    if "--duration" not in options:
-        options += ["--duration", duration]
-    print(f"{name}: tailfold bench {' '.join(options)}", file=sys.stderr)
-    result = subprocess.run([binary, "bench", "--json", *options], stdout=subprocess.PIPE)
+    for option, value in [
+        ("--duration", arguments.duration),
+        ("--fault-duration", arguments.fault_duration),
+        ("--warmup", arguments.warmup),
+        ("--librdkafka", arguments.librdkafka),
+    ]:
+        if value and option not in options:
+            options += [option, value]
+    if not arguments.summary:
+        print(f"{name}: tailfold bench {' '.join(options)}", file=sys.stderr)
+    timeout = ["timeout", "--kill-after=5s", arguments.timeout]
+    # A run that times out does not delete its cluster's files.
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        result = subprocess.run(
+            [*timeout, arguments.binary, "bench", "--json", *options],
+            capture_output=True,
+            text=True,
+            env=os.environ | {"TMPDIR": directory},
+        )
     if not result.stdout:
-        sys.exit(f"case {name} failed with returncode={result.returncode}")
+        print(f"{name} failed: returncode={result.returncode} {result.stderr[-160:]!r}", flush=True)
+        return None
     return {"case": name, "options": options, **json.loads(result.stdout)}
+
+
+def format_summary(report: Report) -> str:
+    """Returns one line with the fields that docs/benchmarks.md lists."""
+
+    def format_values(*values: float | None) -> str:
+        return "/".join(
+            "-" if value is None else f"{round(value, 1 if value < 100 else 0):.10g}"
+            for value in values
+        )
+
+    def get_percentiles(latency_ms: Report) -> list[float]:
+        return [latency_ms[name] for name in ("p50", "p99", "p999")]
+
+    fields = {
+        "violations": [report["violation_count"]],
+        "k/s": [report["inputs_per_s"] / 1000],
+        "stall": [report["max_stall_ms"]],
+        "events": [report[f"{event}_count"] for event in ("election", "move", "hedge")],
+    }
+    disturbance, neighbor = report.get("disturbance"), report.get("neighbor")
+    if not disturbance:
+        fields["ms"] = get_percentiles(report["latency_ms"])
+        fields["cpu"] = [report["cpu_s_per_million"]]
+        fields["bytes"] = [report.get("written_bytes_per_input")]
+        fields["GB"] = [report["servers"]["peak_private_memory_bytes"] / 1e9]
+    elif not neighbor:
+        fields["p99"] = [
+            disturbance.get(f"{part}p99_ms") for part in ("normal_", "", "unaffected_")
+        ]
+        fields["recovery"] = [disturbance["recovery_ms"]]
+        fields["affected"] = [disturbance["affected_workload_count"]]
+    else:
+        usages = [report["servers"]["by_role"][role] for role in ("log", "agent", "gateway")]
+        fields["p99"] = [disturbance["normal_p99_ms"], disturbance["p99_ms"]]
+        fields["GB"] = [usage["peak_process_memory_bytes"] / 1e9 for usage in usages]
+        fields["requests"] = [neighbor["success_count"], neighbor["failure_count"]]
+    if report.get("query_latency_ms"):
+        fields["query"] = get_percentiles(report["query_latency_ms"])
+    pairs = (f"{name}={format_values(*values)}" for name, values in fields.items())
+    return " ".join([report["case"], *pairs])
+
+
+def run_cases(names: list[str], arguments: argparse.Namespace) -> dict[str, list[Report]]:
+    """Returns the reports of the runs that neither failed nor were skipped for the time limit."""
+    deadline = time.monotonic() + arguments.time_limit_s
+    reports_by_case: dict[str, list[Report]] = {}
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    with open(arguments.output_directory / "results.jsonl", "a") as results:
+        for index, name in enumerate(names):
+            if time.monotonic() > deadline:
+                print(f"skipped {len(names) - index} runs after --time-limit-s")
+                break
+            if report := run_case(name, arguments):
+                reports_by_case.setdefault(name, []).append(report)
+                print(json.dumps(report), file=results, flush=True)
+                if arguments.summary:
+                    print(format_summary(report), flush=True)
+    return reports_by_case
 
 
 def format_range(values: list[float | None], precision: int) -> str:
@@ -227,29 +327,27 @@ def main() -> None:
     parser.add_argument("--output-directory", type=Path, default=Path("target/benchmarks"))
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration", default="20s")
+    for option in ("--fault-duration", "--warmup", "--librdkafka"):
+        parser.add_argument(option, help="passed to `bench`, unless the case sets it")
+    parser.add_argument("--timeout", default="1h", help="for each run, such as 90s")
+    parser.add_argument("--time-limit-s", type=float, default=math.inf, help="skips later runs")
+    parser.add_argument("--summary", action="store_true", help="prints a line for each run")
     arguments = parser.parse_args()
     for pattern in arguments.patterns:
         if not fnmatch.filter(CASES, pattern):
             parser.error(f"no case matches pattern={pattern!r}")
     if arguments.repeats < 1:
         parser.error("--repeats must be at least 1")
-    reports_by_case: dict[str, list[Report]] = {
-        name: []
-        for name in CASES
-        if any(fnmatch.fnmatch(name, pattern) for pattern in arguments.patterns)
-    }
+    matches = (name for pattern in arguments.patterns for name in fnmatch.filter(CASES, pattern))
+    names = list(dict.fromkeys(matches)) * arguments.repeats
 
-    arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    with open(arguments.output_directory / "results.jsonl", "a") as results:
-        for _ in range(arguments.repeats):
-            for name, reports in reports_by_case.items():
-                reports.append(run_case(arguments.binary, name, arguments.duration))
-                print(json.dumps(reports[-1]), file=results, flush=True)
-    print(format_table(reports_by_case, LOAD_COLUMNS))
+    reports_by_case = run_cases(names, arguments)
+    if not arguments.summary:
+        print(format_table(reports_by_case, LOAD_COLUMNS))
     disturbed_cases = {
         name: reports for name, reports in reports_by_case.items() if "disturbance" in reports[0]
     }
-    if disturbed_cases:
+    if disturbed_cases and not arguments.summary:
         print(f"\n{format_table(disturbed_cases, DISTURBANCE_COLUMNS)}")
 
     worst_load_reports = [
@@ -262,6 +360,8 @@ def main() -> None:
         plot_path.write_text(draw_plot(worst_load_reports))
     if any(report["violation_count"] for reports in reports_by_case.values() for report in reports):
         sys.exit("at least one run had a violation; see results.jsonl")
+    if sum(map(len, reports_by_case.values())) < len(names):
+        sys.exit(1)
 
 
 if __name__ == "__main__":
