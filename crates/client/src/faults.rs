@@ -55,6 +55,8 @@ pub struct FaultSelection {
 pub struct RedriveSummary {
     pub workload_count: u64,
     pub input_count: u64,
+    /// Further faults, whose inputs are past the audit horizon and cannot be appended again.
+    pub expired_count: u64,
 }
 
 /// Reads the faults of one workload in order.
@@ -116,21 +118,29 @@ impl FaultScanner {
         Ok(faults)
     }
 
-    /// Closes the workload's open faults in order, and returns their number.
-    async fn close_faults(mut self, is_dismissal: bool) -> Result<u64, Error> {
+    /// Closes the workload's open faults in order.
+    async fn close_faults(mut self, is_dismissal: bool) -> Result<RedriveSummary, Error> {
         let mut closed_count = 0;
+        let mut expired_count: u64 =
+            self.info.open_faults.iter().map(|range| range.fault_count).sum();
         while let faults = self.read_faults().await?
             && !faults.is_empty()
         {
             let open = faults.iter().filter(|fault| fault.is_open);
             let offsets: Vec<_> = open.map(|fault| fault.input_offset).collect();
+            let tracked = offsets.iter().filter(|offset| **offset >= self.info.closed_fault_offset);
+            expired_count = expired_count.saturating_sub(tracked.count() as u64);
             closed_count +=
                 if is_dismissal { offsets.len() } else { self.redrive_inputs(&offsets).await? };
         }
         if closed_count > 0 || !self.info.open_faults.is_empty() {
             self.send_redrive(InputBatch::default(), self.info.position.next_input_offset).await?;
         }
-        Ok(closed_count as u64)
+        Ok(RedriveSummary {
+            workload_count: (closed_count > 0).into(),
+            input_count: closed_count as u64,
+            expired_count,
+        })
     }
 
     async fn redrive_inputs(&self, mut offsets: &[InputOffset]) -> Result<usize, Error> {
@@ -252,9 +262,10 @@ impl Client {
         let workloads = stream::iter(self.select_workloads(app, selection).await?);
         let mut counts = workloads.map(close_workload).buffer_unordered(CONCURRENT_WORKLOAD_COUNT);
         let mut summary = RedriveSummary::default();
-        while let Some(input_count) = counts.try_next().await? {
-            summary.workload_count += u64::from(input_count > 0);
-            summary.input_count += input_count;
+        while let Some(part) = counts.try_next().await? {
+            summary.workload_count += part.workload_count;
+            summary.input_count += part.input_count;
+            summary.expired_count += part.expired_count;
         }
         Ok(summary)
     }

@@ -37,7 +37,12 @@ impl Arguments {
     }
 
     fn print_summary(&self, verb: &str, summary: RedriveSummary) -> anyhow::Result<()> {
-        let RedriveSummary { workload_count, input_count } = summary;
+        let RedriveSummary { workload_count, input_count, expired_count } = summary;
+        if expired_count > 0 {
+            print_note(&format!(
+                "closed {expired_count} faults whose inputs are past the audit horizon"
+            ));
+        }
         self.output.print_result(&summary, |_| {
             format!("{verb} {input_count} inputs of {workload_count} workloads.")
         })

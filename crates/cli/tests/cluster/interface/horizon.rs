@@ -64,3 +64,15 @@ async fn refuses_expired_inputs_outputs_and_cursors_before_they_are_trimmed() {
     assert!(matches!(stored, Ok(ShardResponse::Inputs(inputs)) if inputs.iter().count() == 3));
     assert_eq!(fixture.get(&format!("{WORKLOAD}/state")).await.parse_json()["state"]["count"], 3);
 }
+
+#[tokio::test]
+async fn redrive_reports_the_faults_whose_inputs_have_expired() {
+    let fixture = Fixture::start().await;
+    fixture.append("!").await;
+    fixture.wait_until_processed().await;
+    set_horizon(&fixture, "1s").await;
+    let is_refused = async || fixture.get(&format!("{WORKLOAD}/inputs")).await.status == 410;
+    wait_until("the input expires", is_refused).await.unwrap();
+    let summary = fixture.send("POST /v1/apps/echo/redrive", "").await.parse_json();
+    assert_eq!(summary, json!({"workload_count": 0, "input_count": 0, "expired_count": 1}));
+}
