@@ -6,10 +6,7 @@ use axum::{
     extract::FromRequestParts,
     http::{header::AUTHORIZATION, request::Parts},
 };
-use tailfold_audit::{
-    Auditor,
-    fair_limit::{FairPermit, Requester},
-};
+use tailfold_audit::{Auditor, fair_limit::Requester};
 use tailfold_protocol::{
     AppId, Digest, Error,
     access::{Action, Grant, Scope, Token},
@@ -19,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::{
     connection_activity::ConnectionActivity, error::ApiError, extract::WorkloadPath, node::Gateway,
+    request_limit::RequestPermit,
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,7 +27,7 @@ pub(crate) struct Caller {
     pub gateway: Arc<Gateway>,
     pub grant: Grant,
     token_hash: Digest,
-    _request_permit: FairPermit,
+    _request_permit: RequestPermit,
     _connection: Option<Arc<ConnectionActivity>>,
 }
 
@@ -43,15 +41,14 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let token_hash = parse_token(parts).ok_or(Error::Unauthenticated)?.compute_hash();
         let mut map = gateway.client.get_cluster_map();
         if !map.tokens.contains_key(&token_hash) {
-            map = refresh_map(gateway).await?;
+            map = Box::pin(refresh_map(gateway)).await?;
         }
         let grant = map.find_grant(&token_hash)?.clone();
         // The metadata group removes an expired token, but it can be unavailable.
         if grant.has_expired(tailfold_transport::Clock::read_system_time()) {
             return Err(Error::Unauthenticated.into());
         }
-        let mut permit = gateway.limits.requests.create_permit(create_requester(&grant, None));
-        permit.grow_to(1, Some(Duration::ZERO)).await?;
+        let permit = gateway.limits.requests.admit_request(&grant.name)?;
         let connection = parts.extensions.get().and_then(ConnectionActivity::begin_request);
         Ok(Self {
             gateway: gateway.clone(),

@@ -1,20 +1,22 @@
 //! Connects the Kafka protocol to the gateway. It shares the port and the certificate of HTTP.
 
 use std::{
+    future::ready,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use futures_util::FutureExt;
-use tailfold_audit::fair_limit::{FairLimit, Requester};
 use tailfold_kafka::{BrokerConfig, KafkaServer};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{access::refresh_map, connection_activity::ConnectionActivity, node::Gateway};
+use crate::{
+    access::refresh_map, connection_activity::ConnectionActivity, node::Gateway,
+    request_limit::RequestLimit,
+};
 
 pub(crate) struct KafkaService {
     server: KafkaServer,
-    requests: Arc<FairLimit>,
+    requests: Arc<RequestLimit>,
 }
 
 impl KafkaService {
@@ -40,11 +42,9 @@ impl KafkaService {
         activity: Weak<ConnectionActivity>,
         shutdown: impl Future<Output = ()>,
     ) {
-        let admit_token = |token| async move {
-            let mut permit =
-                self.requests.create_permit(Requester { token, ..Requester::default() });
-            permit.grow_to(1, Some(Duration::ZERO)).await?;
-            Ok((permit, ConnectionActivity::begin_request(&activity)))
+        let admit_token = |token: String| {
+            let permit = self.requests.admit_request(&token);
+            ready(permit.map(|permit| (permit, ConnectionActivity::begin_request(&activity))))
         };
         self.server.serve_connection(stream, admit_token, shutdown).await;
     }

@@ -20,10 +20,12 @@ mod limits;
 pub mod lines;
 mod node;
 mod record_search;
+mod request_limit;
 mod routes;
 mod server;
 pub mod status;
 pub mod tokens;
+mod workers;
 
 pub use error::GatewayError;
 pub use node::run_node;

@@ -12,6 +12,8 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 
+use crate::request_limit::RequestLimit;
+
 /// A body is copied up to three times on its way to the shards.
 const BODY_PERCENT: usize = 8;
 const SUBSCRIPTION_PERCENT: usize = 10;
@@ -29,7 +31,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Limits {
     pub max_connection_count: usize,
     /// Authenticated requests in progress, including streams.
-    pub requests: Arc<FairLimit>,
+    pub requests: Arc<RequestLimit>,
     /// The bytes of request bodies.
     pub bodies: Arc<FairLimit>,
     pub subscription_memory: MemoryBudget,
@@ -46,13 +48,7 @@ impl Limits {
             MAX_CONNECTION_COUNT.min(budget.get_limit_bytes() / BUDGET_BYTES_PER_CONNECTION);
         Self {
             max_connection_count,
-            requests: FairLimit::new(FairLimitConfig {
-                description: "the gateway's concurrent requests",
-                resource: ThrottledResource::Requests,
-                capacity: max_connection_count,
-                max_waiter_count: 0,
-                throttles: throttles.clone(),
-            }),
+            requests: RequestLimit::new(max_connection_count, throttles.clone()),
             bodies: FairLimit::new(FairLimitConfig {
                 description: "the bytes of the gateway's request buffers",
                 resource: ThrottledResource::Uploads,

@@ -10,6 +10,7 @@ use tailfold_runtime::{Runtime, RuntimeConfig};
 use tailfold_transport::{NodeConfig, credentials::IDENTITY_FILE};
 use tokio::{
     net::TcpListener,
+    runtime::Handle,
     signal::unix::{SignalKind, signal},
 };
 
@@ -21,8 +22,9 @@ use crate::{
     kafka,
     limits::{Limits, report_throttles},
     routes,
-    server::{ShutdownSignal, serve_router},
+    server::{Services, ShutdownSignal, serve_router},
     status::{ClusterReport, fetch_cluster_report},
+    workers::Workers,
 };
 
 /// The table `[tuning.gateway]` of `node.toml`.
@@ -32,7 +34,8 @@ struct Tuning {
     /// A PEM file with the HTTPS certificate chain and its key, relative to `node.toml`. With it,
     /// a loopback address serves HTTPS too.
     tls_identity_file: Option<PathBuf>,
-    /// Threads that parse and format requests. The default is the core count, up to 4.
+    /// Threads that parse and format requests. The default is a quarter of the cores, and at least
+    /// 4 if there are as many.
     thread_count: Option<usize>,
     /// An agent that started from a join file is removed when it is unreachable for this long.
     joined_agent_timeout_s: Option<std::num::NonZeroU64>,
@@ -67,21 +70,21 @@ pub fn run_node(config: NodeConfig) -> Result<(), GatewayError> {
     tailfold_transport::raise_file_limit();
     tailfold_metrics::install_recorder(&config);
     let tuning: Tuning = config.get_tuning("gateway")?;
-    let default_thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(4);
-    let executor = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(tuning.thread_count.unwrap_or(default_thread_count).max(1))
-        // A replay that waits for memory blocks its thread.
-        .max_blocking_threads(2000)
-        .thread_name("http")
-        .enable_all()
-        .build()?;
-    let result = executor.block_on(serve_until_signal(&config, tuning));
-    // A replay can still be running on a blocking thread.
-    executor.shutdown_background();
-    result
+    let default_thread_count = (count_cores() / 4).max(count_cores().min(4));
+    let workers = Workers::start(tuning.thread_count.unwrap_or(default_thread_count))?;
+    let handles = workers.list_handles();
+    handles[0].clone().block_on(serve_until_signal(&config, tuning, handles))
 }
 
-async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), GatewayError> {
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+async fn serve_until_signal(
+    config: &NodeConfig,
+    tuning: Tuning,
+    workers: Vec<Handle>,
+) -> Result<(), GatewayError> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let (shutdown_sender, shutdown) = ShutdownSignal::create_pair();
@@ -117,8 +120,7 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         tokio::spawn(serve_router(
             listener,
             || None,
-            router,
-            None,
+            Services::from(router),
             max_connection_count,
             shutdown.clone(),
         ));
@@ -149,8 +151,12 @@ async fn serve_until_signal(config: &NodeConfig, tuning: Tuning) -> Result<(), G
         serve_router(
             listener,
             get_acceptor,
-            routes::create_router(gateway),
-            Some(kafka),
+            Services {
+                router: routes::create_router(gateway.clone()),
+                gateway: Some(gateway),
+                kafka: Some(kafka),
+                workers: workers.into()
+            },
             max_connection_count,
             shutdown
         ),

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
+use axum::{Router, body::Body};
 use futures_util::{FutureExt, future::select};
 use hyper::{
     server::conn::http1,
@@ -26,6 +26,7 @@ use rustix::net::sockopt;
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::{Notify, watch},
     task::JoinSet,
     time::timeout,
@@ -35,6 +36,8 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     connection_activity::ConnectionActivity,
     kafka::{KafkaService, is_kafka_connection},
+    node::Gateway,
+    routes::DirectRoute,
 };
 
 /// Bounds the read buffer, and so the request head, and the buffered part of a stream.
@@ -65,19 +68,36 @@ impl ShutdownSignal {
     }
 }
 
-/// Serves `router` until `shutdown`, then waits up to `SHUTDOWN_TIMEOUT` for requests in progress.
+/// What a listener serves.
+#[derive(Clone)]
+pub(crate) struct Services {
+    pub router: Router,
+    /// Serves each [`DirectRoute`].
+    pub gateway: Option<Arc<Gateway>>,
+    pub kafka: Option<Arc<KafkaService>>,
+    /// They get the connections in turn. Without any, the listener's own runtime does.
+    pub workers: Arc<[Handle]>,
+}
+
+impl From<Router> for Services {
+    fn from(router: Router) -> Self {
+        Self { router, gateway: None, kafka: None, workers: Arc::default() }
+    }
+}
+
+/// Serves `services` until `shutdown`, then waits up to `SHUTDOWN_TIMEOUT` for requests in progress.
 ///
 /// `get_acceptor` runs for each connection, so that a rotated certificate takes effect at once.
 pub(crate) async fn serve_router(
     listener: TcpListener,
     get_acceptor: impl Fn() -> Option<TlsAcceptor>,
-    router: Router,
-    kafka: Option<Arc<KafkaService>>,
+    services: Services,
     max_connection_count: usize,
     shutdown: ShutdownSignal,
 ) {
     let (mut connections, limit_reached) = (JoinSet::new(), Arc::new(Notify::new()));
     let mut stopping = std::pin::pin!(shutdown.clone().wait_until_set());
+    let (mut workers, own_runtime) = (services.workers.iter().cycle(), Handle::current());
     loop {
         tokio::select! {
             () = &mut stopping => break,
@@ -85,13 +105,14 @@ pub(crate) async fn serve_router(
             () = tokio::time::sleep(ACCEPT_RETRY_DELAY), if connections.len() >= max_connection_count => {
                 limit_reached.notify_waiters();
             }
-            result = listener.accept(), if connections.len() < max_connection_count => match result {
-                Ok((socket, _)) => {
+            result = listener.accept(), if connections.len() < max_connection_count => match result.and_then(|(socket, _)| socket.into_std()) {
+                Ok(socket) => {
                     let activity = ConnectionActivity::new();
-                    let handler = (router.clone(), Arc::downgrade(&activity));
-                    let serving = serve_socket(socket, get_acceptor(), handler, kafka.clone(), shutdown.clone());
+                    let handler = (services.clone(), Arc::downgrade(&activity));
+                    let serving = serve_socket(socket, get_acceptor(), handler, shutdown.clone());
                     let eviction = activity.wait_until_evicted(limit_reached.clone());
-                    connections.spawn(select(Box::pin(serving), Box::pin(eviction)).map(drop));
+                    let task = select(Box::pin(serving), Box::pin(eviction)).map(drop);
+                    connections.spawn_on(task, workers.next().unwrap_or(&own_runtime));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -107,19 +128,19 @@ pub(crate) async fn serve_router(
 }
 
 async fn serve_socket(
-    socket: TcpStream,
+    socket: std::net::TcpStream,
     acceptor: Option<TlsAcceptor>,
-    handler: (Router, Weak<ConnectionActivity>),
-    kafka: Option<Arc<KafkaService>>,
+    handler: (Services, Weak<ConnectionActivity>),
     shutdown: ShutdownSignal,
 ) {
+    let Ok(socket) = TcpStream::from_std(socket) else { return };
     // This fails only if the peer has already closed the socket.
     let _ = configure_socket(&socket);
     let Some(acceptor) = acceptor else {
-        return serve_stream(socket, handler, kafka, shutdown).await;
+        return serve_stream(socket, handler, shutdown).await;
     };
     match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
-        Ok(Ok(stream)) => serve_stream(stream, handler, kafka, shutdown).await,
+        Ok(Ok(stream)) => serve_stream(stream, handler, shutdown).await,
         Ok(Err(error)) => tracing::debug!(%error, "the TLS handshake failed"),
         Err(_) => tracing::debug!("the TLS handshake timed out"),
     }
@@ -137,8 +158,7 @@ fn configure_socket(socket: &TcpStream) -> rustix::io::Result<()> {
 
 async fn serve_stream(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    handler: (Router, Weak<ConnectionActivity>),
-    kafka: Option<Arc<KafkaService>>,
+    handler: (Services, Weak<ConnectionActivity>),
     shutdown: ShutdownSignal,
 ) {
     let mut stream = BufReader::new(stream);
@@ -147,7 +167,7 @@ async fn serve_stream(
         () = shutdown.clone().wait_until_set() => return,
     };
     let Ok(Ok(first_bytes)) = first_bytes else { return };
-    match kafka.filter(|_| is_kafka_connection(first_bytes)) {
+    match handler.0.kafka.as_ref().filter(|_| is_kafka_connection(first_bytes)) {
         Some(kafka) => {
             Box::pin(kafka.serve_connection(stream, handler.1, shutdown.wait_until_set())).await
         }
@@ -157,13 +177,19 @@ async fn serve_stream(
 
 async fn serve_connection(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    (router, activity): (Router, Weak<ConnectionActivity>),
+    (services, activity): (Services, Weak<ConnectionActivity>),
     shutdown: ShutdownSignal,
 ) {
-    let service = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+    let (router, gateway) = (&TowerToHyperService::new(services.router), services.gateway.as_ref());
+    let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
+        let mut request = request.map(Body::new);
         request.extensions_mut().insert(activity.clone());
-        service.call(request)
+        async move {
+            match gateway.zip(DirectRoute::find(request.method(), request.uri().path())) {
+                Some((gateway, route)) => Ok(route.handle_request(gateway, request).await),
+                None => Box::pin(router.call(request)).await,
+            }
+        }
     });
     let mut connection = http1::Builder::new()
         .max_buf_size(MAX_BUFFER_BYTES)
@@ -212,7 +238,7 @@ mod tests {
             socket.write_all(head.as_bytes()).await.unwrap();
             sockets.push(socket);
         }
-        tokio::spawn(serve_router(listener, || None, router, None, 2, shutdown));
+        tokio::spawn(serve_router(listener, || None, router.into(), 2, shutdown));
         for (socket, expects_response) in sockets.iter_mut().zip([true, false, true]) {
             let first_byte = timeout(HEADER_TIMEOUT / 2, socket.read_u8()).await.unwrap();
             assert_eq!(first_byte.is_ok(), expects_response);
@@ -226,7 +252,13 @@ mod tests {
         let (socket, _) = listener.accept().await.unwrap();
         let duplicate = rustix::io::dup(&socket).unwrap();
         let (_sender, shutdown) = ShutdownSignal::create_pair();
-        serve_socket(socket, None, (Router::new(), Weak::new()), None, shutdown).now_or_never();
+        serve_socket(
+            socket.into_std().unwrap(),
+            None,
+            (Router::new().into(), Weak::new()),
+            shutdown,
+        )
+        .now_or_never();
         assert!(sockopt::socket_keepalive(&duplicate).unwrap());
         let probe_time =
             sockopt::tcp_keepintvl(&duplicate).unwrap() * sockopt::tcp_keepcnt(&duplicate).unwrap();

@@ -6,7 +6,9 @@ mod applications;
 mod audit;
 mod calls;
 mod console;
+mod direct;
 mod health;
+mod observation;
 mod openapi;
 mod query;
 mod read;
@@ -15,19 +17,18 @@ mod search;
 mod streams;
 mod workloads;
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use axum::{
     Json, Router,
-    body::HttpBody,
-    extract::{MatchedPath, Request},
-    http::{HeaderValue, Method, StatusCode, Uri, header},
-    middleware::{Next, from_fn},
-    response::Response,
+    http::{Method, StatusCode, Uri},
+    middleware::from_fn,
     routing::get,
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+pub(crate) use self::direct::DirectRoute;
+use self::observation::observe_request;
 use crate::{access::Caller, error::ApiError, node::Gateway};
 
 pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
@@ -93,32 +94,4 @@ async fn refuse_path(_: Caller, uri: Uri) -> ApiError {
 async fn refuse_method(_: Caller, method: Method, uri: Uri) -> ApiError {
     let message = format!("{} does not accept the method {method}", uri.path());
     ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
-}
-
-/// Records the request by its route pattern, which contains no key, and adds common headers.
-async fn observe_request(request: Request, next: Next) -> Response {
-    let started_at = Instant::now();
-    let pattern = request.extensions().get::<MatchedPath>();
-    let route: Arc<str> = pattern.map_or("unknown", MatchedPath::as_str).into();
-    let method = ["GET", "POST", "PUT", "DELETE"]
-        .into_iter()
-        .find(|name| request.method() == *name)
-        .unwrap_or("other");
-    let has_body = !request.body().is_end_stream();
-    let mut response = next.run(request).await;
-    let (status, elapsed) = (response.status(), started_at.elapsed());
-    tracing::debug!(method, %route, status = status.as_u16(), ?elapsed, "handled a request");
-    metrics::histogram!("tailfold_http_request_seconds", "method" => method, "route" => route)
-        .record(elapsed);
-    metrics::counter!("tailfold_http_responses_total", "status" => status.as_str().to_owned())
-        .increment(1);
-
-    let headers = response.headers_mut();
-    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
-    // A refusal can leave the body unread, and then the connection cannot be reused.
-    if has_body && !status.is_success() && status != StatusCode::CONFLICT {
-        headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
-    }
-    response
 }

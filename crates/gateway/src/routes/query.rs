@@ -44,10 +44,10 @@ pub(super) async fn query_state(
         // A replay takes nothing from the owner's time.
         Err(QueryError::TooExpensive { offset }) => {
             let (client, point) = (&gateway.audit_client, StatePoint::Offset(offset));
-            let report = caller
-                .get_auditor()
-                .fetch_state(client, &path.app, &path.key, point, argument)
-                .await?;
+            let auditor = caller.get_auditor();
+            let report =
+                Box::pin(auditor.fetch_state(client, &path.app, &path.key, point, argument))
+                    .await?;
             Ok(Json(LiveState { offset, state: report.state }))
         }
         Err(QueryError::Failed { reason }) => Err(AuditError::QueryFailed { reason }.into()),
