@@ -42,6 +42,9 @@ impl Slot {
         self.used_at = scope.now;
         if !self.is_owner() {
             self.refuse_queries(scope);
+        } else if scope.host.loop_time.has_budget(self.app) {
+            // After the inputs that follow in the feed, the answer would wait for their commit.
+            self.answer_queries(scope);
         }
     }
 

@@ -7,6 +7,7 @@ use tailfold_protocol::{
     WorkloadIndex,
     agent::AgentMessage,
     kafka::KafkaCommand,
+    live_query::MAX_ARGUMENT_BYTES,
     message::{Message, Request},
     records::{AppendOutcome, InputRecord, OutputRecord},
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
@@ -230,6 +231,26 @@ impl Leader {
                     None => self.reads.push_ready(read),
                 }
             }
+            ShardRequest::Read {
+                workload: WorkloadRef::Key { app, ref key },
+                query: WorkloadQuery::LiveState { ref argument },
+            } if argument.len() <= MAX_ARGUMENT_BYTES => {
+                let workload =
+                    state.find_workload(app, key).map(|index| (index, &state.workloads[index]));
+                let min_offset = workload.map(|(_, workload)| workload.input_tail);
+                if let Some((workload, min_offset)) = workload.zip(min_offset) {
+                    self.live_queries.add_request(
+                        context,
+                        None,
+                        workload,
+                        min_offset,
+                        argument.clone(),
+                    )?;
+                }
+                let mut read = PendingRead::new(requester, session, request);
+                read.min_offset = min_offset;
+                self.reads.wait_for_barrier(read)?;
+            }
             _ => self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?,
         }
         Ok(())
@@ -436,8 +457,9 @@ impl Leader {
                 let workload = state.get_workload(index).expect("select_answer found the workload");
                 self.live_queries.add_request(
                     context,
-                    read.requester,
+                    Some(read.requester),
                     (index, workload),
+                    read.min_offset.unwrap_or(workload.input_tail),
                     argument,
                 )?;
             }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tailfold_protocol::{
-    AppId, Error, MonotonicTime, Role, WorkloadIndex,
+    AppId, Error, InputOffset, MonotonicTime, Role, WorkloadIndex,
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
 use tailfold_storage::{GroupStore, Query, ReadResult};
@@ -36,12 +36,14 @@ pub struct PendingRead {
     pub requester: Requester,
     pub session: Session,
     pub request: ShardRequest,
+    /// For a live query: its workload's input tail when it arrived.
+    pub min_offset: Option<InputOffset>,
     counter: Option<Arc<()>>,
 }
 
 impl PendingRead {
     pub fn new(requester: Requester, session: Session, request: ShardRequest) -> Self {
-        Self { requester, session, request, counter: None }
+        Self { requester, session, request, min_offset: None, counter: None }
     }
 
     /// Takeovers wait for the reads of agents, so those belong to no application and have no rate limit.

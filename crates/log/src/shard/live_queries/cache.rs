@@ -21,13 +21,15 @@ pub(super) struct AnswerCache {
 }
 
 impl AnswerCache {
-    pub fn find_outcome(
+    pub fn find_answer(
         &self,
         key: &(WorkloadIndex, Bytes),
-        offset: InputOffset,
-    ) -> Option<&QueryOutcome> {
-        let (cached_offset, outcome) = self.current.get(key).or_else(|| self.previous.get(key))?;
-        (*cached_offset == offset).then_some(outcome)
+        min_offset: InputOffset,
+    ) -> Option<&(InputOffset, QueryOutcome)> {
+        self.current
+            .get(key)
+            .or_else(|| self.previous.get(key))
+            .filter(|(offset, _)| *offset >= min_offset)
     }
 
     pub fn insert_outcome(

@@ -2,7 +2,8 @@
 //!
 //! # Invariants
 //!
-//! - A request has passed a read barrier, and its answer follows every input saved before it.
+//! - An answer follows every input that was saved when its request arrived, and is sent only after
+//!   the request's read barrier. Its evaluation overlaps that barrier.
 //! - An owner's instance can be ahead of the log. Its answer is used only after a step with the
 //!   same offset and chain hash has committed.
 //! - Requests with one workload and argument share an evaluation.
@@ -34,7 +35,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 type EvaluationKey = (WorkloadIndex, u64);
 
 struct Waiter {
-    requester: Requester,
+    /// `None` until the request has passed its barrier and adds a second waiter.
+    requester: Option<Requester>,
     min_offset: InputOffset,
     deadline: MonotonicTime,
 }
@@ -42,7 +44,6 @@ struct Waiter {
 struct Evaluation {
     app: AppId,
     argument: Bytes,
-    /// In order of arrival, and so of `min_offset`.
     waiters: Vec<Waiter>,
     /// The connection of the owner that was asked.
     connection: Option<ConnectionId>,
@@ -71,16 +72,20 @@ pub struct LiveQueries {
 }
 
 impl LiveQueries {
+    /// Without `requester`, it only puts an answer into the cache.
     pub fn add_request(
         &mut self,
         context: &mut Context<'_>,
-        requester: Requester,
+        requester: Option<Requester>,
         (index, workload): (WorkloadIndex, &Workload),
+        min_offset: InputOffset,
         argument: Bytes,
     ) -> Result<(), Error> {
-        let (min_offset, cache_key) = (workload.input_tail, (index, argument));
-        if let Some(outcome) = self.cache.find_outcome(&cache_key, min_offset) {
-            send_outcome(context, requester, min_offset, outcome);
+        let cache_key = (index, argument);
+        if let Some((offset, outcome)) = self.cache.find_answer(&cache_key, min_offset) {
+            requester
+                .into_iter()
+                .for_each(|requester| send_outcome(context, requester, *offset, outcome));
             return Ok(());
         }
         let (app, argument) = (workload.app, cache_key.1);
@@ -170,7 +175,8 @@ impl LiveQueries {
             if evaluation.is_decided() {
                 self.finish_evaluation(context, key);
             } else if evaluation.answer.is_none()
-                && let Some(&Waiter { min_offset, .. }) = evaluation.waiters.last()
+                && let Some(min_offset) =
+                    evaluation.waiters.iter().map(|waiter| waiter.min_offset).max()
             {
                 let query =
                     LiveQuery { workload, id, min_offset, argument: evaluation.argument.clone() };
@@ -190,10 +196,11 @@ impl LiveQueries {
         let QueryAnswer { offset, chain_hash, outcome } =
             evaluation.answer.take().expect("a decided evaluation has an answer");
         if evaluation.commits.contains(&(offset, chain_hash)) {
-            let count = evaluation.waiters.partition_point(|waiter| waiter.min_offset <= offset);
-            *self.waiter_counts.entry(evaluation.app).or_default() -= count;
-            for waiter in evaluation.waiters.drain(..count) {
-                send_outcome(context, waiter.requester, offset, &outcome);
+            for waiter in evaluation.waiters.extract_if(.., |waiter| waiter.min_offset <= offset) {
+                *self.waiter_counts.entry(evaluation.app).or_default() -= 1;
+                if let Some(requester) = waiter.requester {
+                    send_outcome(context, requester, offset, &outcome);
+                }
             }
             self.cache.insert_outcome((key.0, evaluation.argument.clone()), offset, outcome);
         }
@@ -219,7 +226,9 @@ impl LiveQueries {
                     )),
                 };
                 *self.waiter_counts.entry(evaluation.app).or_default() -= 1;
-                requester.send_error(context, error);
+                if let Some(requester) = requester {
+                    requester.send_error(context, error);
+                }
                 false
             });
             !evaluation.waiters.is_empty()
@@ -228,7 +237,7 @@ impl LiveQueries {
 
     pub fn into_requesters(self) -> impl Iterator<Item = Requester> {
         let waiters = self.evaluations.into_values().flat_map(|evaluation| evaluation.waiters);
-        waiters.map(|waiter| waiter.requester)
+        waiters.filter_map(|waiter| waiter.requester)
     }
 }
 
