@@ -5,6 +5,7 @@ mod commands;
 mod connection;
 mod executor;
 mod failure;
+mod heap;
 mod logging;
 mod module_arguments;
 mod node_address;
@@ -35,6 +36,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    tailfold_transport::reserve_descriptor_table();
     let command_line = CommandLine::parse_from(commands::join_wait_value(std::env::args_os()));
     command_line.logging.install_subscriber(command_line.command.is_node());
     match command_line.command.run_command() {

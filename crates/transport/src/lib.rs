@@ -31,4 +31,4 @@ pub use listener::bind_listener;
 pub use loop_group::run_loop_group;
 pub use mailbox::LoopHandle;
 pub use memory::{RESOURCE_DIVISOR_VARIABLE, read_private_memory_bytes, read_resource_divisor};
-pub use process::{raise_file_limit, stop_on_signal};
+pub use process::{raise_file_limit, reserve_descriptor_table, stop_on_signal};

@@ -16,6 +16,17 @@ pub fn raise_file_limit() {
     }
 }
 
+/// Grows the table of file descriptors. Call it before starting a thread: afterwards, each doubling
+/// of the table blocks the threads that open a socket or a file for tens of milliseconds.
+pub fn reserve_descriptor_table() {
+    const DESCRIPTOR_COUNT: u64 = 16_384;
+    raise_file_limit();
+    let limit = getrlimit(Resource::Nofile).current;
+    let last_descriptor = DESCRIPTOR_COUNT.min(limit.unwrap_or(u64::MAX)) as i32 - 1;
+    // After a failure, the table grows on demand.
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_descriptor);
+}
+
 /// Requests a graceful stop of `event_loops` at SIGINT or SIGTERM.
 pub fn stop_on_signal(event_loops: Vec<LoopHandle>) -> Result<(), TransportError> {
     let map_error = TransportError::map_system("installing the signal handlers");

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use libmimalloc_sys::{mi_option_purge_delay, mi_option_set};
 use tailfold_protocol::Role;
 use tailfold_storage::fs::FAULT_FILE_VARIABLE;
 use tailfold_transport::{
@@ -11,10 +10,6 @@ use tailfold_transport::{
 };
 
 use crate::registration::start_registration;
-
-/// A log node reuses its buffers within seconds. Returning them to the kernel sooner causes page
-/// faults on the lanes.
-const LOG_PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,6 +21,10 @@ pub struct Arguments {
 pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
     let config = NodeConfig::load(&arguments.config)?;
     let id = config.id;
+    if role != Role::Log {
+        // Each of their many pool threads would wait for huge pages of its own; see journal/mixed-traffic.md.
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     ensure!(
         id.role == role,
         "{} configures {id}, not a {} node",
@@ -65,8 +64,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     }
     match role {
         Role::Log => {
-            // SAFETY: the option exists, and the allocator reads it only to schedule purges.
-            unsafe { mi_option_set(mi_option_purge_delay, LOG_PURGE_DELAY_MS) };
+            crate::heap::start_heap_reserve()?;
             tailfold_log::run_node(config)?;
         }
         Role::Agent => tailfold_agent::run_node(config)?,
