@@ -171,7 +171,7 @@ pub struct LoadOptions {
     /// Time a second subscriber that reads every output from the start, after the load
     #[arg(long)]
     pub catch_up: bool,
-    /// Read every input back after the load; always on with `--cluster`
+    /// Read every input back after the load; on with `--cluster` if its audit horizon is long enough
     #[arg(long)]
     pub read_back: bool,
 

@@ -194,7 +194,10 @@ impl Run<'_> {
             report.catch_up_outputs_per_s =
                 Some(output_count as f64 * 1e6 / (clock.read_us() - start_us) as f64);
         }
-        if self.options.read_back || self.cluster.is_none() {
+        // The read-back itself can take as long as the run.
+        let horizon = self.readers.client.get_cluster_map().retention.audit_horizon;
+        let is_retained = 2 * self.readers.clock.read_us() < to_us(horizon);
+        if self.options.read_back || (self.cluster.is_none() && is_retained) {
             (self.report_progress)(Progress::Phase("reading every input back"));
             report.read_back_input_count =
                 Some(self.readers.read_back_inputs(!self.options.protocol.is_kafka()).await?);
