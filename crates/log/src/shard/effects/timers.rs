@@ -11,7 +11,7 @@ use tailfold_storage::GroupStore;
 use super::row_table::RowTable;
 
 /// The memory of one timer's row and of its entries in both indexes.
-const TIMER_BYTES: usize = 112;
+const TIMER_BYTES: usize = 150;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Timer {
