@@ -232,8 +232,9 @@ async fn keeps_dormant_states_and_unprocessed_inputs_past_the_horizon() -> Resul
     })
     .await?;
     fixture.cluster.start_nodes()?;
-    let time = Timestamp(jiff::Timestamp::now().as_microsecond());
     fixture.append_payments("dormant", 5).await?;
+    let inputs = fixture.client.read_inputs(fixture.app, "dormant", InputOffset(7), 1).await?;
+    let time = Timestamp(inputs.iter().next().expect("input 7 is saved")?.timestamp.0 - 1);
     let selection =
         StateSelection { app: fixture.app, key_prefix: "dormant", time, query_argument: b"" };
     let scanned =
