@@ -95,6 +95,8 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.wait_for_delayed_packets()?;
     simulation.require_progress()?;
     simulation.verify_histories()?;
+    // The pauses have ended. A subscriber that is still behind would need the archive.
+    simulation.require_progress()?;
     simulation.require_convergence()?;
 
     simulation.stop_minority()?;
