@@ -28,7 +28,10 @@ pub struct ConfigurationSync {
     connection: Option<ConnectionId>,
     /// The end of the fetch's timeout, or of the delay before the next fetch.
     deadline: MonotonicTime,
+    /// The node that answered last, or the leader that it named. A fetch without it can go to a
+    /// silent replica and take `FETCH_TIMEOUT`.
     leader_hint: Option<NodeId>,
+    asked_node: Option<NodeId>,
     attempt_count: usize,
     /// The deployment and the directive after which an update was last fetched, and last proposed.
     fetched_update: Option<(AppId, DeploymentId, DirectiveId)>,
@@ -140,6 +143,7 @@ impl ConfigurationSync {
         let replicas = &map.metadata_group.replicas;
         let node = self.leader_hint.take().unwrap_or(replicas[self.attempt_count % replicas.len()]);
         self.attempt_count += 1;
+        self.asked_node = Some(node);
         let Some(target) = map.get_target(node, map.get_lane(GroupId::METADATA)) else { return };
         let connection = context.network.connect(&target);
         let (id, request) = (RequestId(0), Request::Metadata(request));
@@ -161,6 +165,7 @@ impl ConfigurationSync {
             return;
         }
         self.close_connection(context);
+        self.leader_hint = self.asked_node.filter(|_| result.is_ok());
         match result {
             Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module })) => {
                 self.proposed_update = self.fetched_update;
