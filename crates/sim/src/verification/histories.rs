@@ -76,19 +76,9 @@ impl Simulation {
         }
     }
 
-    /// Reads every workload's retained history and compares it with the reference.
-    pub fn verify_histories(&mut self) -> Result<(), Violation> {
-        let deadline = self.world.scheduler.now + 3 * MAX_STALL;
-        while let Some(id) = self.history.find_unresolved_append() {
-            ensure!(
-                self.world.scheduler.now < deadline,
-                Liveness,
-                "the append of input {id} does not complete"
-            );
-            self.retry_appends(Traffic::CLIENTS[0]);
-            self.run_for(POLL_INTERVAL)?;
-        }
-        for workload in 0..self.profile.workload_count {
+    /// Repeats the whole comparison if an append with an unknown outcome is saved during it.
+    fn verify_logs(&mut self, workload: usize) -> Result<Audit, Violation> {
+        loop {
             let info = self.wait_until_processed(workload)?;
             // The limit exceeds every log of a run, and the size of a log is far below a response's.
             let (limit, wait) = (u32::MAX, Duration::ZERO);
@@ -107,9 +97,27 @@ impl Simulation {
                 from = from + batch.iter().count() as u64;
             }
             let deployments = self.fetch_deployments(workload)?;
-            let reference =
-                ReferenceRun::check_history(&self.history, workload, &info, &deployments)?;
-            let audit = Audit { workload, info, deployments, reference };
+            match ReferenceRun::check_history(&self.history, workload, &info, &deployments) {
+                Err(_) if self.wait_until_processed(workload)?.input_tail > info.input_tail => {}
+                result => return Ok(Audit { workload, reference: result?, info, deployments }),
+            }
+        }
+    }
+
+    /// Reads every workload's retained history and compares it with the reference.
+    pub fn verify_histories(&mut self) -> Result<(), Violation> {
+        let deadline = self.world.scheduler.now + 3 * MAX_STALL;
+        while let Some(id) = self.history.find_unresolved_append() {
+            ensure!(
+                self.world.scheduler.now < deadline,
+                Liveness,
+                "the append of input {id} does not complete"
+            );
+            self.retry_appends(Traffic::CLIENTS[0]);
+            self.run_for(POLL_INTERVAL)?;
+        }
+        for workload in 0..self.profile.workload_count {
+            let audit = self.verify_logs(workload)?;
             // The horizon can pass the chosen offset during an attempt.
             let has_replayed =
                 (0..10).map(|_| self.replay_past_state(&audit)).find(|result| *result != Ok(false));
