@@ -9,6 +9,7 @@ activation, both executables must give the recorded answers, and old nodes must 
 
 import argparse
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -92,6 +93,13 @@ class Cluster:
             self.processes[node] = subprocess.Popen(
                 [binary, role, "--config", directory], stderr=log
             )
+
+    def delete_marks(self, node: str) -> None:
+        """Deletes the marks of a stopped log node, as a reboot of its host does."""
+        data_directory = (self.nodes_directory / node / "data").resolve()
+        for link in list(Path(f"/dev/shm/tailfold-{os.geteuid()}").glob(f"*-{node}-*/data")):
+            if link.resolve() == data_directory:
+                shutil.rmtree(link.parent)
 
     def replace_binary(self, node: str, binary: Path) -> None:
         self.start_node(node, binary)
@@ -184,6 +192,8 @@ def check_old_nodes_are_refused(cluster: Cluster) -> None:
         cluster.start_node(node, cluster.old)
     wait_until("log-2 refuses its data", lambda: "format version 2" in cluster.read_log("log-2"))
     cluster.stop_node("log-2")
+    # The marks have version 2 too, so the old release would exit before a peer can refuse it.
+    cluster.delete_marks("log-2")
     shutil.rmtree(cluster.nodes_directory / "log-2/data")
     cluster.start_node("log-2", cluster.old)
     cluster.wait_for_version_field("refused_nodes", ["log-2", "agent-0", "gateway-0"])
