@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailfold_protocol::{
-    LogIndex, MonotonicTime,
+    LogIndex, MonotonicTime, NodeId,
     replication::{GroupReport, ReplicaId},
 };
 
@@ -29,6 +29,8 @@ pub struct LeadershipState {
     pub membership_tick: u64,
     last_transfer_tick: Option<u64>,
     attempts: TransferAttempts,
+    /// The latest leader other than this node.
+    previous_leader: Option<NodeId>,
     slow_commit_ticks: u64,
     applied_bytes: u64,
     bytes_per_second: u64,
@@ -49,6 +51,9 @@ impl Replica {
         }
         if let Some(leader) = self.raft.get_leader() {
             self.leadership.attempts.record_leader(leader);
+            if leader != lane.get_node_id() {
+                self.leadership.previous_leader = Some(leader);
+            }
         }
         if self.get_outage_duration(lane) >= AGENT_OUTAGE_TIMEOUT - Duration::from_millis(500) {
             // The peers must know this before the transfer, or they would reverse it.
@@ -114,6 +119,8 @@ impl Replica {
             (
                 self.count_backoff_ticks(replica),
                 is_cut_off(lane, replica),
+                // A peer that reaches no other replica would return the leadership again.
+                self.leadership.previous_leader == Some(node),
                 node < lane.get_node_id(),
                 node,
             )

@@ -124,6 +124,24 @@ fn output_resumes_when_a_returning_agent_reaches_only_a_majority() {
 }
 
 #[test]
+fn two_replicas_without_agents_do_not_alternate_as_leader() {
+    run_scenario(3, 3, |simulation, _| {
+        let agents = simulation.world.list_nodes(Role::Agent);
+        agents.iter().for_each(|agent| simulation.world.cut_power(*agent));
+        simulation.append_one_input(SECOND)?;
+        simulation.run_for(20 * SECOND)?;
+        let previous = simulation.get_leader();
+        simulation.run_until(MAX_STALL, |simulation| simulation.get_leader() != previous)?;
+        let leader = simulation.get_leader();
+        let [next, last] = [1, 2].map(|step| NodeId::new(Role::Log, (leader.index + step) % 3));
+        // `next` can only return the leadership, and only `last` reaches an agent.
+        simulation.block_paths(&[next], &[last], false);
+        simulation.block_paths(&[leader, next], &agents, false);
+        simulation.start_node(agents[0])
+    });
+}
+
+#[test]
 fn transfers_to_a_preferred_leader_that_cannot_win_become_rare() {
     run_scenario(5, 5, |simulation, nodes| {
         simulation.world.kill_process(nodes[0]);
