@@ -86,6 +86,11 @@ impl RaftNode {
         self.clean_stop.recorders.get_or_insert_default();
     }
 
+    /// Reports a new connection with `node`. Followers exchange no message that shows a restart.
+    pub fn handle_connection(&mut self, node: NodeId) {
+        self.clean_stop.record_running_peer(node);
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.clean_stop.recorders.is_some()
     }

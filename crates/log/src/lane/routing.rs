@@ -140,6 +140,11 @@ impl Lane {
                 if lane.peers.handle_batch(network, source, now, (health, probe), is_link_needed) {
                     lane.sessions.remove_connection(connection);
                 }
+                if lane.peers.record_connection(peer, connection) {
+                    self.replicas
+                        .values_mut()
+                        .for_each(|replica| replica.handle_peer_connection(peer));
+                }
                 for (group, message) in messages {
                     self.route_group_message(network, peer, group, message);
                 }

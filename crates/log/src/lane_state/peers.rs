@@ -31,6 +31,7 @@ const HEALTH_LIFETIME: Duration = Duration::from_secs(2);
 #[derive(Default)]
 struct Peer {
     link: Option<ConnectionId>,
+    last_batch_connection: Option<ConnectionId>,
     outbox: Vec<(GroupId, GroupMessage)>,
     health: Option<(NodeHealth, MonotonicTime)>,
     runs_version_1: bool,
@@ -114,6 +115,12 @@ impl Peers {
 
     pub fn runs_version_1(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.runs_version_1)
+    }
+
+    /// Returns whether the previous batch of `node` used another connection, as after its restart.
+    pub fn record_connection(&mut self, node: NodeId, connection: ConnectionId) -> bool {
+        let peer = self.peers.entry(node).or_default();
+        peer.last_batch_connection.replace(connection) != Some(connection)
     }
 
     /// Records a batch's header. Returns whether `connection` has just become the link.

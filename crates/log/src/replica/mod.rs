@@ -22,7 +22,7 @@ use rand::RngExt;
 use tailfold_consensus::{Candidacy, RaftNode, Tick, Write, WriteReceipt};
 use tailfold_protocol::{
     GroupId, LogIndex, NodeId, Term,
-    replication::{FollowerStatus, GroupMessage, RaftBody},
+    replication::{FollowerStatus, GroupMessage, RaftBody, VoteKind},
 };
 use tailfold_storage::wal::{Entry, Record};
 
@@ -37,6 +37,7 @@ use crate::{
     service::Service,
 };
 
+const REDEMPTION_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// A follower with more unapplied bytes than this would stall clients if it became the leader.
 const MAX_UNAPPLIED_BYTES_TO_LEAD: u64 = 4 << 20;
 
@@ -79,7 +80,10 @@ impl Replica {
         message: GroupMessage,
     ) {
         match &message {
-            GroupMessage::Raft { message, .. } if !self.filter_raft_message(lane, message) => {
+            GroupMessage::Raft { message, .. }
+                if self.is_premature_vote(&message.body)
+                    || !self.filter_raft_message(lane, message) =>
+            {
                 return;
             }
             GroupMessage::Raft { message, .. } => {
@@ -99,6 +103,18 @@ impl Replica {
             _ => {}
         }
         self.raft.handle_message(peer, message);
+    }
+
+    /// A vote request can have been sent to the previous process, whose pre-vote the candidate counted.
+    /// Answering it gives up the stop token, so the holder first gets time to redeem that.
+    fn is_premature_vote(&self, body: &RaftBody) -> bool {
+        matches!(body, RaftBody::Vote(request) if request.kind != VoteKind::PreVote)
+            && self.raft.has_stop_token()
+            && self.tick_count < REDEMPTION_TICKS
+    }
+
+    pub fn handle_peer_connection(&mut self, peer: NodeId) {
+        self.raft.handle_connection(peer);
     }
 
     pub fn handle_peer_disconnection(&mut self, peer: NodeId) {

@@ -34,6 +34,23 @@ fn a_clean_stop_proves_the_disk_beside_a_frozen_node() {
 }
 
 #[test]
+fn a_frozen_node_does_not_count_as_stopped_because_of_its_earlier_clean_stop() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let [frozen, rebooted] = [nodes[1], nodes[2]];
+        simulation.world.stop_gracefully(frozen);
+        simulation.wait_for_exit(frozen)?;
+        simulation.start_node(frozen)?;
+        simulation.measure_append_latency(SECOND)?;
+        simulation.world.freeze_process(frozen);
+        simulation.world.stop_gracefully(rebooted);
+        simulation.wait_for_exit(rebooted)?;
+        simulation.world.get_host(rebooted).mark_disk = MemoryFileSystem::new();
+        simulation.start_node(rebooted)?;
+        simulation.require_append_latency(SECOND, 2_000)
+    });
+}
+
+#[test]
 fn a_leader_that_lost_its_quorum_resumes_without_an_election_timeout() {
     for outage in (14..=16).map(|tick_count| tick_count * SECOND / 20) {
         run_scenario(3, 3, |simulation, nodes| {
@@ -57,6 +74,31 @@ fn five_replicas_continue_through_a_power_loss_beside_a_frozen_node() {
             simulation.world.cut_power(nodes[rebooted]);
             simulation.start_node(nodes[rebooted])?;
             simulation.require_append_latency(3 * SECOND, 2_000)
+        });
+    }
+}
+
+#[test]
+fn two_clean_stops_of_five_prove_their_disks_beside_two_frozen_nodes() {
+    for (rotation, step) in (0..5).flat_map(|rotation| (0..4).map(move |step| (rotation, step))) {
+        run_scenario(5, 5, |simulation, nodes| {
+            let mut nodes = nodes.to_vec();
+            nodes.rotate_left(rotation);
+            eprintln!("rotation={rotation}, step={step}");
+            nodes[..2].iter().for_each(|node| simulation.world.freeze_process(*node));
+            simulation.measure_append_latency(SECOND)?;
+            for node in &nodes[2..4] {
+                simulation.world.stop_gracefully(*node);
+                simulation.run_for(step % 2 * SECOND / 50)?;
+            }
+            nodes[2..4].iter().try_for_each(|node| simulation.wait_for_exit(*node))?;
+            simulation.run_for(SECOND / 2)?;
+            for node in &nodes[2..4] {
+                simulation.world.get_host(*node).mark_disk = MemoryFileSystem::new();
+                simulation.start_node(*node)?;
+                simulation.run_for(step / 2 * SECOND * 2 / 5)?;
+            }
+            simulation.require_append_latency(SECOND, 2_000)
         });
     }
 }
