@@ -53,6 +53,12 @@ impl Header {
             })
         })
     }
+
+    /// Includes the padding.
+    pub fn get_frame_size_bytes(&self) -> u64 {
+        let end = self.payload_size_bytes.saturating_add(PAYLOAD_OFFSET as u64);
+        end.checked_next_multiple_of(BLOCK_SIZE_BYTES as u64).unwrap_or(u64::MAX)
+    }
 }
 
 pub(super) struct Frame {
@@ -109,8 +115,15 @@ impl FrameEncoder {
 }
 
 /// Decodes the valid frames with consecutive sequences at the start of a file's `content`.
-pub(super) fn decode_frames(mut content: &[u8]) -> impl Iterator<Item = Frame> {
-    let mut previous: Option<Header> = None;
+pub(super) fn decode_frames(content: &[u8]) -> impl Iterator<Item = Frame> {
+    decode_frames_after(None, content)
+}
+
+/// The same for the `content` that follows the frame of `previous`.
+pub(super) fn decode_frames_after(
+    mut previous: Option<Header>,
+    mut content: &[u8],
+) -> impl Iterator<Item = Frame> {
     std::iter::from_fn(move || {
         let header = Header::decode(content)?;
         if previous.is_some_and(|previous| {

@@ -16,16 +16,17 @@ use tailfold_protocol::GroupId;
 use super::{
     Record, RecoveredGroup, Recovery, Shared, WAL_FORMAT_VERSION, WalConfig, WalError, attach_path,
     commit::Committer,
-    frame::{Frame, Header, decode_frames},
+    frame::{Frame, Header, decode_frames_after},
     index::{Index, RetainedFile, WalFile},
     maintenance::{Schedule, create_spare_file},
 };
-use crate::fs::{BLOCK_SIZE_BYTES, FileSystem, WriteMode};
+use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
 
 const FILE_EXTENSION: &str = ".wal";
 /// A scan uses one thread for this many bytes, up to `MAX_SCAN_THREAD_COUNT`.
 const SCAN_BYTES_PER_THREAD: u64 = 16 << 20;
 const MAX_SCAN_THREAD_COUNT: u64 = 8;
+pub(super) const SCAN_WINDOW_BYTES: u64 = 2 << 20;
 
 /// A file's number is only a name. Its first frame determines its position in the log.
 pub(super) fn get_file_path(directory: &Path, file_number: u64) -> PathBuf {
@@ -75,25 +76,58 @@ fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedF
     }
 }
 
+#[derive(Default)]
 struct FileContent {
     frames: Vec<Frame>,
-    /// The header of each block that starts with one.
+    /// The header of each block that starts with one. A header can occur twice.
     headers: Vec<Header>,
 }
 
-/// Reads and decodes `files` in parallel, which is most of the time that a node needs to start.
-fn read_files(files: &[ScannedFile]) -> Vec<Result<FileContent, WalError>> {
+/// Reads `file` through `window`. A buffer for the whole file would cost more in page faults than
+/// the read takes.
+fn read_file(file: &WalFile, window: &mut AlignedBuffer) -> Result<FileContent, WalError> {
+    let mut content = FileContent::default();
+    let (mut offset, mut window_bytes, mut is_at_frame) = (0, SCAN_WINDOW_BYTES, true);
+    while offset < file.size_bytes {
+        let remaining_bytes = file.size_bytes - offset;
+        window.resize(window_bytes.min(remaining_bytes) as usize);
+        file.handle.read_exact_at(window, offset).map_err(attach_path(&file.path))?;
+        content.headers.extend(window.chunks(BLOCK_SIZE_BYTES).filter_map(Header::decode));
+        let (mut consumed_bytes, previous) = (0, content.frames.last().map(|frame| frame.header));
+        if is_at_frame {
+            for frame in decode_frames_after(previous, window) {
+                consumed_bytes += frame.size_bytes;
+                content.frames.push(frame);
+            }
+        }
+        // The next window starts at a frame that this one does not hold in full.
+        let remainder = &window[consumed_bytes..];
+        let partial_frame_bytes = (Header::decode(remainder)
+            .map(|next| next.get_frame_size_bytes()))
+        .filter(|size_bytes| is_at_frame && *size_bytes > remainder.len() as u64)
+        .filter(|size_bytes| *size_bytes <= remaining_bytes - consumed_bytes as u64);
+        is_at_frame &= remainder.is_empty() || partial_frame_bytes.is_some();
+        offset += if is_at_frame { consumed_bytes } else { window.len() } as u64;
+        window_bytes = SCAN_WINDOW_BYTES + partial_frame_bytes.unwrap_or(0);
+    }
+    Ok(content)
+}
+
+/// Reads `files`, newest first, in parallel, which is most of the time that a node needs to start.
+/// Skips those that the newest file's first header calls retired.
+fn prefetch_files(files: &[ScannedFile]) -> Vec<Option<Result<FileContent, WalError>>> {
+    let newest_header = files.first().and_then(|newest| newest.first_header);
+    let first_retained_sequence = newest_header.map_or(0, |header| header.first_retained_sequence);
     let results: Vec<_> = files.iter().map(|_| OnceLock::new()).collect();
     let next_index = AtomicUsize::new(0);
     let read_remaining_files = || {
+        let mut window = AlignedBuffer::default();
         while let index = next_index.fetch_add(1, Ordering::Relaxed)
-            && let Some(ScannedFile { file, .. }) = files.get(index)
+            && let Some(ScannedFile { file, first_header, .. }) = files.get(index)
         {
-            results[index].get_or_init(|| {
-                let content = file.read_prefix(file.size_bytes)?;
-                let headers = content.chunks(BLOCK_SIZE_BYTES).filter_map(Header::decode).collect();
-                Ok(FileContent { frames: decode_frames(&content).collect(), headers })
-            });
+            if first_header.is_none_or(|first| first.sequence >= first_retained_sequence) {
+                results[index].get_or_init(|| read_file(file, &mut window));
+            }
         }
     };
     let size_bytes: u64 = files.iter().map(|scanned| scanned.file.size_bytes).sum();
@@ -103,7 +137,7 @@ fn read_files(files: &[ScannedFile]) -> Vec<Result<FileContent, WalError>> {
         }
         read_remaining_files();
     });
-    results.into_iter().map(|result| result.into_inner().expect("every file was read")).collect()
+    results.into_iter().map(OnceLock::into_inner).collect()
 }
 
 fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan, WalError> {
@@ -113,7 +147,7 @@ fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan
     files.sort_by_key(|file| Reverse(file.first_header.map(|header| header.sequence)));
     let salt = files.first().and_then(|file| Some(file.first_header?.salt));
     let (mut last_valid_header, mut highest_sequence) = (None::<Header>, None);
-    let contents = read_files(&files);
+    let contents = prefetch_files(&files);
     for (ScannedFile { file, first_header, frames }, content) in files.iter_mut().zip(contents) {
         if let Some(first) = first_header {
             if Some(first.salt) != salt {
@@ -124,7 +158,7 @@ fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan
                 continue;
             }
         }
-        let content = content?;
+        let content = content.unwrap_or_else(|| read_file(file, &mut Default::default()))?;
         *frames = content.frames;
         last_valid_header = last_valid_header.or(frames.last().map(|frame| frame.header));
         let headers = content.headers.iter();

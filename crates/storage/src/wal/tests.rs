@@ -104,6 +104,37 @@ fn recovers_entries_from_real_files() {
 }
 
 #[test]
+fn recovers_frames_across_scan_windows_and_detects_damage_in_each() {
+    let (disk, window_bytes) = (MemoryFileSystem::new(), recovery::SCAN_WINDOW_BYTES as usize);
+    let config =
+        WalConfig { min_file_size_bytes: 8 * window_bytes as u64, ..WalConfig::new(DIRECTORY) };
+    let open_wal = || Wal::open(config.clone(), Arc::new(disk.clone()), 7);
+    let (wal, executor) = (open_wal().unwrap().0, ManualExecutor::new());
+    let writer = wal.create_writer(executor.clone());
+    let mut harness = Harness { wal, writer, executor, now: MonotonicTime(0) };
+    // A frame ends with a window, one crosses a window's end, and one is larger than a window.
+    let sizes_bytes = [window_bytes - 1000, 1000, window_bytes - 1000, 3 * window_bytes, 1000];
+    let entries: Vec<_> = (1..)
+        .zip(sizes_bytes)
+        .map(|(index, size_bytes)| create_entry(index, 1, size_bytes))
+        .collect();
+    let mut frame_ends = Vec::new();
+    for entry in &entries {
+        harness.writer.submit(vec![Record::Entries { group: GROUP, entries: vec![entry.clone()] }]);
+        harness.run_jobs().unwrap();
+        frame_ends.push(harness.wal.0.index.lock().get_written_bytes());
+    }
+    let [path] = &list_retained_files(&disk)[..] else { panic!("the frames must share a file") };
+    assert!(open_wal().unwrap().1.groups[&GROUP].entries == entries);
+    for end in &frame_ends[..entries.len() - 1] {
+        let bit_offset = 8 * end - BLOCK_BITS + 900;
+        disk.flip_bit(path, bit_offset);
+        assert!(matches!(open_wal(), Err(WalError::Corrupt { .. })), "end={end}");
+        disk.flip_bit(path, bit_offset);
+    }
+}
+
+#[test]
 fn commits_the_batches_of_all_writers_in_one_frame_and_wakes_each() {
     let (disk, mut harness) = create_log(0);
     let other_executor = ManualExecutor::new();
