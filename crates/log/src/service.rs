@@ -66,6 +66,9 @@ pub trait Consensus {
     /// Reports the `time` of an applied entry, from which unreachable clocks are extrapolated.
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp);
 
+    /// Returns whether a majority of the voters respond and are not stopping.
+    fn has_stable_majority(&self) -> bool;
+
     /// Returns a node whose disk is too full for new inputs, if that prevents a majority.
     fn find_full_disk(&self) -> Option<NodeId>;
 }

@@ -80,6 +80,10 @@ impl Consensus for SingleReplica {
 
     fn record_committed_time(&mut self, _now: MonotonicTime, _time: Timestamp) {}
 
+    fn has_stable_majority(&self) -> bool {
+        true
+    }
+
     fn find_full_disk(&self) -> Option<NodeId> {
         None
     }

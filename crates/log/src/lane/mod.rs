@@ -95,6 +95,7 @@ impl Lane {
         let fetch_deadline = self.fetcher.poll(&mut self.state, network, &mut self.replicas)?;
         let leader_deadline = self.poll_services(network, true)?;
         let replication_deadline = self.flush_output(network);
+        self.state.has_election = self.replicas.values().any(Replica::is_in_election);
         let follower_deadline = self.poll_services(network, false)?;
         network.flush();
         let replicas = self.replicas.values_mut();

@@ -9,6 +9,8 @@ use crate::{node::NodeError, replica::Replica};
 
 /// The longest wait for other replicas to take over, and for a recently restarted one to catch up.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Followers keep acknowledging for this long, so that the inputs which leaders have sent to agents commit.
+const MIN_HANDOVER_DURATION: Duration = Duration::from_millis(50);
 /// A peer that has not recorded a stop token within this time counts as failed.
 const PEER_TIMEOUT: Duration = Duration::from_millis(150);
 /// The longest wait for one peer to record the tokens, and for the local disk to store them.
@@ -16,25 +18,26 @@ const TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Shutdown {
-    HandingOver { deadline: MonotonicTime },
+    HandingOver { started_at: MonotonicTime },
     IssuingTokens { started_at: MonotonicTime, will_lose_marks: bool },
 }
 
 impl Lane {
     pub(super) fn begin_handover(&mut self, now: MonotonicTime) {
         self.state.is_stopping = true;
-        self.shutdown.get_or_insert(Shutdown::HandingOver { deadline: now + HANDOVER_TIMEOUT });
+        self.shutdown.get_or_insert(Shutdown::HandingOver { started_at: now });
     }
 
     pub(super) fn advance_shutdown(&mut self) -> Result<(), NodeError> {
         let now = self.state.now.monotonic;
         match self.shutdown {
-            Some(Shutdown::HandingOver { deadline })
-                if now >= deadline
-                    || self
-                        .replicas
-                        .values()
-                        .all(|replica| replica.has_handed_over(&self.state)) =>
+            Some(Shutdown::HandingOver { started_at })
+                if now >= started_at + HANDOVER_TIMEOUT
+                    || now >= started_at + MIN_HANDOVER_DURATION
+                        && self
+                            .replicas
+                            .values()
+                            .all(|replica| replica.has_handed_over(&self.state)) =>
             {
                 self.is_stopped = self.state.map.active_version < FormatVersion::V2;
                 if !self.is_stopped {

@@ -44,6 +44,7 @@ impl Lane {
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             catching_up_until: Default::default(),
             is_stopping: false,
+            has_election: false,
             proposal_interval: Default::default(),
             cut_off_until: Default::default(),
             node,

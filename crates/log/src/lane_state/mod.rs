@@ -48,6 +48,8 @@ pub struct LaneState {
     pub catching_up_until: MonotonicTime,
     /// Set during a graceful stop.
     pub is_stopping: bool,
+    /// Whether a replica of this lane has just started, and its group can be waiting for it.
+    pub has_election: bool,
 }
 
 impl LaneState {

@@ -27,6 +27,9 @@ use crate::{
 
 /// Bounds the time for which one replica keeps its lane from handling events.
 const MAX_APPLY_BYTES_PER_POLL: usize = 1 << 20;
+/// The same for a follower while a replica of its lane is starting. A restarted node replays its
+/// logs then, and each round trip of a redemption or an election waits for a poll of every replica.
+const MAX_APPLY_BYTES_DURING_ELECTION: usize = 32 << 10;
 
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
@@ -91,6 +94,15 @@ impl Consensus for ConsensusView<'_> {
 
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
         self.clock.record_time(now, time);
+    }
+
+    fn has_stable_majority(&self) -> bool {
+        let membership = self.raft.get_membership();
+        let nodes = membership.voters.iter().map(|voter| voter.get_node()).filter(|node| {
+            !self.peers.is_silent(*node)
+                && self.peers.get_health(*node).is_some_and(|health| !health.is_stopping)
+        });
+        nodes.count() >= membership.get_majority_count()
     }
 
     fn find_full_disk(&self) -> Option<NodeId> {
@@ -223,8 +235,12 @@ impl Replica {
         lane: &mut LaneState,
         network: &mut dyn Network,
     ) -> Result<bool, NodeError> {
+        let limit_bytes = match lane.has_election && !self.raft.is_leader() {
+            true => MAX_APPLY_BYTES_DURING_ELECTION,
+            false => MAX_APPLY_BYTES_PER_POLL,
+        };
         let mut applied_bytes = 0;
-        while applied_bytes < MAX_APPLY_BYTES_PER_POLL
+        while applied_bytes < limit_bytes
             && self.checkpoints.can_apply()
             && let Some((index, entry)) = self.raft.get_next_committed_entry()
         {
@@ -268,7 +284,7 @@ impl Replica {
                 config.max_log_tail_bytes,
             );
         }
-        Ok(applied_bytes >= MAX_APPLY_BYTES_PER_POLL)
+        Ok(applied_bytes >= limit_bytes)
     }
 
     fn apply_entry(

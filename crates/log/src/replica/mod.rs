@@ -140,6 +140,15 @@ impl Replica {
         !lane.is_stopping() && leaderless_ticks >= 2 * TICKS_PER_SECOND
     }
 
+    /// Returns whether this replica started less than a second ago and knows no leader that has
+    /// committed an entry of its term.
+    pub fn is_in_election(&self) -> bool {
+        let committed = self.raft.get_log().get_position(self.raft.get_commit_index());
+        let has_committing_leader = self.raft.get_leader().is_some()
+            && committed.is_some_and(|position| position.term == self.raft.get_term());
+        !has_committing_leader && self.tick_count < TICKS_PER_SECOND
+    }
+
     pub fn tick(&mut self, lane: &mut LaneState) {
         self.tick_count += 1;
         if self.is_backlogged(lane) {

@@ -21,6 +21,8 @@ use crate::world::DATA_DIRECTORY;
 pub struct ReplicaMonitor {
     /// The commits and refusals of steps that agents have been told of.
     pub step_verdict_count: u64,
+    /// The requests of agents for the history of a workload without an instance.
+    pub restore_count: u64,
     /// The Raft messages that were delivered since a scenario set this.
     pub recorded_messages: Option<Vec<(GroupId, RaftMessage)>>,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
@@ -43,6 +45,11 @@ impl ReplicaMonitor {
     }
 
     pub fn observe_message(&mut self, message: &Message) -> Result<(), Violation> {
+        if let Message::Agent { message: AgentMessage::HistoryRequest { from: None, .. }, .. } =
+            message
+        {
+            self.restore_count += 1;
+        }
         if let Message::Agent { message: AgentMessage::Feed(feed), .. } = message {
             let is_verdict = |item: &FeedItem<'_>| {
                 matches!(

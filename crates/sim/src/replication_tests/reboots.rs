@@ -34,6 +34,31 @@ fn a_clean_stop_proves_the_disk_beside_a_frozen_node() {
 }
 
 #[test]
+fn agents_keep_their_instances_when_a_clean_stop_ends_the_majority() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let append_inputs = |simulation: &mut Simulation, count| {
+            (0..count).try_for_each(|_| {
+                simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitOnce]);
+                simulation.run_for(APPEND_INTERVAL / 4)
+            })
+        };
+        simulation.world.freeze_process(nodes[1]);
+        append_inputs(simulation, 200)?;
+        let restore_count = simulation.world.monitor.restore_count;
+        simulation.world.reboot_gracefully(nodes[2]);
+        append_inputs(simulation, 200)?;
+        simulation.wait_for_exit(nodes[2])?;
+        simulation.start_node(nodes[2])?;
+        simulation.require_append_latency(SECOND, 500)?;
+        // Agents with a short idle timeout evict the instance during the outage.
+        if simulation.world.config.agent.idle_timeout_ms > 2_000 {
+            assert_eq!(simulation.world.monitor.restore_count, restore_count);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_frozen_node_does_not_count_as_stopped_because_of_its_earlier_clean_stop() {
     run_scenario(3, 3, |simulation, nodes| {
         let [frozen, rebooted] = [nodes[1], nodes[2]];

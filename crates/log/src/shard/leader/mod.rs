@@ -41,8 +41,8 @@ use crate::{
 
 /// The longest time for which an idle shard's time, and with it trimming, does not advance.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(10 * 60);
-/// Slower commits often precede a leadership transfer, at which agents would have to restore every
-/// workload that has an uncommitted input.
+/// Slower commits often precede the leadership's end, at which agents would have to restore every
+/// workload that has an uncommitted input. So does the stop of a voter that the majority needs.
 const MAX_EARLY_DISPATCH_LATENCY: Duration = Duration::from_millis(80);
 const MAX_READS_PER_POLL: usize = 512;
 
@@ -282,7 +282,8 @@ impl Leader {
     /// Returns whether there were any. The next poll sends them.
     fn dispatch_proposed_inputs(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
         let has_inputs = self.dispatcher.is_early_dispatch_enabled()
-            && self.proposals.commit_latency < MAX_EARLY_DISPATCH_LATENCY
+            && self.proposals.get_commit_delay(context.now.monotonic) < MAX_EARLY_DISPATCH_LATENCY
+            && context.consensus.has_stable_majority()
             && self.proposals.speculative_inputs.visit_new_inputs(
                 state,
                 |index, workload, input| {
