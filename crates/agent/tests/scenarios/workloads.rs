@@ -43,6 +43,22 @@ fn snapshots_a_hot_workload_by_cost_and_a_dormant_one_by_age() {
 }
 
 #[test]
+fn snapshots_a_workload_whose_inputs_span_many_checkpoints() {
+    for max_snapshot_age_checkpoints in [0, 4] {
+        let config = DispatchConfig { max_snapshot_age_checkpoints, ..DispatchConfig::default() };
+        let mut cluster = Cluster::start(3, config, AgentConfig::default());
+        cluster.append_inputs([("dormant".into(), InputKind::Plain)]);
+        for _ in 0..20 {
+            cluster.append_inputs([("sparse".into(), InputKind::Plain)]);
+            cluster.run_load(250);
+        }
+        let has_snapshots =
+            ["sparse", "dormant"].map(|key| cluster.describe_workload(key).snapshot_offset.0 > 0);
+        assert_eq!(has_snapshots, [max_snapshot_age_checkpoints > 0, false]);
+    }
+}
+
+#[test]
 fn a_large_state_gets_a_standby_that_takes_the_snapshots_and_takes_over() {
     let config = AgentConfig {
         standby_threshold_us: 5000,

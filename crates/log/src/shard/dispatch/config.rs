@@ -61,6 +61,9 @@ pub struct DispatchConfig {
     /// The age at which a snapshot with later inputs is replaced regardless of replay cost. A
     /// quarter of the audit horizon applies if that is shorter.
     pub max_snapshot_age_ms: u64,
+    /// The number of checkpoints after which a small snapshot with later inputs is replaced. 0 saves
+    /// those snapshots and lengthens takeovers; see journal/fragmented-replays.md.
+    pub max_snapshot_age_checkpoints: usize,
 }
 
 impl Default for DispatchConfig {
@@ -75,6 +78,7 @@ impl Default for DispatchConfig {
             min_agents_per_shard: 3,
             window_bytes: 4 << 20,
             max_snapshot_age_ms: 60 * 60 * 1000,
+            max_snapshot_age_checkpoints: 4,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tailfold_protocol::{MonotonicTime, WorkloadIndex, agent::FeedItem};
 
 use super::{link::Urgency, router::Router};
-use crate::shard::state::ShardState;
+use crate::shard::{state::ShardState, workload::Workload};
 
 /// Bounds the restores that one tick can cause.
 const MAX_REQUESTS_PER_TICK: usize = 32;
@@ -45,14 +45,21 @@ impl DormancyScanner {
                 && snapshots.latest_offset < workload.position.next_input_offset
             {
                 request_count += 1;
-                let route = router.routes.get_route(&router.agent_table, index);
-                route.reconcile(&mut router.agent_table, index, workload);
-                for feed in route.feeds.iter_mut().filter(|feed| feed.role.is_owner) {
-                    let request = FeedItem::SnapshotRequest(index);
-                    feed.push_item(&mut router.agent_table, index, &request, Urgency::NextFlush);
-                }
+                router.request_snapshot(index, workload);
             }
         }
         (self.next_index, self.scanned_at) = (0, now);
+    }
+}
+
+impl Router {
+    /// Asks the workload's owner for a snapshot, which restores an evicted instance.
+    pub(super) fn request_snapshot(&mut self, index: WorkloadIndex, workload: &Workload) {
+        let route = self.routes.get_route(&self.agent_table, index);
+        route.reconcile(&mut self.agent_table, index, workload);
+        for feed in route.feeds.iter_mut().filter(|feed| feed.role.is_owner) {
+            let request = FeedItem::SnapshotRequest(index);
+            feed.push_item(&mut self.agent_table, index, &request, Urgency::NextFlush);
+        }
     }
 }

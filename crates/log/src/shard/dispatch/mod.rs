@@ -12,6 +12,7 @@ mod config;
 mod connector;
 mod detector;
 mod dormancy;
+mod fragmentation;
 mod health;
 mod history;
 mod link;
@@ -46,6 +47,7 @@ use self::{
     connector::AgentConnector,
     detector::FailureDetector,
     dormancy::DormancyScanner,
+    fragmentation::FragmentationScanner,
     history::{HistoryReader, HistoryRequest},
     link::Urgency,
     router::Router,
@@ -106,6 +108,7 @@ pub struct Dispatcher {
     balancer: Balancer,
     spread_controller: SpreadController,
     dormancy_scanner: DormancyScanner,
+    fragmentation_scanner: FragmentationScanner,
     history_reader: HistoryReader,
     backlog_digests: BacklogDigests,
     proposed_placement: Placement,
@@ -145,6 +148,7 @@ impl Dispatcher {
             balancer: Balancer::new(now, seed),
             spread_controller: SpreadController::default(),
             dormancy_scanner: DormancyScanner::default(),
+            fragmentation_scanner: FragmentationScanner::default(),
             history_reader: HistoryReader::default(),
             backlog_digests: BacklogDigests::default(),
             proposed_placement: state.placement.clone(),

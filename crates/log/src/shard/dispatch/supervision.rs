@@ -66,6 +66,8 @@ impl Dispatcher {
             let interval_us = TICK_INTERVAL.as_micros() as u64;
             self.next_tick_at = MonotonicTime((now.0 + 1).next_multiple_of(interval_us));
             self.dormancy_scanner.request_snapshots(now, state, &mut self.router);
+            let durable_index = shard.store.get_durable_index();
+            self.fragmentation_scanner.request_snapshots(state, durable_index, &mut self.router);
             self.router.backlogs.tick();
             self.balancer.balance_load(now, &mut self.router.agent_table);
             self.replicate_placement(shard.proposals, has_spreads);
