@@ -96,7 +96,15 @@ impl AdaptiveTimeout {
     }
 
     pub fn get_timeout(&self) -> Duration {
-        let max_delay = self.recent_delays.get_max().max(self.false_alarms.get_max());
+        self.compute_timeout(self.recent_delays.get_max().max(self.false_alarms.get_max()))
+    }
+
+    /// Returns the timeout that the last few seconds justify, without earlier false alarms.
+    pub fn get_recent_timeout(&self) -> Duration {
+        self.compute_timeout(self.recent_delays.get_max())
+    }
+
+    fn compute_timeout(&self, max_delay: Duration) -> Duration {
         (max_delay * self.policy.factor).clamp(self.policy.min, self.policy.max)
     }
 }

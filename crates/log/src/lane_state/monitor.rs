@@ -112,6 +112,13 @@ impl Monitor {
         }
     }
 
+    /// Records that another node has started an election against `node`.
+    pub fn record_corroboration(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.silence.record_corroboration();
+        }
+    }
+
     /// Expects heartbeats or their responses from `node` until the tick after the next.
     pub fn watch_peer(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {

@@ -17,7 +17,7 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 
-use super::{TICKS_PER_SECOND, monitor::Monitor};
+use super::{TICK, TICKS_PER_SECOND, monitor::Monitor};
 
 const KEEPALIVE_TICKS: u64 = TICKS_PER_SECOND / 2;
 /// A link is closed after this much silence, which also bounds what is queued for a frozen peer.
@@ -61,7 +61,9 @@ impl Peers {
     }
 
     pub fn set_own_health(&mut self, now: MonotonicTime, health: NodeHealth) {
-        if health.slow_peers != self.own_health.slow_peers {
+        // Every peer must see when a pause ends, so that it tolerates the next one.
+        let was_paused = now.duration_since(self.now) > TICK * 3 / 2;
+        if was_paused || health.slow_peers != self.own_health.slow_peers {
             self.peers.values_mut().for_each(|peer| peer.next_keepalive_tick = 0);
         }
         (self.now, self.own_health) = (now, health);

@@ -17,6 +17,8 @@ pub(super) struct SilenceDetector {
     silent_since: MonotonicTime,
     is_watched: bool,
     is_suspected: bool,
+    /// Whether another node has suspected the peer during the current silence.
+    is_corroborated: bool,
 }
 
 impl SilenceDetector {
@@ -27,6 +29,7 @@ impl SilenceDetector {
             silent_since: now,
             is_watched: false,
             is_suspected: false,
+            is_corroborated: false,
         }
     }
 
@@ -47,7 +50,13 @@ impl SilenceDetector {
         if self.is_watched || was_overdue {
             self.timeout.record_delay(now, now.duration_since(self.silent_since), was_overdue);
         }
-        (self.silent_since, self.is_suspected) = (now, false);
+        (self.silent_since, self.is_suspected, self.is_corroborated) = (now, false, false);
+    }
+
+    /// Records that another node suspects the peer. That node remembers the peer's own pauses too, so
+    /// any longer false alarm of this link was caused elsewhere.
+    pub fn record_corroboration(&mut self) {
+        self.is_corroborated = true;
     }
 
     /// Returns the time of the next call.
@@ -55,7 +64,11 @@ impl SilenceDetector {
         if !self.is_watched || self.is_suspected {
             return None;
         }
-        let timeout = self.get_timeout();
+        let timeout = if self.is_corroborated {
+            self.timeout.get_recent_timeout()
+        } else {
+            self.get_timeout()
+        };
         self.is_suspected = self.timer.poll_expiry(now, self.silent_since, timeout);
         Some(self.timer.get_deadline(self.silent_since, timeout))
     }

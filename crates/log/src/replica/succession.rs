@@ -132,8 +132,18 @@ impl Replica {
     }
 
     /// Returns whether Raft should receive `message`.
-    pub(super) fn filter_raft_message(&mut self, lane: &LaneState, message: &RaftMessage) -> bool {
+    pub(super) fn filter_raft_message(
+        &mut self,
+        lane: &mut LaneState,
+        message: &RaftMessage,
+    ) -> bool {
         let term = self.raft.get_term();
+        if let (RaftBody::Vote(request), Some(leader)) = (&message.body, self.raft.get_leader())
+            && request.kind == VoteKind::PreVote
+            && message.term == term + 1
+        {
+            lane.peers.monitor.record_corroboration(leader);
+        }
         let Some(attempt) = self.succession.attempt.as_mut().filter(|attempt| attempt.term == term)
         else {
             return true;

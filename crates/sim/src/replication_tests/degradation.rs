@@ -39,6 +39,23 @@ fn a_quiet_network_replaces_a_frozen_leader_within_150_ms_in_one_election() {
 }
 
 #[test]
+fn an_earlier_delay_of_one_link_does_not_slow_an_election() {
+    for follower in [1, 2] {
+        run_scenario(3, 3, |simulation, nodes| {
+            let term = simulation.fetch_term(nodes[1])?;
+            simulation.block_paths(&nodes[..1], &[nodes[follower]], true);
+            simulation.run_continuous_appends(200 * MS)?;
+            simulation.heal_network();
+            simulation.run_continuous_appends(4 * SECOND)?;
+            simulation.world.freeze_process(nodes[0]);
+            simulation.require_append_latency(SECOND, 200)?;
+            assert_eq!(simulation.fetch_term(nodes[1])?, term + 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn recurring_pauses_of_the_leader_raise_its_timeout() {
     run_scenario(3, 3, |simulation, nodes| {
         let term = simulation.fetch_term(nodes[1])?;
