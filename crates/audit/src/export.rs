@@ -129,6 +129,12 @@ pub fn verify_export(
     let Frame::Header { app, key, snapshot, boundaries, skips } = reader.read_frame()? else {
         return Err(create_error("the header"));
     };
+    let Position { next_input_offset, output_tail, .. } = snapshot.position;
+    if next_input_offset.0.max(output_tail.0) > i64::MAX as u64 {
+        return Err(AuditError::InvalidExport(format!(
+            "next_input_offset={next_input_offset} and output_tail={output_tail} must be below 2^63"
+        )));
+    }
     let mut read_program = || match reader.read_frame()? {
         Frame::Module { deployment, module } => Ok(runtime.load_program(&deployment, &module)?),
         _ => Err(create_error("a module")),

@@ -163,4 +163,22 @@ mod tests {
         assert!(create_cursor([5, 5, 5]).has_reached(&create_cursor([5, 4, 0])));
         assert!(!create_cursor([9, 9, 5]).has_reached(&create_cursor([0, 0, 6])));
     }
+
+    #[test]
+    fn fuzz_cursors() {
+        let mut cursor = create_cursor([0, 300, u64::MAX]);
+        let without_history = (FORMAT_WITHOUT_HISTORY, cursor.scope, cursor.positions.clone());
+        cursor.histories.insert(GroupId(1), HistoryId::default());
+        let corpus = [
+            codec::encode_value(&without_history),
+            codec::encode_value(&(FORMAT_WITH_HISTORY, &cursor)),
+        ];
+        tailfold_fuzz::fuzz_parser(&corpus, |bytes| {
+            let text = URL_SAFE_NO_PAD.encode([bytes, &compute_checksum(bytes)].concat());
+            let Ok(merged) = format!("{cursor},{text}").parse::<Cursor>() else { return false };
+            assert!(merged.has_reached(&cursor));
+            assert_eq!(merged.to_string().parse(), Ok(merged));
+            true
+        });
+    }
 }

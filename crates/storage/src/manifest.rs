@@ -31,6 +31,8 @@ use crate::{
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 pub(crate) const TEMPORARY_MANIFEST_NAME: &str = "manifest.new";
 const MANIFEST_MAGIC: &[u8; 8] = b"TAILMNFT";
+/// Keeps later file ids and aligned offsets from overflowing.
+const MAX_FILE_ID_AND_SIZE: u64 = 1 << 63;
 
 /// The replicated state that is not in the store, after the entry at `index`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,7 +177,12 @@ impl Manifest {
             let (path, expected) = (path.to_owned(), u8::from(FormatVersion::LATEST).into());
             return Err(StorageError::UnsupportedVersion { path, expected, actual });
         };
-        match decode_sequence_in(version, body).next() {
+        let is_out_of_range =
+            |file: &Arc<StoredFile>| file.id.max(file.size_bytes) > MAX_FILE_ID_AND_SIZE;
+        match decode_sequence_in::<Self>(version, body).next() {
+            Some(Ok(manifest)) if manifest.list_files().any(is_out_of_range) => {
+                Err(StorageError::new_corrupt(path, "a file's id or size_bytes exceeds 2^63"))
+            }
             Some(Ok(manifest)) => Ok(Self { version, ..manifest }),
             Some(Err(error)) => Err(StorageError::new_corrupt(path, error)),
             None => Err(StorageError::new_corrupt(path, "the manifest is empty")),

@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use tailfold_protocol::{
-    DeploymentId, InputOffset, OutputOffset, Timestamp,
-    codec::decode_value,
+    DeploymentId, Digest, InputOffset, OutputOffset, Timestamp,
+    codec::{decode_stored, decode_value, encode_stored},
     deployment::GuestLimits,
     records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
     step::StepOutput,
@@ -104,4 +104,50 @@ fn reports_an_edit_whose_checksums_were_recomputed() {
         let error = verify_export(&RUNTIME, &build_export(edit_span)[..]).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn fuzz_exports() {
+    let file = build_export(|_| {});
+    let mut reader = FrameReader::new(&file[..]).unwrap();
+    let frames: Vec<_> = std::iter::from_fn(|| reader.read_frame().ok()).collect();
+    let encodings: Vec<_> = frames.iter().map(encode_stored).collect();
+    for (index, frame) in frames.iter().enumerate() {
+        // A mutation of a module's code would stop at its hash.
+        let kept_bytes = if let Frame::Module { module, .. } = frame { module.len() } else { 0 };
+        let (prefix, suffix) = encodings[index].split_at(encodings[index].len() - kept_bytes);
+        if matches!(frame, Frame::Chunk(_)) {
+            continue;
+        }
+        tailfold_fuzz::fuzz_parser(&[prefix], |mutated| {
+            let Ok(frame) = decode_stored(&[mutated, suffix].concat()) else { return false };
+            verify_edited_frames(&encodings, |frames| frames[index] = frame);
+            true
+        });
+    }
+
+    let Frame::Chunk(chunk) = &frames[2] else { panic!("the third frame is the chunk") };
+    tailfold_fuzz::fuzz_parser(&[zstd::decode_all(&chunk[1..]).unwrap()], |content| {
+        let chunk = [&chunk[..1], &zstd::bulk::compress(content, 1).unwrap()].concat();
+        let error = verify_edited_frames(&encodings, |frames| {
+            if let Frame::Header { snapshot, .. } = &mut frames[0] {
+                snapshot.chunk_hashes = vec![Digest::from_content(&chunk)];
+            }
+            frames[2] = Frame::Chunk(chunk.into());
+        });
+        // The state digest is compared after the whole chunk is parsed.
+        error.is_none_or(|error| error.to_string().contains("expected_digest"))
+    });
+}
+
+fn verify_edited_frames(
+    encodings: &[Vec<u8>],
+    edit_frames: impl FnOnce(&mut [Frame]),
+) -> Option<AuditError> {
+    let mut frames: Vec<Frame> =
+        encodings.iter().map(|bytes| decode_stored(bytes).unwrap()).collect();
+    edit_frames(&mut frames);
+    let mut file = Vec::new();
+    FrameWriter::new(&mut file).write_frames(&frames).unwrap();
+    verify_export(&RUNTIME, &file[..]).err()
 }

@@ -3,7 +3,7 @@
 //! No operation takes time in proportion to the table: workloads are in pages that never move, and
 //! the index by key is divided into parts that grow separately.
 
-use std::{hash::BuildHasher, ops::Index};
+use std::{collections::BTreeMap, hash::BuildHasher, ops::Index};
 
 use arrayvec::ArrayVec;
 use hashbrown::HashTable;
@@ -52,8 +52,7 @@ pub struct WorkloadTable {
     key_index: Vec<HashTable<KeyEntry>>,
     /// Random for each process. The index is never iterated, so the seed has no visible effect.
     key_hasher: foldhash::quality::RandomState,
-    /// By application id.
-    application_counts: Vec<u64>,
+    application_counts: BTreeMap<AppId, u64>,
     pub(super) incidents: IncidentIndex,
     /// The workloads' timers and messages, which a checkpoint stores with them.
     pub(super) effect_rows: EffectRows,
@@ -111,11 +110,11 @@ impl WorkloadTable {
     }
 
     pub fn get_largest_application_count(&self) -> u64 {
-        self.application_counts.iter().copied().max().unwrap_or(0)
+        self.application_counts.values().copied().max().unwrap_or(0)
     }
 
     pub fn count_workloads(&self, app: AppId) -> u64 {
-        self.application_counts.get(app.0 as usize).copied().unwrap_or(0)
+        self.application_counts.get(&app).copied().unwrap_or(0)
     }
 
     #[inline]
@@ -205,9 +204,7 @@ impl WorkloadTable {
             entries.for_each(|entry| self.insert_key(entry));
         }
         self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
-        let (app, counts) = (workload.app.0 as usize, &mut self.application_counts);
-        counts.resize(counts.len().max(app + 1), 0);
-        counts[app] += 1;
+        *self.application_counts.entry(workload.app).or_default() += 1;
         self.incidents.insert_workload(index, &workload);
         self.key_bytes += workload.key.len();
         let (page_index, _) = split_index(index);

@@ -4,6 +4,8 @@
 //! in JSON, and together they cover every variant and field. Edit it only to follow a renamed
 //! field or variant in the JSON.
 
+mod fuzz;
+
 use std::{path::Path, sync::Arc};
 
 use serde::{Deserialize, Serialize};

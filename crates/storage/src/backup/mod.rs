@@ -43,3 +43,6 @@ pub(crate) use self::{
     chain::Chain,
     sources::{SearchOrder, Sources},
 };
+
+#[cfg(test)]
+mod fuzz;

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zstd::zstd_safe::{CCtx, DCtx};
 
 /// Bounds the allocation for a block whose handle is wrong.
-const MAX_BLOCK_SIZE_BYTES: u32 = 256 << 20;
+pub(super) const MAX_BLOCK_SIZE_BYTES: u32 = 256 << 20;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());

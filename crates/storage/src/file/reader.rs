@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tailfold_protocol::codec::decode_value;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{BlockHandle, StoredFile, decode_block};
+use super::{BlockHandle, StoredFile, block::MAX_BLOCK_SIZE_BYTES, decode_block};
 use crate::{
     StorageError,
     archive::create_archive_error,
@@ -67,6 +67,10 @@ impl<'a> FileReader<'a> {
         let Self { file, mode, open_file, window } = self;
         if range.end > file.size_bytes {
             return Err(file.report_damage(format!("the range {range:?} is outside the file")));
+        } else if range.end - range.start > MAX_BLOCK_SIZE_BYTES.into() {
+            return Err(
+                file.report_damage(format!("the range {range:?} exceeds the block size limit"))
+            );
         }
         let alignment = if *mode == WriteMode::Buffered { 1 } else { BLOCK_SIZE_BYTES as u64 };
         let end =

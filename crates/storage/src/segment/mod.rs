@@ -143,3 +143,6 @@ impl BlockEntry {
         self.first.workload == self.last.workload
     }
 }
+
+#[cfg(test)]
+mod fuzz;

@@ -16,6 +16,8 @@ use crate::{
 
 /// Distinguishes cache keys of a sorted output table from those of its block index.
 const SORTED_TABLE_KEY_FLAG: u64 = 1 << 63;
+/// Bounds the allocation for a table whose `raw_bytes` is wrong.
+const MAX_RESERVED_TABLE_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -132,7 +134,8 @@ impl<'a> SegmentReader<'a> {
     ) -> Result<(), StorageError> {
         let mut first_sequence = self.segment.extent.first_sequence;
         for table in self.read_root()?.list_tables(Stream::Outputs) {
-            if sequence < first_sequence + table.record_count {
+            let Some(sequence_end) = first_sequence.checked_add(table.record_count) else { break };
+            if sequence < sequence_end {
                 let key =
                     (self.segment.get_hash(), table.block_index.offset | SORTED_TABLE_KEY_FLAG);
                 let sorted = self
@@ -146,7 +149,7 @@ impl<'a> SegmentReader<'a> {
                 });
                 return Ok(());
             }
-            first_sequence += table.record_count;
+            first_sequence = sequence_end;
         }
         Err(self.segment.file.report_damage(format!("output sequence {sequence} is missing")))
     }
@@ -184,15 +187,28 @@ impl<'a> SegmentReader<'a> {
         table: &Table,
         first_sequence: u64,
     ) -> Result<(SortedTable, usize), StorageError> {
-        let mut payloads = Vec::with_capacity(table.raw_bytes as usize);
-        let mut records = vec![Default::default(); table.record_count as usize];
+        let capacity_bytes = table.raw_bytes.min(MAX_RESERVED_TABLE_BYTES);
+        let (mut payloads, mut stored) = (Vec::with_capacity(capacity_bytes as usize), Vec::new());
         self.scan_table(table, |record| {
             let start = payloads.len() as u32;
             payloads.extend_from_slice(record.payload);
-            let index = record.sequence - first_sequence;
-            records[index as usize] = (record.id, start..payloads.len() as u32);
+            stored.push((record.sequence, (record.id, start..payloads.len() as u32)));
             Ok(())
         })?;
+        let (expected, actual) = (table.record_count, stored.len());
+        if expected != actual as u64 {
+            let reason = format!("output table: expected_count={expected}, actual_count={actual}");
+            return Err(self.segment.file.report_damage(reason));
+        }
+        let (mut records, mut is_placed) = (vec![Default::default(); actual], vec![false; actual]);
+        for (sequence, record) in stored {
+            let index = sequence.wrapping_sub(first_sequence) as usize;
+            if is_placed.get(index) != Some(&false) {
+                let reason = format!("output sequence {sequence} is repeated or outside its table");
+                return Err(self.segment.file.report_damage(reason));
+            }
+            (records[index], is_placed[index]) = (record, true);
+        }
         let size_bytes = payloads.capacity() + size_of_val(&*records);
         Ok((SortedTable { payloads, records }, size_bytes))
     }

@@ -23,6 +23,8 @@ const MAGIC: &[u8; 4] = b"TFWL";
 const HEADER_SIZE_BYTES: usize = 56;
 const CHECKSUM_OFFSET: usize = HEADER_SIZE_BYTES - 8;
 const PAYLOAD_OFFSET: usize = 2 * HEADER_SIZE_BYTES;
+/// The largest valid sequence or log index, which leaves room for every increment.
+const MAX_COUNTER: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Header {
@@ -41,8 +43,9 @@ impl Header {
     pub fn decode(block: &[u8]) -> Option<Self> {
         block.get(..PAYLOAD_OFFSET)?.chunks_exact(HEADER_SIZE_BYTES).find_map(|bytes| {
             let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
-            let is_valid =
-                bytes.starts_with(MAGIC) && get_word(6) == xxh3_64(&bytes[..CHECKSUM_OFFSET]);
+            let is_valid = bytes.starts_with(MAGIC)
+                && get_word(6) == xxh3_64(&bytes[..CHECKSUM_OFFSET])
+                && get_word(2) <= MAX_COUNTER;
             is_valid.then(|| Self {
                 version: (get_word(0) >> 32) as u32,
                 salt: get_word(1),
@@ -77,9 +80,16 @@ impl Frame {
             return None;
         }
         let end = PAYLOAD_OFFSET + payload.len();
-        let records = decode_sequence(payload).collect::<Result<_, _>>().ok()?;
+        let records = decode_sequence(payload).map(|record| record.ok().filter(has_valid_indexes));
+        let records = records.collect::<Option<_>>()?;
         Some(Self { header, records, size_bytes: end.next_multiple_of(BLOCK_SIZE_BYTES) })
     }
+}
+
+fn has_valid_indexes(record: &Record) -> bool {
+    let Record::Entries { entries, .. } = record else { return true };
+    entries.first().is_none_or(|first| first.index.0 <= MAX_COUNTER)
+        && entries.is_sorted_by(|entry, next| entry.index + 1 == next.index)
 }
 
 /// Builds frames in a reused buffer.

@@ -4,7 +4,10 @@ use std::sync::atomic::Ordering;
 
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_protocol::MonotonicTime;
+use tailfold_protocol::{
+    MonotonicTime,
+    codec::{decode_value, encode_value},
+};
 
 use super::*;
 use crate::{
@@ -407,4 +410,39 @@ proptest! {
             Err(error) => prop_assert!(matches!(error, WalError::Corrupt { .. }), "{error}"),
         }
     }
+}
+
+/// A case is the sequence, the first retained sequence and the records of each frame of one file.
+#[test]
+fn fuzz_frames() {
+    type Frames = Vec<(u64, u64, Vec<Record>)>;
+    let create_record = |indexes: std::ops::Range<u64>| Record::Entries {
+        group: GROUP,
+        entries: indexes.map(|index| create_entry(index, 1, 1)).collect(),
+    };
+    let group = GroupId(1);
+    let frames: Frames = vec![
+        (1, 1, vec![create_record(1..4), Record::HardState { group, state: "a".into() }]),
+        (2, 1, vec![create_record(3..5), Record::DiscardEntries { group }]),
+        (3, 1, vec![create_record(5..6), Record::RemoveGroup { group }]),
+    ];
+    tailfold_fuzz::fuzz_parser(&[encode_value(&frames), encode_value(&frames[..1])], |bytes| {
+        let Ok(frames) = decode_value::<Frames>(bytes) else { return false };
+        let (mut encoder, mut content) = (frame::FrameEncoder::default(), Vec::new());
+        for (sequence, first_retained_sequence, records) in frames {
+            encoder.begin_frame();
+            records.iter().for_each(|record| encoder.push_record(record));
+            encoder.finish_frame(7, sequence, first_retained_sequence);
+            content.extend_from_slice(&encoder.buffer);
+        }
+        let (disk, directory) = (MemoryFileSystem::new(), Path::new(DIRECTORY));
+        disk.create_directory(directory).unwrap();
+        let file = disk.create_file(&recovery::get_file_path(directory, 0), WriteMode::Buffered);
+        file.unwrap().write_all_at(&content, 0).unwrap();
+        let Ok((_, recovery)) = Harness::open(&disk) else { return false };
+        for RecoveredGroup { entries, .. } in recovery.groups.values() {
+            assert!(entries.is_sorted_by(|first, second| first.index + 1 == second.index));
+        }
+        true
+    });
 }
