@@ -1,7 +1,8 @@
 //! Opens the data directories in `tests/fixtures`, which earlier versions wrote, and replays them.
 //!
 //! ```text
-//! cluster.tar.zst   `nodes/` of a cluster directory without certificates and keys, and `archive/`
+//! cluster.tar.zst   `nodes/` of a cluster directory without certificates and keys, `archive/`,
+//!                   and from format version 2 the backup catalog `clusters/`
 //! period.tfx        an export
 //! expected.json     requests, and the responses of the version that wrote the fixture
 //! ```
@@ -9,6 +10,7 @@
 //! A failure means that this version cannot read a user's data. Never rewrite the fixture of a
 //! released version: add a decoder for its format, and a new fixture for the new format.
 
+mod pending_work;
 mod writer;
 
 use std::{
@@ -22,17 +24,22 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tailfold_cluster::{LocalCluster, LocalOptions, PortAllocator};
 use tailfold_ledger::Payment;
+use tailfold_log::{RestoreRequest, prepare_restore};
 use tailfold_protocol::{NodeId, Role, archive::ArchiveConfig};
 use tailfold_transport::{CLOCK_OFFSET_VARIABLE, files};
 
-use crate::support::{BINARY, acquire_cluster_permit, run_json_command, wait_until};
+use crate::support::{
+    BINARY, acquire_cluster_permit, create_directory_archive, run_json_command, wait_until,
+};
 
 const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const CLUSTER_FILE: &str = "cluster.tar.zst";
+const CATALOG_DIRECTORY: &str = "clusters";
 const EXPECTED_FILE: &str = "expected.json";
 const EXPORT_FILE: &str = "period.tfx";
 const APP_PATH: &str = "/v1/apps/ledger";
 const LOG_NODE: NodeId = NodeId::new(Role::Log, 0);
+const SHARD_COUNT: u32 = 2;
 const YEAR_S: u64 = 365 * 24 * 60 * 60;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +76,8 @@ struct Exchange {
 
 #[derive(Serialize, Deserialize)]
 struct Expected {
+    /// Present from format version 2, whose fixtures have a backup and pending work.
+    cluster_id: Option<String>,
     input_counts: BTreeMap<String, u64>,
     export_report: Value,
     exchanges: Vec<Exchange>,
@@ -89,6 +98,13 @@ async fn send_request(cluster: &LocalCluster, request: &Request) -> Result<Vec<V
     Ok(serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?)
 }
 
+/// Omits cursor lines, which change with each leader and epoch.
+async fn fetch_stable_values(cluster: &LocalCluster, request: &Request) -> Result<Vec<Value>> {
+    let mut values = send_request(cluster, request).await?;
+    values.retain(|value| value.get("cursor").is_none());
+    Ok(values)
+}
+
 async fn wait_until_processed(cluster: &LocalCluster, key: &str, input_count: u64) -> Result<()> {
     let request = Request::new_read(&format!("{APP_PATH}/workloads/{key}"));
     wait_until("every input is processed", async || {
@@ -107,14 +123,18 @@ fn create_archive_config(root: &Path, after_seconds: u64) -> Option<ArchiveConfi
     Some(ArchiveConfig { url, after_seconds, ..ArchiveConfig::default() })
 }
 
+fn unpack_files(fixture: &Path, directory: &Path) -> Result<()> {
+    let decoder = zstd::Decoder::new(File::open(fixture.join(CLUSTER_FILE))?)?;
+    Ok(tar::Archive::new(decoder).unpack(directory)?)
+}
+
 /// Unpacks `fixture` in `directory`, with a new cluster id and new certificates.
 fn unpack_cluster(fixture: &Path, directory: &Path) -> Result<()> {
     let cluster = LocalCluster::open(directory, create_options())?;
     let new_config = cluster.get_config(LOG_NODE)?;
     let nodes = cluster.get_directory().list_nodes()?;
     fs::remove_dir_all(&new_config.data_dir)?;
-    let decoder = zstd::Decoder::new(File::open(fixture.join(CLUSTER_FILE))?)?;
-    tar::Archive::new(decoder).unpack(directory)?;
+    unpack_files(fixture, directory)?;
     let archive_root = directory.join("archive-root");
     fs::create_dir(&archive_root)?;
     fs::rename(directory.join("archive"), archive_root.join(&new_config.cluster_id))?;
@@ -158,7 +178,7 @@ fn permit_fault_injection(path: &Path) -> Result<()> {
 }
 
 async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
-    let expected: Expected = files::read_json(&fixture.join(EXPECTED_FILE))?;
+    let mut expected: Expected = files::read_json(&fixture.join(EXPECTED_FILE))?;
     let export_path = fixture.join(EXPORT_FILE);
     let report = run_json_command(&format!("verify --file {}", export_path.display())).await?;
     ensure!(is_compatible(&report, &expected.export_report), "the export's report is {report}");
@@ -185,11 +205,21 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
         report.is_ok_and(|report| report["format_version"]["active"] == 2)
     })
     .await?;
+    // A cursor names the cluster id, which `unpack_cluster` replaced. `check_backup` covers it.
+    expected.exchanges.retain(|exchange| !exchange.request.target.contains("cursor="));
+    check_cluster(&cluster, expected, clock_offset_s > 0).await
+}
+
+async fn check_cluster(
+    cluster: &LocalCluster,
+    expected: Expected,
+    are_timers_due: bool,
+) -> Result<()> {
     let is_activation = |value: &mut Value| {
         value["description"].as_str().is_some_and(|text| text.starts_with("activated format"))
     };
     for Exchange { request, response } in expected.exchanges {
-        let mut actual = send_request(&cluster, &request).await?;
+        let mut actual = fetch_stable_values(cluster, &request).await?;
         // The administration log of an older fixture has gained that record.
         actual.pop_if(is_activation);
         let [actual, expected] = [actual, response].map(Value::from);
@@ -198,16 +228,37 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
 
     // The agent restores each workload from its stored snapshot and continues the chain.
     let verify = Request::new_read(&format!("{APP_PATH}/verify"));
-    let before = send_request(&cluster, &verify).await?.remove(0);
+    let before = send_request(cluster, &verify).await?.remove(0);
     for (key, &input_count) in &expected.input_counts {
-        send_request(&cluster, &Request::new_payment(key, input_count)).await?;
-        wait_until_processed(&cluster, key, input_count + 1).await?;
+        send_request(cluster, &Request::new_payment(key, input_count)).await?;
+        wait_until_processed(cluster, key, input_count + 1).await?;
     }
-    let after = send_request(&cluster, &verify).await?.remove(0);
+    let after = send_request(cluster, &verify).await?.remove(0);
     let added_count = expected.input_counts.len() as u64;
     assert_eq!(after["input_count"], before["input_count"].as_u64().unwrap() + added_count);
     assert!(after["mismatches"] == Value::Array(Vec::new()) && after["snapshot_count"] != 0);
+    if expected.cluster_id.is_some() {
+        pending_work::finish_pending_work(cluster, are_timers_due).await?;
+    }
     Ok(())
+}
+
+async fn check_backup(fixture: &Path) -> Result<()> {
+    let mut expected: Expected = files::read_json(&fixture.join(EXPECTED_FILE))?;
+    let Some(cluster_id) = &expected.cluster_id else { return Ok(()) };
+    let (source, directory) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    unpack_files(fixture, source.path())?;
+    fs::rename(source.path().join("archive"), source.path().join(cluster_id))?;
+    let archive = create_directory_archive(source.path());
+    let request = RestoreRequest { archive, cluster_id: None, time: None };
+    let mut options = create_options();
+    // The archive's client has a runtime of its own, which cannot run inside the test's.
+    let restore = std::thread::spawn(move || prepare_restore(&request)).join().unwrap();
+    (options.settings.restore, options.settings.shard_count) = (Some(restore?), SHARD_COUNT);
+    let cluster = LocalCluster::start(directory.path(), options)?;
+    // A restore replaces the tokens and extends the administration log.
+    expected.exchanges.retain(|exchange| exchange.request.target.contains(APP_PATH));
+    check_cluster(&cluster, expected, false).await
 }
 
 /// The clock offsets show that the result does not depend on the date of the test run.
@@ -221,6 +272,7 @@ async fn replays_every_committed_data_directory() -> Result<()> {
             let result = check_fixture(&fixture, offset_years * YEAR_S as i64).await;
             result.with_context(|| format!("fixture={fixture:?}, offset_years={offset_years}"))?;
         }
+        check_backup(&fixture).await.with_context(|| format!("the backup of {fixture:?}"))?;
     }
     Ok(())
 }
@@ -235,5 +287,6 @@ async fn replays_a_new_data_directory() -> Result<()> {
         None => directory.path().join("fixture"),
     };
     writer::write_fixture(&fixture).await?;
-    check_fixture(&fixture, 0).await
+    check_fixture(&fixture, 0).await?;
+    check_backup(&fixture).await
 }

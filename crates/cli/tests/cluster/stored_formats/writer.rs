@@ -1,5 +1,5 @@
 //! Writes a fixture that has every kind of stored file: a base segment after a trim, archived and
-//! local segments, idempotency keys, modules, and a WAL with entries after the last checkpoint.
+//! local segments, idempotency keys, modules, a backup, and a WAL with entries after the last checkpoint.
 
 use std::{
     collections::BTreeMap,
@@ -24,8 +24,11 @@ use tailfold_transport::{
 };
 
 use super::{
-    APP_PATH, CLUSTER_FILE, EXPECTED_FILE, EXPORT_FILE, Exchange, Expected, LOG_NODE, Request,
-    YEAR_S, create_archive_config, create_options, send_request, wait_until_processed,
+    APP_PATH, CATALOG_DIRECTORY, CLUSTER_FILE, EXPECTED_FILE, EXPORT_FILE, Exchange, Expected,
+    LOG_NODE, Request, SHARD_COUNT, YEAR_S, create_archive_config, create_options,
+    fetch_stable_values,
+    pending_work::{CHECKPOINTED_KEY, LOGGED_KEY, create_pending_work},
+    send_request, wait_until_processed,
 };
 use crate::{
     audit::build_upgraded_ledger,
@@ -93,6 +96,15 @@ impl FixtureWriter {
         Ok(())
     }
 
+    /// Records a subscription from the present cursor.
+    async fn record_subscription(&mut self) -> Result<()> {
+        let request = Request::new_read(&format!("{APP_PATH}/outputs?start=latest"));
+        let line = send_request(&self.cluster, &request).await?.remove(0);
+        let cursor = line["cursor"].as_str().context("the first line has no cursor")?;
+        self.requests.push(Request::new_read(&format!("{APP_PATH}/outputs?cursor={cursor}")));
+        Ok(())
+    }
+
     async fn wait_for_file(&self, extension: &str) -> Result<()> {
         let directory = self.cluster.get_config(LOG_NODE)?.data_dir.join(ACTIVE_SHARD_DIRECTORY);
         wait_until(&format!("the shard has a {extension} file"), async || {
@@ -123,6 +135,7 @@ impl FixtureWriter {
         self.wait_for_file("stub").await?;
 
         self.restart_cluster("500ms", 1000 * YEAR_S)?;
+        create_pending_work(&self.cluster, CHECKPOINTED_KEY).await?;
         self.deploy_module(&build_upgraded_ledger()).await?;
         self.append_payments(&ACTIVE_KEYS, 6).await?;
         self.wait_for_file("segment").await?;
@@ -130,7 +143,10 @@ impl FixtureWriter {
         // These entries stay in the WAL. The counter cannot import the ledger's state.
         self.restart_cluster("1d", 1000 * YEAR_S)?;
         self.deploy_module(COUNTER).await?;
-        self.append_payments(&ACTIVE_KEYS, 6).await?;
+        self.append_payments(&ACTIVE_KEYS, 5).await?;
+        self.record_subscription().await?;
+        self.append_payments(&ACTIVE_KEYS, 1).await?;
+        create_pending_work(&self.cluster, LOGGED_KEY).await?;
         let (token_hash, grant) =
             (Token(PUBLIC_TOKEN.into()).compute_hash(), Grant::new_admin("fixture"));
         let client = Client::connect(self.cluster.get_client_config()).await?;
@@ -153,7 +169,7 @@ impl FixtureWriter {
         let reads = paths.iter().map(|path| Request::new_read(path));
         let mut exchanges = Vec::new();
         for request in self.requests.iter().cloned().chain(reads) {
-            let response = send_request(&self.cluster, &request).await?;
+            let response = fetch_stable_values(&self.cluster, &request).await?;
             exchanges.push(Exchange { request, response });
         }
         Ok(exchanges)
@@ -178,6 +194,7 @@ fn pack_cluster(cluster: &LocalCluster, output_path: &Path) -> Result<()> {
     }
     let cluster_id = &cluster.get_config(LOG_NODE)?.cluster_id;
     builder.append_dir_all("archive", directory.join("archive").join(cluster_id))?;
+    builder.append_dir_all(CATALOG_DIRECTORY, directory.join("archive").join(CATALOG_DIRECTORY))?;
     builder.into_inner()?.finish()?;
     Ok(())
 }
@@ -185,7 +202,7 @@ fn pack_cluster(cluster: &LocalCluster, output_path: &Path) -> Result<()> {
 pub async fn write_fixture(fixture: &Path) -> Result<()> {
     ensure!(!fixture.exists(), "{} already exists", fixture.display());
     let (directory, mut options) = (tempfile::tempdir()?, create_options());
-    (options.settings.shard_count, options.settings.lane_count) = (2, 1);
+    (options.settings.shard_count, options.settings.lane_count) = (SHARD_COUNT, 1);
     options.settings.retention.audit_horizon = Duration::from_secs(2);
     let mut cluster = LocalCluster::open(directory.path(), options)?;
     cluster.update_config(AGENT, |config| {
@@ -200,8 +217,10 @@ pub async fn write_fixture(fixture: &Path) -> Result<()> {
         format!("export ledger 4711 {} --from 3", fixture.join(EXPORT_FILE).display());
     let export_report = writer.run_command(&export_command).await?;
     let exchanges = writer.record_exchanges().await?;
+    writer.run_command("backup wait").await?;
     let FixtureWriter { mut cluster, input_counts, .. } = writer;
-    let expected = Expected { input_counts, export_report, exchanges };
+    let cluster_id = Some(cluster.get_config(LOG_NODE)?.cluster_id.clone());
+    let expected = Expected { cluster_id, input_counts, export_report, exchanges };
     files::write_json(&fixture.join(EXPECTED_FILE), &expected)?;
 
     cluster.kill_nodes();
