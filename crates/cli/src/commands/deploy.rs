@@ -72,13 +72,15 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         output.print_result(&report, format_dry_run)?;
         let findings = report.describe_findings();
         ensure!(report.is_safe() || allow_state_change, "{findings}");
-        eprintln!("Note: {findings}");
+        eprintln!("note: {findings}");
         return Ok(());
     }
     let options = DeployOptions { limits, release, allow_state_change, actor: None };
     let deployment = deploy_source(&client, &auditor, &app, source, options).await;
     let report = deployment.with_context(|| format!("cannot deploy {}", module.display()))?;
     drop(spinner);
+    // The deployment has succeeded, so a failed lookup must not fail the command.
+    let _ = arguments.release.note_absent_canary_keys(&client, &app).await;
     output.print_result(&report, format_deployment)
 }
 

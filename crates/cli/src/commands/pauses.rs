@@ -36,17 +36,21 @@ struct Confirmation<'a> {
     is_paused: bool,
 }
 
+pub async fn note_absent_workload(
+    client: &Client,
+    app: &str,
+    key: &str,
+) -> Result<(), tailfold_protocol::Error> {
+    if client.describe_workload(client.find_application(app).await?, key).await?.is_none() {
+        print_note(&format!("workload {key:?} has no inputs yet"));
+    }
+    Ok(())
+}
+
 impl Arguments {
     async fn note_absent_workload(&self, client: &Client) -> anyhow::Result<()> {
-        if let Some(key) = &self.key
-            && client
-                .describe_workload(client.find_application(&self.app).await?, key)
-                .await?
-                .is_none()
-        {
-            print_note(&format!("workload {key:?} has no inputs yet"));
-        }
-        Ok(())
+        let Some(key) = &self.key else { return Ok(()) };
+        Ok(note_absent_workload(client, &self.app, key).await?)
     }
 
     fn print_confirmation(&self, is_paused: bool, effect: &str) -> anyhow::Result<()> {

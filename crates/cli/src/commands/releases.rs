@@ -1,5 +1,6 @@
 //! `tailfold promote` and `tailfold rollback`, and the options of `deploy` that stage a release.
 
+use tailfold_client::Client;
 use tailfold_deploy::DeployReport;
 use tailfold_gateway::status::format_list;
 use tailfold_protocol::{
@@ -8,6 +9,7 @@ use tailfold_protocol::{
     release::{Canary, ReleaseOptions},
 };
 
+use super::pauses::note_absent_workload;
 use crate::{connection::ClusterArguments, output::OutputArguments};
 
 #[derive(clap::Args)]
@@ -21,7 +23,7 @@ pub struct ReleaseArguments {
     #[arg(long, value_name = "reject|pause")]
     on_trap: Option<FaultAction>,
     /// Deploy to this share of the keys only, such as 1%, until `promote` or `rollback`
-    #[arg(long, value_name = "PERCENTAGE")]
+    #[arg(long, value_name = "PERCENTAGE", value_parser = require_percent_sign)]
     canary: Option<String>,
     /// Deploy to this key only, or in addition to --canary; can be repeated
     #[arg(long = "canary-key", value_name = "KEY")]
@@ -32,7 +34,23 @@ pub struct ReleaseArguments {
     send_to: Vec<String>,
 }
 
+/// A bare number could be meant as a fraction or as a workload key.
+fn require_percent_sign(text: &str) -> Result<String, &'static str> {
+    if text.ends_with('%') {
+        return Ok(text.into());
+    }
+    Err("expected a percentage such as 1%; for one workload, use --canary-key")
+}
+
 impl ReleaseArguments {
+    /// Prints a note for each canary key without inputs, which may be misspelled.
+    pub async fn note_absent_canary_keys(&self, client: &Client, app: &str) -> Result<(), Error> {
+        for key in &self.canary_keys {
+            note_absent_workload(client, app, key).await?;
+        }
+        Ok(())
+    }
+
     pub fn to_options(&self) -> Result<ReleaseOptions, Error> {
         Ok(ReleaseOptions {
             fault_policy: FaultPolicy { on_limit: self.on_limit, on_trap: self.on_trap },

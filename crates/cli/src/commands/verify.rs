@@ -44,6 +44,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let app = arguments.app.as_deref().expect("clap requires it");
     let key = arguments.key.as_deref();
     let client = arguments.cluster.connect_client().await?;
+    if Path::new(app).is_file() {
+        let context = || format!("to verify the file, run `tailfold verify --file {app}`");
+        client.find_application(app).await.with_context(context)?;
+    }
     let progress = create_count_bar("Replayed inputs:", None);
     let report_progress = move |input_count| progress.inc(input_count);
     let report = Auditor::new(runtime).verify_history(&client, app, key, report_progress).await?;

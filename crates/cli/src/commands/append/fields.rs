@@ -4,13 +4,22 @@
 
 use std::{borrow::Cow, fmt};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, MapAccess, Visitor},
 };
 use serde_json::value::RawValue;
 use tailfold_gateway::lines::{Text, parse_json_line};
+
+/// Keys are compared byte for byte, so a padded field would silently create a second workload.
+pub fn check_key_whitespace(key: &str) -> anyhow::Result<()> {
+    ensure!(
+        key.trim() == key,
+        "the workload key {key:?} starts or ends with whitespace; remove it, or pass this key as KEY"
+    );
+    Ok(())
+}
 
 /// Returns the string or the integer in each named top-level field of `record`. Without any name,
 /// `record` need not be JSON.

@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 
 use super::{
     Arguments,
-    fields::select_fields,
+    fields::{check_key_whitespace, select_fields},
     prefix::{PrefixKeys, SkippedRecords},
     wait::check_permission,
 };
@@ -203,13 +203,4 @@ impl RecordParser {
             data: line,
         })
     }
-}
-
-/// Keys are compared byte for byte, so a padded field would silently create a second workload.
-fn check_key_whitespace(key: &str) -> anyhow::Result<()> {
-    ensure!(
-        key.trim() == key,
-        "the workload key {key:?} starts or ends with whitespace; remove it, or pass this key as KEY"
-    );
-    Ok(())
 }

@@ -19,7 +19,10 @@ use tailfold_protocol::{
 use tailfold_runtime::{Program, Runtime, RuntimeConfig};
 
 use self::local_application::{FoldObserver, FoldedInput, LocalApplication};
-use super::{append::fields::select_fields, state::format_state};
+use super::{
+    append::fields::{check_key_whitespace, select_fields},
+    state::format_state,
+};
 use crate::{
     module_arguments::{LimitArguments, read_module},
     output::{escape_controls, format_payload},
@@ -183,6 +186,7 @@ fn fold_records(
 
 fn select_key<'a>(arguments: &'a Arguments, data: &'a [u8]) -> anyhow::Result<Cow<'a, str>> {
     let [key, _] = select_fields(data, [arguments.key_field.as_deref(), None])?;
+    key.as_deref().map(check_key_whitespace).transpose()?;
     let key = key.unwrap_or(Cow::Borrowed(&arguments.key));
     AppendRecord { app: Default::default(), key: &key, idempotency_key: &[], data }
         .check_limits()?;

@@ -91,6 +91,11 @@ async fn audits_cover_a_marketplace_split() {
         .await
         .assert_command_failure("timers are pending");
 
+    fixture.run_command("verify shop.export", "").await.assert_command_failure("--file");
+    fixture
+        .run_command("run marketplace.wasm --key-field account", r#"{"account":"shop "}"#)
+        .await
+        .assert_command_failure("ends with whitespace");
     let local = fixture
         .run_checked("run marketplace.wasm sales.jsonl --key-field account --advance 7d")
         .await;

@@ -69,7 +69,11 @@ async fn a_canary_reaches_its_keys_and_a_promotion_reaches_all() {
         .run_command("deploy other account.wat --canary 1%", "")
         .await
         .assert_command_failure("first deployment");
-    fixture.run_checked("deploy bank doubling.wat --canary-key 3 --canary-key 7").await;
+    let refusal = fixture.run_command("deploy bank doubling.wat --canary 7", "").await;
+    assert!(refusal.stderr.contains("use --canary-key"), "{}", refusal.stderr);
+    let command = "deploy bank doubling.wat --canary-key 3 --canary-key 7 --canary-key absent";
+    let reply = fixture.run_command(command, "").await;
+    assert_eq!(reply.stderr, "note: workload \"absent\" has no inputs yet\n");
     assert_eq!(list_doubling_keys().await, ["3", "7"]);
     fixture.run_checked("rollback bank").await;
     assert!(list_doubling_keys().await.is_empty());
