@@ -6,8 +6,8 @@
 set -euo pipefail
 
 case "${1:-}" in
-    "" | --check) ;;
-    *) echo "usage: $0 [--check]" >&2 && exit 2 ;;
+    "" | --check | --print-toolchain) ;;
+    *) echo "usage: $0 [--check | --print-toolchain]" >&2 && exit 2 ;;
 esac
 
 rust_version=1.96.0
@@ -19,6 +19,9 @@ if [[ ! -x "$toolchain/bin/rustc" || ! -x "$toolchain/bin/clang" ]]; then
     micromamba create --yes --quiet --prefix "$toolchain" --channel conda-forge \
         "rust=$rust_version" "rust-std-wasm32-unknown-unknown=$rust_version" \
         "clang=$llvm_version" "lld=$llvm_version" >&2
+fi
+if [[ "${1:-}" == --print-toolchain ]]; then
+    echo "$toolchain" && exit
 fi
 
 build_directory="$PWD/target/guests"
