@@ -250,7 +250,7 @@ This check ran on 7474987. [Two more fixes](#the-last-two-fixes) followed.
 | Separate machines, both clusters, 290 s | No violation in 1,262,050 recorded and 8,796,719 benchmark inputs; longest stall 7.0 s, including outages |
 | `cargo test -p tailfold --test cluster` | All 104 passed |
 | `survives_many_random_faults`, two fresh seeds | Both passed: 218,060 inputs, longest stall 1.2 s |
-| 200,000 fresh simulation seeds | No lost input or wrong answer. One stalled (24012938); see [simulation.md](simulation.md#a-stall-that-is-not-fixed). |
+| 200,000 fresh simulation seeds | No lost input or wrong answer. One stalled (24012938); see [simulation.md](simulation.md#a-stall-of-release-01). |
 | Seed 23133391 and the fix's scenario | Both pass, and both stall with the fix disabled |
 
 The machines had the kinds of fault listed above, with two power losses of all log nodes. In addition, a log
