@@ -52,3 +52,22 @@ On an idle machine, with at least three alternating runs each and the changes of
 - Resident memory is still about 550 MiB above live memory.
 - The cache keeps blocks of deleted files until other blocks evict them.
 - Agents grew from 350 to 750 MiB after takeovers, with peaks of 1.5 GiB, and stayed there.
+
+## Long histories on release 0.1
+
+A log node of version 0.1.0 with 24 shards, one replica and 40,000 workloads, on a busy 32-vCPU AMD EPYC virtual machine.
+[Audit](../docs/audit.md#state-queries) has the commands and the query times. A range covers three runs.
+
+| | 51 million inputs | 513 million inputs |
+|---|---|---|
+| Peak private memory at 450,000 inputs/s, with periods of overload | 2.7 GiB | 4.4 GiB |
+| Restart after a kill at the end of that load, until the cluster serves | 2.7 s | 0.9 s |
+| Anonymous memory after that restart | 767 MiB | 1,134 MiB |
+| Restart after a graceful stop | 0.24–0.34 s | 0.20–0.26 s |
+| Anonymous memory after that restart | 128–130 MiB | 90–108 MiB |
+| Anonymous memory after 1,800 state queries | 413–446 MiB | 530–543 MiB |
+
+A node archives about 130 MB/s to MinIO on loopback, which includes reading each object back.
+
+While trimming runs, disk use is flat, and memory is flat once the cache is full. With
+`tailfold bench --rate 50000 --agents 3 --duration 60m --audit-horizon 2m`, that is 1.5 GiB for each log node.
