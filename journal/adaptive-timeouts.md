@@ -41,3 +41,14 @@ Heartbeats stay at 50 ms, because a loaded link has a frame every 2 ms anyway. T
 | An agent recovers when its oldest batch is younger than 100 ms | With a timeout of 31 ms, one agent was suspected twice in 2 ms | The link's own timeout applies |
 
 The hedge budget now counts only agents that recover. A lost zone could otherwise spend it on real failures.
+
+## One follower's long timeout
+
+On separate machines, four of five frozen leaders lost some shards only after 400 ms. In three of them, the other follower had suspected
+the leader after 65 to 115 ms. A pause of one receiver raises that link's timeout for minutes, and an election waited for the longer one.
+
+A follower that receives a pre-vote now ignores its false alarms. In the simulator that case fell from 371 ms to under 200 ms.
+Where both followers remember a pause, the election still takes 400 ms.
+
+The first version replaced a leader with recurring pauses twice. Only the election's winner had learned the pause's length: the resumed
+leader became a follower and sent the other one nothing for 500 ms more. A lane now contacts every peer after a pause.

@@ -31,4 +31,7 @@ One run each, with the same schedule of faults:
 The first cluster had 50 s more history. The first row's costs are from the second run's first 30 s, before the rule applied. The agents'
 CPU use rose from 1.74 to 1.81–1.98 cores, and the log's varied by more than that.
 
-The remaining restores take 0.5 to 0.9 s. A third of the workloads move at once, because their owners are in their leader's zone.
+Four further clusters ran at the same time, and a zone of each froze after 220 s. The two with the value 0 stalled for 1,060 and
+1,193 ms, and the two with 4 for 649 and 708 ms. When only the log node froze, the rule made little difference: 508 and 558 against 466 ms.
+
+Restores are still about half of a lost zone's stall. A third of the workloads move at once, because their owners are in their leader's zone.

@@ -74,3 +74,23 @@ replicas are down meanwhile.
 
 With one, two and three of three log nodes upgraded from the released binary, six runs of 28 s killed random subsets, cleared their
 marks and sometimes emptied a disk. No promise was broken, and the longest stall was 2.5 s.
+
+## The same at 250,000 inputs/s
+
+On separate machines, with one log node frozen and another restarted after a clean stop:
+
+| Version | Stop | Start | Until every shard has a leader | Stall |
+|---|---|---|---|---|
+| Before, 5 restarts, of which 2 were timed in parts | 0.12 s | 0.62 and 0.83 s | 0.74 and 0.84 s | 1.87 to 3.42 s |
+| The WAL is read through a 2 MiB window, and a starting follower applies 32 KiB per poll | 0.06 and 0.09 s | 0.38 and 0.47 s | 0 and 0.33 s | 0.83 and 1.95 s |
+| And no early dispatch while the majority needs a stopping node, 6 restarts | 0.12 to 0.24 s | 0.26 to 0.47 s | Not timed | 0.75 to 1.24 s |
+| The final version on other machines, 6 restarts | | | | 0.83 to 1.70 s |
+
+The restarted node applied 1 MiB of each of 24 logs in every poll, and a handshake, a redemption and an election take several polls.
+After the election, agents restored every workload for which the leader had sent an uncommitted input.
+
+The wrong guess for that last part was that subscribers read history at their fair share. A log of each leader's queues showed them at the
+tail, and the inputs waiting for agents. Keeping the leader for longer without a quorum would also have avoided the restores. It was
+not built: a follower confirms a fork after twice that timeout, and a real reboot outlasts any such timeout.
+
+One earlier stall of 12.7 s did not recur in these 19 restarts.

@@ -87,3 +87,41 @@ shards and a few hundred clients. In the expected order:
 
 Heartbeats and leases are not a limit. Ten thousand idle agents would cost about 5 cores and 40,000 packets/s in all, and
 none of that reaches the metadata group. On one machine the limit is memory, at 24 GiB before any workload.
+
+## Measured again for 0.2
+
+| Case | 0.1 | 0.2 |
+|---|---|---|
+| 3 and 24 log nodes, million inputs/s | 1.31 and 8.70 (83%) | 1.30 and 9.84 (94%; the three rounds had 94, 98 and 90%) |
+| The fleet's p99 at 1,000 and 250,000 inputs/s | 24 and 56 to 87 ms | 23 to 40 and 54 to 63 ms |
+
+The hosts differed, so the gain is not attributed to any change. The 0.2 throughput runs used a build without link-time optimization.
+One run of three nodes is omitted, because its cluster was stopped before one load machine had read its inputs back.
+
+At 24 nodes the log nodes were 30% idle, and the tunnel took about 1.3 cores of each. Most elections there followed `Slow` suspicions,
+against nearly every node in turn. A lane with eight peers compares each link with its median one, and under overload the busiest
+leader always loses that comparison. Not changed.
+
+With `max_proposal_interval = "2ms"`, the fleet had a p50 of 18 ms and a p99 of 52 ms in one run. That is within the spread of the default.
+
+### The fleet's faults in 0.1
+
+These were injected once each at 250,000 inputs/s, and were not repeated. A power loss drops unsynced writes and `/dev/shm`.
+
+| Event | Longest stall of any workload |
+|---|---|
+| Ten agents freeze for 20 s and resume | 0.22 s |
+| An agent joins; another is drained and removed | Under 0.15 s |
+| A log node loses power and restarts | 0.71 s |
+| A log node is cut off, loses power and restarts | 0.80 s |
+| A log node is destroyed | 0.78 s |
+| After 60 s, its replicas are rebuilt automatically, in 20 s | 0.15 s |
+| A new log node is added and receives its share, in 27 s | Under 0.15 s |
+| A zone, with 100 agents and three log nodes, is cut off for 20 s | 1.7 s |
+| That zone loses power for 20 s | 0.80 s |
+| All log nodes lose power and restart at once | 2.0 s |
+| `tailfold node set-replicas 5`, which takes 75 s | Under 0.15 s |
+| With five replicas, two log nodes in different zones are cut off | 1.2 s |
+
+A lost zone's workloads must be restored on the other agents. With 72 agents on only six 2-core machines, at 166,000
+inputs/s, that took 3.4 s.
