@@ -26,8 +26,6 @@ use crate::{
     readiness::{PROBE_TIMEOUT, probe_groups, probe_node},
 };
 
-/// Huge pages cost each process about 7 MB, and a local cluster can have 1,000 agents.
-const MAX_AGENTS_WITH_HUGE_PAGES: u32 = 32;
 const CLUSTER_FILE: &str = "cluster.json";
 const LOG_TAIL_LINES: usize = 12;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -221,8 +219,6 @@ impl LocalCluster {
         node: NodeId,
         environment: &[(&str, &str)],
     ) -> Result<(), ClusterError> {
-        let saves_memory =
-            node.role == Role::Agent && self.options.agent_count > MAX_AGENTS_WITH_HUGE_PAGES;
         // The gateways share a quarter of the default budget, and each other role half of it.
         let role_divisor = if node.role == Role::Gateway { 4 } else { 2 };
         let divisor = (role_divisor * self.list_nodes(node.role).len()).to_string();
@@ -230,7 +226,6 @@ impl LocalCluster {
         let added = environment
             .iter()
             .chain([&divisor])
-            .chain(saves_memory.then_some(&("MIMALLOC_ALLOW_THP", "0")))
             .map(|(name, value)| (OsString::from(name), value.into()));
         let environment = self.options.environment.iter().cloned().chain(added);
         let process = self.nodes.get_mut(&node).ok_or(ClusterError::UnknownNode(node))?;

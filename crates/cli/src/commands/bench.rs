@@ -26,6 +26,8 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    // A page fault on the client's thread would count as the cluster's latency.
+    crate::heap::start_heap_reserve()?;
     let spinner = create_spinner("starting");
     let show_progress = |progress: Progress<'_>| spinner.set_message(progress.to_string());
     let report = match &arguments.cluster {
