@@ -333,6 +333,10 @@ impl File for MemoryFile {
         result
     }
 
+    fn allocate_space(&self, size_bytes: u64) -> io::Result<()> {
+        self.write_all_at(&super::AlignedBuffer::new_zeroed(size_bytes as usize), 0)
+    }
+
     fn sync(&self) -> io::Result<()> {
         let mut disk = self.file_system.lock_running()?;
         disk.count_operation()?;

@@ -15,6 +15,10 @@ const TARGET_FRAME_BYTES: usize = 4 << 20;
 /// Kept free after each frame, so that a full disk still admits the empty frame that retires files.
 const RESERVED_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
 
+/// A frame that enters unwritten space is written with this many zeros after it. The next frames
+/// overwrite them, which changes no file system metadata and takes half as long.
+const ZEROED_AHEAD_BYTES: u64 = 256 << 10;
+
 pub(super) struct Batch {
     pub records: Vec<Record>,
     pub size_bytes: usize,
@@ -101,6 +105,13 @@ impl Committer {
         let first_retained_sequence = first_needed_sequence.unwrap_or(self.next_sequence);
         self.encoder.finish_frame(shared.salt, self.next_sequence, first_retained_sequence);
         let end = offset + self.encoder.buffer.len() as u64;
+        let has_zeros = file.zeroed_end.is_some_and(|zeroed_end| end > zeroed_end)
+            && end < file.size_bytes - RESERVED_BYTES;
+        if has_zeros {
+            let zeroed_end = (end + ZEROED_AHEAD_BYTES).min(file.size_bytes);
+            self.encoder.buffer.resize((zeroed_end - offset) as usize);
+            file.zeroed_end = Some(zeroed_end);
+        }
 
         // The reserved block is written first, so a frame whose write failed is never valid.
         let may_use_reserve = is_retiring && batches.is_empty();
@@ -111,8 +122,14 @@ impl Committer {
             file.size_bytes = end + RESERVED_BYTES;
         }
         match result.and_then(|()| file.handle.write_all_at(&self.encoder.buffer, offset)) {
+            // A failure within the zeros would leave a valid frame, so it stops the node. Their
+            // space is allocated.
             Err(error)
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+                if !has_zeros
+                    && matches!(
+                        error.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) =>
             {
                 return Ok(FrameOutcome::DiskFull);
             }

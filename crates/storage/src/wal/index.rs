@@ -22,6 +22,9 @@ pub(super) struct WalFile {
     pub handle: Arc<dyn File>,
     /// A multiple of the block size.
     pub size_bytes: u64,
+    /// The end of the written space, while the remainder is only allocated and frames zero it ahead
+    /// of themselves.
+    pub zeroed_end: Option<u64>,
 }
 
 impl WalFile {

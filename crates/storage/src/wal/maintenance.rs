@@ -159,8 +159,7 @@ fn apply_pool_change(
     Ok(())
 }
 
-/// Creates a durable file. A write over written zeros changes no file system metadata, so it is
-/// faster than the first write into allocated space.
+/// Creates a durable file. With `needs_zeros`, its frames zero the space ahead of them.
 pub(super) fn create_spare_file(
     file_system: &dyn FileSystem,
     path: &Path,
@@ -169,7 +168,8 @@ pub(super) fn create_spare_file(
 ) -> io::Result<WalFile> {
     let size_bytes = size_bytes.next_multiple_of(BLOCK_SIZE_BYTES as u64);
     let file = file_system.create_file(path, WriteMode::Direct)?;
-    if needs_zeros || file.allocate_space(size_bytes).is_err() {
+    let is_allocated = file.allocate_space(size_bytes).is_ok();
+    if !is_allocated {
         let zeros = AlignedBuffer::new_zeroed(size_bytes.min(BULK_CHUNK_BYTES) as usize);
         for offset in (0..size_bytes).step_by(BULK_CHUNK_BYTES as usize) {
             file.write_all_at(
@@ -181,7 +181,12 @@ pub(super) fn create_spare_file(
     file.sync()?;
     file_system.sync_directory(path.parent().expect("a WAL file lies in the WAL directory"))?;
     let handle = file_system.open_file(path, WriteMode::DirectSynchronous)?;
-    Ok(WalFile { path: path.into(), handle, size_bytes })
+    Ok(WalFile {
+        path: path.into(),
+        handle,
+        size_bytes,
+        zeroed_end: (needs_zeros && is_allocated).then_some(0),
+    })
 }
 
 /// Verifies the retained file after `last_sequence`, cyclically, and returns its sequence.

@@ -64,8 +64,12 @@ fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedF
     let handle =
         file_system.open_file(&path, WriteMode::DirectSynchronous).map_err(attach_path(&path))?;
     let size_bytes = handle.get_size_bytes().map_err(attach_path(&path))?;
-    let file =
-        WalFile { path, handle, size_bytes: size_bytes - size_bytes % BLOCK_SIZE_BYTES as u64 };
+    let file = WalFile {
+        path,
+        handle,
+        size_bytes: size_bytes - size_bytes % BLOCK_SIZE_BYTES as u64,
+        zeroed_end: None,
+    };
     let first_header =
         Header::decode(&file.read_prefix(file.size_bytes.min(BLOCK_SIZE_BYTES as u64))?);
     match first_header {
