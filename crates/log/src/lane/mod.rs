@@ -187,9 +187,11 @@ impl Lane {
             replica.tick(lane);
         }
         let write_latency = lane.writes.get_latency(lane.now.monotonic);
-        lane.peers
-            .monitor
-            .tick(lane.now.monotonic, write_latency.max(lane.writes.get_peak_latency()));
+        lane.peers.monitor.tick(
+            lane.now.monotonic,
+            write_latency.max(lane.writes.get_peak_latency()),
+            lane.proposal_interval.estimate_queueing_delay(),
+        );
         self.fetcher.start_fetches(lane, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.run_periodic_checks();

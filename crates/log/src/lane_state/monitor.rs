@@ -131,7 +131,14 @@ impl Monitor {
         self.peers.values_mut().filter_map(|peer| peer.silence.poll(now)).min()
     }
 
-    pub fn tick(&mut self, now: MonotonicTime, own_write_latency: Duration) {
+    /// `queueing_delay` is the least network delay. A successor would have the same load, so a leader
+    /// that is only busy must not count as slow.
+    pub fn tick(
+        &mut self,
+        now: MonotonicTime,
+        own_write_latency: Duration,
+        queueing_delay: Duration,
+    ) {
         let mut delays = Vec::new();
         for peer in self.peers.values_mut() {
             peer.silence.set_watched(now, std::mem::take(&mut peer.is_watch_requested));
@@ -141,8 +148,8 @@ impl Monitor {
             delays.extend(delay.map(|delay| delay.max(peer.round_trips.get_latest_sample())));
         }
         delays.sort_unstable();
-        self.network_delay =
-            delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let median = delays.get(delays.len().saturating_sub(1) / 2).copied();
+        self.network_delay = queueing_delay.max(median.unwrap_or_default());
         self.slow_peers = NodeMask::default();
         for (&node, peer) in &mut self.peers {
             let round_trip =
@@ -205,5 +212,40 @@ impl Monitor {
     pub fn list_degradations(&self) -> Vec<Degradation> {
         let peers = self.peers.values().filter(|peer| peer.degraded_ticks >= REPORTED_SLOW_TICKS);
         peers.filter_map(|peer| peer.degradation).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::Role;
+
+    use super::*;
+    use crate::lane_state::{ProposalInterval, TICK};
+
+    /// The link to the other follower has a round trip of 1 ms.
+    fn is_leader_slow(inputs_per_second: u64, round_trip_ms: u64) -> bool {
+        let [follower, leader] = [0, 1].map(|index| NodeId::new(Role::Log, index));
+        let mut monitor = Monitor::new(TimeoutPolicy::from_fixed_timeout(MIN_OUTAGE));
+        let (mut load, mut now) = (ProposalInterval::default(), MonotonicTime(0));
+        for _ in 0..100 {
+            for (node, delay_ms) in [(follower, 1), (leader, round_trip_ms)] {
+                let probe = monitor.build_probe(now, node);
+                let reply = probe.map(|probe| LinkProbe { echo: Some((probe.id, 0)), ..probe });
+                let received_at = now + Duration::from_millis(delay_ms);
+                monitor.record_frame(received_at, node, &NodeHealth::default(), reply);
+            }
+            now = now + TICK.max(Duration::from_millis(round_trip_ms));
+            load.record_applied_inputs(inputs_per_second / TICKS_PER_SECOND);
+            load.tick(&Default::default());
+            monitor.tick(now, Duration::ZERO, load.estimate_queueing_delay());
+        }
+        monitor.get_slow_peers().contains(leader)
+    }
+
+    #[test]
+    fn a_leader_is_slow_only_if_its_load_does_not_explain_its_delay() {
+        assert!(is_leader_slow(60_000, 40));
+        assert!(!is_leader_slow(300_000, 40));
+        assert!(is_leader_slow(300_000, 120));
     }
 }

@@ -18,6 +18,9 @@ use crate::node::ReplicationConfig;
 const INTERVALS: [(u64, u64); 5] =
     [(300_000, 8192), (120_000, 4096), (2_500, 2048), (1_800, 1024), (1_200, 512)];
 const RATE_SMOOTHING_TICKS: u64 = 4;
+/// The rate at which a frame waits about 1 ms for a leader's event loop. The wait grows with its square.
+const INPUTS_PER_SECOND_AT_1_MS: u64 = 60_000;
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
 
 /// Limits the effect of one pause on the smoothed commit latency.
 const MAX_COMMIT_SAMPLE: Duration = Duration::from_millis(16);
@@ -53,6 +56,12 @@ impl ProposalInterval {
         self.interval = Duration::from_micros(interval_us)
             .max(config.min_proposal_interval)
             .min(config.max_proposal_interval);
+    }
+
+    /// Returns the round trip that the lane's load alone can cause on a healthy leader.
+    pub fn estimate_queueing_delay(&self) -> Duration {
+        let delay_us = self.inputs_per_second.pow(2) / (INPUTS_PER_SECOND_AT_1_MS.pow(2) / 1000);
+        Duration::from_micros(delay_us).min(MAX_QUEUEING_DELAY)
     }
 
     /// Returns zero at low load.
