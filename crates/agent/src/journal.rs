@@ -76,13 +76,12 @@ impl Journal {
         &mut self.outputs
     }
 
-    /// Starts loading the memory that the next input's results are written to.
+    /// Starts loading the first results. Most journals are empty or hold one input.
     #[inline]
-    pub fn prefetch_tails(&self) {
-        let (entries_end, outputs_end) =
-            (self.entries.as_ptr_range().end as usize, self.outputs.as_ptr_range().end as usize);
-        prefetch_range(entries_end..entries_end + size_of::<Entry>());
-        prefetch_range(outputs_end..outputs_end + size_of::<Entry>());
+    pub fn prefetch_buffers(&self) {
+        for start in [self.entries.as_ptr().addr(), self.outputs.as_ptr().addr()] {
+            prefetch_range(start..start + size_of::<Entry>());
+        }
     }
 
     /// Records the effects of the next input.

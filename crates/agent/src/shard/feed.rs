@@ -2,16 +2,15 @@
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
-    WorkloadIndex,
     agent::{FeedBatch, FeedItem},
     codec::{DecodeError, batch::measure_batch},
-    prefetch::prefetch_value,
 };
 
-use super::{Scope, queues::Queues, table::Slots};
-
-/// The number of items whose cache misses overlap.
-const GROUP_SIZE: usize = 16;
+use super::{
+    Scope,
+    queues::Queues,
+    table::{PREFETCH_GROUP_SIZE, Slots},
+};
 
 pub fn handle_feed(
     scope: &mut Scope<'_>,
@@ -22,9 +21,9 @@ pub fn handle_feed(
     let version = scope.network.get_wire_version(scope.port.main);
     scope.port.report.acknowledged_bytes += measure_batch::<FeedBatch>(version, &batch.0) as u64;
     let mut items = batch.iter();
-    let mut group = ArrayVec::<_, GROUP_SIZE>::new();
+    let mut group = ArrayVec::<_, PREFETCH_GROUP_SIZE>::new();
     loop {
-        for item in items.by_ref().take(GROUP_SIZE) {
+        for item in items.by_ref().take(PREFETCH_GROUP_SIZE) {
             group.push(item?);
         }
         if group.is_empty() {
@@ -37,31 +36,20 @@ pub fn handle_feed(
     }
 }
 
-/// Each pass follows the pointers that the previous one loaded.
 fn prefetch_group(slots: &mut Slots, group: &[FeedItem<'_>]) {
-    let mut workloads = ArrayVec::<(WorkloadIndex, bool), GROUP_SIZE>::new();
+    let mut workloads = ArrayVec::<_, PREFETCH_GROUP_SIZE>::new();
     for item in group {
-        let (FeedItem::Input { workload, .. } | FeedItem::StepCommitted { workload, .. }) = item
-        else {
-            continue;
-        };
-        if let Some(slot) = slots
-            .find_slot(*workload)
-            .filter(|_| workloads.last().is_none_or(|last| last.0 != *workload))
+        if let FeedItem::Input { workload, .. } | FeedItem::StepCommitted { workload, .. } = item
+            && let entry = (*workload, matches!(item, FeedItem::Input { .. }))
+            && workloads.last() != Some(&entry)
         {
-            prefetch_value(slot);
-            workloads.push((*workload, matches!(item, FeedItem::Input { .. })));
+            workloads.push(entry);
         }
     }
-    for (workload, _) in &workloads {
-        if let Some(instance) = slots.find_slot(*workload).and_then(|slot| slot.get_instance()) {
-            prefetch_value(instance);
-        }
-    }
+    slots.prefetch_slots(workloads.iter().map(|(workload, _)| *workload));
     for (workload, _) in workloads.iter().filter(|(_, is_input)| *is_input) {
         if let Some(instance) = slots.find_slot(*workload).and_then(|slot| slot.get_instance()) {
             instance.workload.prefetch_instance();
-            instance.journal.prefetch_tails();
         }
     }
 }

@@ -9,7 +9,10 @@ use tailfold_protocol::{
     AppId, MonotonicTime, WorkloadIndex, throttle::ThrottledResource, time::select_earliest,
 };
 
-use super::{Scope, table::Slots};
+use super::{
+    Scope,
+    table::{PREFETCH_GROUP_SIZE, Slots},
+};
 use crate::slot::{Slot, WakeCondition};
 
 /// A workload lags if it has more unfolded inputs, or if the run queue is longer.
@@ -129,14 +132,18 @@ impl Queues {
     /// Sends the steps of the inputs that were folded on arrival.
     pub fn flush_dirty_slots(&mut self, scope: &mut Scope<'_>, slots: &mut Slots) {
         let mut dirty = std::mem::take(&mut self.dirty);
-        for index in dirty.drain(..) {
-            let Some(slot) = slots.find_slot(index) else { continue };
-            slot.flags.is_dirty = false;
-            slot.flush_results(scope);
-            if slot.has_work() {
-                self.mark_runnable(slot);
+        for group in dirty.chunks(PREFETCH_GROUP_SIZE) {
+            slots.prefetch_slots(group.iter().copied());
+            for index in group {
+                let Some(slot) = slots.find_slot(*index) else { continue };
+                slot.flags.is_dirty = false;
+                slot.flush_results(scope);
+                if slot.has_work() {
+                    self.mark_runnable(slot);
+                }
             }
         }
+        dirty.clear();
         self.dirty = dirty;
     }
 

@@ -2,11 +2,13 @@
 //!
 //! The table has pages, so that its size follows the number of slots and growth copies little.
 
-use tailfold_protocol::{WorkloadIndex, agent::Assignment};
+use tailfold_protocol::{WorkloadIndex, agent::Assignment, prefetch::prefetch_value};
 
 use crate::slot::Slot;
 
 const PAGE_LENGTH: usize = 256;
+/// The number of slots whose cache misses overlap.
+pub const PREFETCH_GROUP_SIZE: usize = 16;
 
 type Page = [Option<Box<Slot>>; PAGE_LENGTH];
 
@@ -22,6 +24,21 @@ impl Slots {
     pub fn find_slot(&mut self, index: WorkloadIndex) -> Option<&mut Slot> {
         let index = index.0 as usize;
         self.pages.get_mut(index / PAGE_LENGTH)?.as_mut()?[index % PAGE_LENGTH].as_deref_mut()
+    }
+
+    /// Starts loading slots and their journals. Each pass follows the pointers that the previous one loaded.
+    #[inline]
+    pub fn prefetch_slots(&mut self, indexes: impl Iterator<Item = WorkloadIndex> + Clone) {
+        let mut run_pass = |prefetch: fn(&mut Slot)| {
+            indexes.clone().for_each(|index| self.find_slot(index).into_iter().for_each(prefetch));
+        };
+        run_pass(|slot| prefetch_value(slot));
+        run_pass(|slot| {
+            slot.get_instance().into_iter().for_each(|instance| prefetch_value(instance))
+        });
+        run_pass(|slot| {
+            slot.get_instance().into_iter().for_each(|instance| instance.journal.prefetch_buffers())
+        });
     }
 
     pub fn find_or_add_slot(&mut self, assignment: &Assignment) -> &mut Slot {
