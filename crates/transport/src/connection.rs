@@ -147,11 +147,11 @@ impl Connection {
         self.get_peer().map(|_| self.wire_version)
     }
 
-    /// Returns the refusal of a request that the peer's wire version lacks.
     pub(crate) fn list_buffers(&mut self) -> [&mut Vec<u8>; 3] {
         [&mut self.plaintext, &mut self.ciphertext, self.decoder.get_buffer()]
     }
 
+    /// Returns the refusal of a request that the peer's wire version lacks.
     pub(crate) fn queue_message(
         &mut self,
         message: &Message,

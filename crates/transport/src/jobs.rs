@@ -47,7 +47,7 @@ impl JobPools {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             commit: Pool::new("commit", 4, 0),
-            foreground: Pool::new("foreground", core_count.clamp(4, 16), 0),
+            foreground: Pool::new("foreground", core_count.clamp(4, 16), 1),
             restore: Pool::with_start_interval(
                 "restore",
                 (core_count / 8).clamp(2, 4),
@@ -57,7 +57,7 @@ impl JobPools {
             history: Pool::new("history", (core_count / 4).clamp(2, 8), 5),
             background: Pool::new("background", (core_count / 4).clamp(2, 8), 5),
             maintenance: Pool::new("maintenance", (core_count / 8).clamp(2, 4), 10),
-            archive: Pool::new("archive", 8, 0),
+            archive: Pool::new("archive", 8, 1),
             // The leader of a group runs at most two of these jobs.
             backup: Pool::new("backup", 64, 10),
             // The agent limits these jobs, to at least one for each application.
@@ -90,14 +90,17 @@ impl JobPools {
     }
 }
 
+/// With `SCHED_BATCH`, a worker does not preempt the event loop that wakes it.
 fn lower_thread_priority(nice_increment: i32) -> std::io::Result<()> {
-    if nice_increment < IDLE_NICE_INCREMENT {
-        return Ok(rustix::process::nice(nice_increment).map(drop)?);
-    }
+    let policy = match nice_increment {
+        0 => return Ok(()),
+        ..IDLE_NICE_INCREMENT => libc::SCHED_BATCH,
+        _ => libc::SCHED_IDLE,
+    };
+    rustix::process::nice(nice_increment)?;
     // SAFETY: All zeros is a valid `sched_param`, and the call only reads it.
-    match unsafe {
-        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed())
-    } {
+    match unsafe { libc::pthread_setschedparam(libc::pthread_self(), policy, &std::mem::zeroed()) }
+    {
         0 => Ok(()),
         code => Err(std::io::Error::from_raw_os_error(code)),
     }

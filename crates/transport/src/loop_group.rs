@@ -24,13 +24,19 @@ use crate::{Clock, EventLoop, LoopHandle, TransportError, event_loop::wait_for_e
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The loops of a busier thread would wait noticeably for each other.
 const MAX_BUSY_PERCENT: u64 = 80;
+/// Threads split after this many consecutive busy samples. One can be a pause of the machine.
+const SPLIT_SAMPLE_COUNT: u32 = 2;
+/// Is below [`MAX_BUSY_PERCENT`], because each change of the threads pauses all loops.
+const MAX_MERGED_BUSY_PERCENT: u64 = 70;
 /// Threads merge after this many consecutive samples in which fewer would have sufficed.
 const MERGE_SAMPLE_COUNT: u32 = 10;
 
 /// Chooses how many loops share a thread. Each split halves that number.
+#[derive(Default)]
 struct ThreadSizer {
     loop_count: usize,
     split_count: u32,
+    busy_sample_count: u32,
     mergeable_sample_count: u32,
 }
 
@@ -43,13 +49,14 @@ impl ThreadSizer {
     fn record_sample(&mut self, busy_percents: &[u64]) -> bool {
         let can_merge = self.split_count.checked_sub(1).is_some_and(|split_count| {
             let thread_count = self.loop_count.div_ceil(self.loop_count >> split_count) as u64;
-            busy_percents.iter().sum::<u64>() < MAX_BUSY_PERCENT * thread_count
+            busy_percents.iter().sum::<u64>() < MAX_MERGED_BUSY_PERCENT * thread_count
         });
         let is_busy = busy_percents.iter().any(|percent| *percent > MAX_BUSY_PERCENT);
         self.mergeable_sample_count =
             if can_merge && !is_busy { self.mergeable_sample_count + 1 } else { 0 };
-        if is_busy && self.get_loops_per_thread() > 1 {
-            self.split_count += 1;
+        self.busy_sample_count = if is_busy { self.busy_sample_count.saturating_add(1) } else { 0 };
+        if self.busy_sample_count >= SPLIT_SAMPLE_COUNT && self.get_loops_per_thread() > 1 {
+            (self.split_count, self.busy_sample_count) = (self.split_count + 1, 0);
         } else if self.mergeable_sample_count == MERGE_SAMPLE_COUNT {
             (self.split_count, self.mergeable_sample_count) = (self.split_count - 1, 0);
         } else {
@@ -78,8 +85,7 @@ pub fn run_loop_group(
             Some(Member { event_loop, machine, deadline: MonotonicTime(0) })
         })
         .collect();
-    let mut sizer =
-        ThreadSizer { loop_count: members.len(), split_count: 0, mergeable_sample_count: 0 };
+    let mut sizer = ThreadSizer { loop_count: members.len(), ..ThreadSizer::default() };
     while members.iter().any(Option::is_some) {
         run_threads(name, &mut members, handles, &mut sizer)
             .inspect_err(|_| handles.iter().for_each(LoopHandle::request_shutdown))?;
@@ -186,13 +192,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn splits_at_once_and_merges_after_lasting_low_load() {
-        let mut sizer = ThreadSizer { loop_count: 6, split_count: 0, mergeable_sample_count: 0 };
-        let cases: [(&[u64], u32, usize); 7] = [
+    fn splits_quickly_and_merges_after_lasting_low_load() {
+        let mut sizer = ThreadSizer { loop_count: 6, ..ThreadSizer::default() };
+        let cases: [(&[u64], u32, usize); 8] = [
+            (&[90], 1, 6),
             (&[50], 100, 6),
-            (&[90], 1, 3),
-            (&[40, 40], 100, 3),
-            (&[90, 0], 1, 1),
+            (&[90], SPLIT_SAMPLE_COUNT, 3),
+            (&[40, 35], 100, 3),
+            (&[90, 0], SPLIT_SAMPLE_COUNT, 1),
             (&[90, 0, 0, 0, 0, 0], 100, 1),
             (&[10; 6], MERGE_SAMPLE_COUNT - 1, 1),
             (&[10; 6], 1, 3),
