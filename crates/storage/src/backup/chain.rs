@@ -16,7 +16,8 @@ pub(super) const LOOKAHEAD_COUNT: u64 = 4;
 const MAX_PROBE_COUNT: u64 = 64;
 const MAX_HEADER_BYTES: u64 = 256;
 
-/// The only object that is overwritten. An outdated one is still correct.
+/// The only object that is overwritten. An outdated one finds every retained object, but makes
+/// expired ones look lost until the next write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Index {
     /// A batch that existed when the index was written.
@@ -94,10 +95,17 @@ impl Chain<'_> {
         result
     }
 
-    pub(super) fn write_index(&self, index: &Index) -> Result<(), StorageError> {
+    /// Returns the index as written. It keeps the stored expiry if that is later, because a deposed
+    /// leader and its successor each delete objects according to their own copy.
+    pub(super) fn write_index(&self, index: &Index) -> Result<Index, StorageError> {
+        let stored = skip_damage(self.read_index())?.flatten();
+        let later =
+            stored.filter(|stored| stored.get_first_checkpoint() > index.get_first_checkpoint());
+        let index =
+            Index { oldest_checkpoint: later.unwrap_or(*index).oldest_checkpoint, ..*index };
         let write_copy =
-            |name: &String| self.archive.upload_object(name, [Ok(encode_frame(index))]);
-        self.list_index_names().iter().try_for_each(write_copy)
+            |name: &String| self.archive.upload_object(name, [Ok(encode_frame(&index))]);
+        self.list_index_names().iter().try_for_each(write_copy).map(|()| index)
     }
 
     /// Returns the header of the first intact batch among a few of `numbers`.
@@ -188,6 +196,22 @@ fn find_existing(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_outdated_index_does_not_reverse_an_expiry() {
+        let archive = crate::MemoryArchive::default();
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        for (number, expected_number) in [(5, 5), (4, 5), (6, 6)] {
+            let checkpoint = CheckpointRef { number, time: Timestamp(0), first_batch: number };
+            chain
+                .write_index(&Index { oldest_checkpoint: Some(checkpoint), ..Index::default() })
+                .unwrap();
+            assert_eq!(
+                chain.read_index().unwrap().unwrap().get_first_checkpoint(),
+                expected_number
+            );
+        }
+    }
 
     #[test]
     fn counts_objects_across_lost_ones() {

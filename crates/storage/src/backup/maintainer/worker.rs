@@ -211,7 +211,7 @@ impl Worker {
     }
 
     fn write_index(&mut self, chain: Chain<'_>, index: Index) -> Result<(), StorageError> {
-        chain.write_index(&index).map(|()| self.report.index = Some(index))
+        chain.write_index(&index).map(|index| self.report.index = Some(index))
     }
 
     /// Copies inherited objects to this cluster's archive, the newest first.
