@@ -26,10 +26,13 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_BUSY_PERCENT: u64 = 80;
 /// Threads split after this many consecutive busy samples. One can be a pause of the machine.
 const SPLIT_SAMPLE_COUNT: u32 = 2;
-/// Is below [`MAX_BUSY_PERCENT`], because each change of the threads pauses all loops.
-const MAX_MERGED_BUSY_PERCENT: u64 = 70;
+/// Merged loops need about a quarter less time than the sum of their separate threads.
+const MAX_MERGED_BUSY_PERCENT: u64 = 95;
 /// Threads merge after this many consecutive samples in which fewer would have sufficed.
 const MERGE_SAMPLE_COUNT: u32 = 10;
+/// Each change pauses all loops, so a split within this many samples of a merge doubles the wait for
+/// the next merge, up to this count.
+const MAX_MERGE_SAMPLE_COUNT: u32 = 320;
 
 /// Chooses how many loops share a thread. Each split halves that number.
 #[derive(Default)]
@@ -38,6 +41,9 @@ struct ThreadSizer {
     split_count: u32,
     busy_sample_count: u32,
     mergeable_sample_count: u32,
+    /// Counts down from the last merge.
+    probation_sample_count: u32,
+    failed_merge_count: u32,
 }
 
 impl ThreadSizer {
@@ -55,9 +61,18 @@ impl ThreadSizer {
         self.mergeable_sample_count =
             if can_merge && !is_busy { self.mergeable_sample_count + 1 } else { 0 };
         self.busy_sample_count = if is_busy { self.busy_sample_count.saturating_add(1) } else { 0 };
+        if self.probation_sample_count == 1 {
+            self.failed_merge_count = 0;
+        }
+        self.probation_sample_count = self.probation_sample_count.saturating_sub(1);
+        let merge_sample_count = MERGE_SAMPLE_COUNT << self.failed_merge_count;
         if self.busy_sample_count >= SPLIT_SAMPLE_COUNT && self.get_loops_per_thread() > 1 {
             (self.split_count, self.busy_sample_count) = (self.split_count + 1, 0);
-        } else if self.mergeable_sample_count == MERGE_SAMPLE_COUNT {
+            let has_merge_failed = std::mem::take(&mut self.probation_sample_count) > 0;
+            self.failed_merge_count +=
+                u32::from(has_merge_failed && merge_sample_count < MAX_MERGE_SAMPLE_COUNT);
+        } else if self.mergeable_sample_count >= merge_sample_count {
+            self.probation_sample_count = MAX_MERGE_SAMPLE_COUNT;
             (self.split_count, self.mergeable_sample_count) = (self.split_count - 1, 0);
         } else {
             return false;
@@ -194,14 +209,17 @@ mod tests {
     #[test]
     fn splits_quickly_and_merges_after_lasting_low_load() {
         let mut sizer = ThreadSizer { loop_count: 6, ..ThreadSizer::default() };
-        let cases: [(&[u64], u32, usize); 8] = [
+        let cases: [(&[u64], u32, usize); 11] = [
             (&[90], 1, 6),
             (&[50], 100, 6),
             (&[90], SPLIT_SAMPLE_COUNT, 3),
-            (&[40, 35], 100, 3),
+            (&[50, 50], 100, 3),
             (&[90, 0], SPLIT_SAMPLE_COUNT, 1),
             (&[90, 0, 0, 0, 0, 0], 100, 1),
             (&[10; 6], MERGE_SAMPLE_COUNT - 1, 1),
+            (&[10; 6], 1, 3),
+            (&[90, 0], SPLIT_SAMPLE_COUNT, 1),
+            (&[10; 6], 2 * MERGE_SAMPLE_COUNT - 1, 1),
             (&[10; 6], 1, 3),
         ];
         for (busy_percents, sample_count, expected_count) in cases {
