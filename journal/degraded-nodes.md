@@ -49,3 +49,12 @@ disks capped at 85 MiB/s reproduced the elections, and the simulator, with syncs
 
 With a cap of 130 MiB/s and 1,500 operations/s, version 0.1 had no election: its frames grew large enough to turn the zeros off.
 The stall on 24 log nodes was not examined.
+
+## A leader that is only busy
+
+At 1,000,000 to 1,250,000 inputs/s on one machine, about a third of the runs had elections without a fault, and stalls of 400
+to 990 ms. A round trip includes the leader's event loop, whose iterations then take tens of milliseconds, while the link
+between its followers is idle. So they found it slow, and its successor inherited the same load.
+
+The reference delay now has a minimum that grows with the square of the lane's input rate: 1 ms at 60,000 inputs/s and 25 ms
+at 300,000. One of the next ten runs with six lanes had elections, and that one ran without huge pages.

@@ -26,7 +26,7 @@ The lane count is fixed when a cluster is created, and must suit its highest rat
 | 3 | | 4.13, 4.34, 22.1 |
 | 6 | 3.01, 2.19, 103 | 4.89, 3.65, 19.4 |
 
-A node halves the lanes per thread after 50 ms in which a thread was busy, and merges after 500 ms in which fewer would have
+A node halves the lanes per thread after 100 ms in which a thread was busy, and merges after 500 ms in which fewer would have
 sufficed. A limit of 60% split too early, with 129 and 26 CPU s per million. It is now 80%, which was derived from the table.
 
 Threads end and start again at each change. That takes no lock around a lane and happens at most a few times a second.
@@ -38,3 +38,8 @@ machine. Each frame then has its own wake-up either way.
 
 The WAL threads take about 0.5 core at both rates, and each write has two thread hand-offs. Submitting writes from the lane's
 thread would remove one of them.
+
+## Merging again
+
+A merge only below 70% left lanes split on a slower host: 177 to 198 CPU s per million at 25,000 inputs/s. Separate threads
+overstate the merged load, so the limit is now 95%, and each merge that fails within 16 s doubles the wait for the next one.

@@ -39,4 +39,9 @@ The first row was also the machine's first run, in which the host had to provide
 ## Open
 
 The p99 of single seconds stays at 13 to 23 ms, and reaches 70 ms with trimming and an archive. In that run memory still rose
-by 30 MiB/s after 75 s. Neither is explained.
+by 30 MiB/s after 75 s.
+
+A later run of four minutes, on a contended host, explained both in part. Memory stopped at 7.7 to 7.9 GB after 160 s. The
+three nodes and a `file:` archive wrote 806 bytes for each input and replica, or 600 MB/s to one disk, and the p99 was 58 ms.
+Without an archive, data on tmpfs lowered the p50 from 10.1 to 6.0 ms and the p99 from 43 to 18 ms.
+[heap-reserve.md](heap-reserve.md) describes the faults that the first reserve still had.
