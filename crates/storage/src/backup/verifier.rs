@@ -99,9 +99,7 @@ impl Verifier {
         let chain = context.chain;
         let read_copy = |name: String| chain.archive.fetch_value::<Index>(&name);
         for result in chain.list_index_names().map(read_copy) {
-            self.record_result(context, result, || {
-                chain.write_index(context.index).map(|_| true)
-            })?;
+            self.record_result(context, result, || chain.write_index(context.index).map(|_| true))?;
         }
         if chain.group == GroupId::METADATA {
             let (storage, shard_count) = (context.storage, context.shard_count);
