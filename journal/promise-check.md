@@ -281,6 +281,96 @@ one and of all log nodes, an empty and an old disk, a freeze and a partition, bu
 recorded and 3,099,684 benchmark inputs, no violation and a longest stall of 6.6 s. Its author ran 100,000 fresh seeds
 and `.ci/run`, which passed. Each of the three preceding sweeps had found one new stall, so more are likely to exist.
 
+## The check of commits cf4b9a4 and 52849df
+
+Two more models, which wrote none of the code, checked the promises of `docs/guarantees.md`, now including calls, live
+queries, Kafka clients, pauses, rollbacks, timers, messages and restores. The check of cf4b9a4 found one fault, in the
+simulation. The combined faults and three simulation variants were repeated on 52849df, which has its fix.
+**Five fresh seeds [failed there](#simulation-and-review)**, and the check stopped before it repeated the restore on separate machines.
+
+### Method
+
+A cluster of three and one of five log nodes (4 cores each) shared three agent machines (4 cores). Each had an 8-core
+machine for its clients and two gateways. All were virtual machines on shared hosts. Except for the restores, each cluster
+ran twice on its machines, with a direct and with a buffered WAL, as [above](#separate-machines). Every restart cleared `/dev/shm`.
+
+| Promises | Client |
+|---|---|
+| 1 to 5, linearizable reads, calls, live queries, Kafka | `tailfold check-promises` at 2,000 inputs/s |
+| 1 to 4 under load | `tailfold bench --rate 20000 --workloads 10000 --read-back --audit-rate 2` |
+| Kafka, with a stock client | `tailfold bench --protocol librdkafka --rate 3000 --workloads 1000` |
+| Timers, messages, pauses, rollbacks, restores | A temporary HTTP client in Python. Each input sets a timer and sends a message, and the final logs must have each once: timers not early, messages in order. No output may appear in the 2 s after a pause, and calls after a rollback must report the previous module. |
+
+The combined run lasted 220 s. The direct cluster had a backup in MinIO, and the buffered one a horizon of 60 s.
+
+1. A power loss of one log node, whose disk was copied.
+2. A minority (one of three, two of five) and an agent frozen for 20 s, and then another minority and agent partitioned for 20 s.
+3. A one-way partition of one log node for 18 s.
+4. Emptied disks on a minority, and then the return of the old image.
+5. One disk limited to 20 operations/s, and then one node with 200 ms of delay and 5% loss, for 18 s each.
+6. A power loss of an agent, and one of all log nodes.
+
+### Results
+
+No run on separate machines had a violation. The stalls include the outages of all log nodes.
+
+| | Power losses on new nodes | The same at `--rate 100` | Combined | Combined |
+|---|---|---|---|---|
+| Commit | cf4b9a4 | cf4b9a4 | cf4b9a4 | **52849df** |
+| Recorded inputs | 683,129 | 84,661 | 2,039,909 | 2,006,590 |
+| Calls | 4,866 | 4,265 | 17,077 | 14,861 |
+| Live queries | 6,335 | 4,844 | 21,585 | 19,405 |
+| Benchmark inputs read back | 6,199,137 | | 8,899,059 | 8,899,442 |
+| Inputs through librdkafka | | | 1,333,411 | 1,331,641 |
+| Timers, and as many messages | 21,116 | | 67,975 | 61,190 |
+| Pauses | 49 | | 148 | 141 |
+| Rollbacks | 38 | | 118 | 109 |
+| Longest stall | 3.5 s | 2.4 s | 3.7 s | 3.3 s |
+
+The first two runs had three power losses of all log nodes, and the first also one of a single node. A 30-minute run of
+cf4b9a4 at 250,000 inputs/s had no violation either; `docs/failover.md` has its figures.
+
+### Restores
+
+Beside 30,000 benchmark inputs/s, one log node lost power, and after about 45 s all log nodes and agents did. Their directories were
+deleted, and `init --restore-from` created a new cluster from MinIO. It had to hold exactly those of the Python client's acknowledged
+inputs that were stamped up to the restored time, accept an earlier cursor and refuse one from the lost period. The client then resent
+the lost inputs and 1,500 kept ones with their keys, and checked every input, output, timer and message. `backup verify` had to pass.
+
+| Commit | Replicas | Restored time | Inputs kept | Inputs after that time | Period lost | Violations |
+|---|---|---|---|---|---|---|
+| cf4b9a4 | 3 | Latest | 7,151 | 369 | 2.0 s | 0 |
+| cf4b9a4 | 5 | Earlier | 4,604 | 3,369 | 17.6 s | 0 |
+
+The client first reported 511 and 3,865 violations for the first two rows, such as missing outputs and timers. The client was wrong:
+both times fell inside one of its own pauses, which a restore keeps, and it never resumed the application. After
+`tailfold resume`, the same clusters passed the same checks of the final logs.
+
+### Simulation and review
+
+[simulation.md](simulation.md#seeds) lists the sweeps. On cf4b9a4, 2 of 2,000 `restored-transfers` seeds failed (71000031 and
+71001325). A deposed leader overwrote the backup's index with a copy that named deleted checkpoints, so a restore to an expired
+time reported a missing checkpoint instead of the covered period. Both seeds pass on 52849df.
+
+A sweep of 52849df with ten times as many `restored-transfers` seeds found these failures. Each is reproducible. None was run on
+cf4b9a4, and the causes of the first four were not established.
+
+| Seeds | Variant | Failure on 52849df |
+|---|---|---|
+| 72005261, 72015417 | `restored-transfers` | A change to one batch object moved the latest restorable time back, by 10.2 and 2.2 s |
+| 72012772 | `restored-transfers` | After a change to one batch object, a restore to the latest time found no time that all groups cover |
+| 72014488 | `restored-transfers` | A segment that the latest restore needed was deleted from the archive |
+| 72031148 | `plain` | **Promise 3.** With one of three nodes down, a follower whose disk had been full needed the leader's checkpoint, whose workload table had a flipped bit. The leader detected that, but did not replace the file, and every transfer failed for 15 s. |
+
+| Change | Verdict |
+|---|---|
+| 48b83f2 to cf4b9a4 | No test was weakened. |
+| 9e9ef11, a write of the index keeps a later stored expiry | It addresses the cause and changes no existing test, but **it narrows the race and does not close it**: the read and the write are separate requests. A leader that stalls between them can still reverse an expiry until the next write. The other fields of the index can still move back. |
+| f75b43c, lanes merge sooner | One unit test case moved with the threshold, and is still 5 points above it. Three cases were added. |
+
+These runs on separate machines had no wrong clocks, corrupt or full disks, failed gateways, archive outages, redrives, canaries or
+upgrades from an earlier release. The benchmark's inputs were not compared after a restore.
+
 ## What this check does not show
 
 - The reference fold of the ledger is the ledger's own source code. The digest guest's reference is

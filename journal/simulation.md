@@ -149,3 +149,12 @@ Each of these first looked like a product fault.
 | From 25,000,000, unfinished | Commit 920f511 | 1 stall (25011471), no other violation |
 | 26,000,000 to 26,099,999 | Commit 85ef703 | No violation |
 | 30,000,000 to 30,125,999 | The new consensus core, without exemptions, with planned reboots and with damage during rejoins | 1 stall (30026188), no other violation |
+| 100,000 seeds | Commit 5c51882 | No violation |
+| 40,000,000 to 40,099,999 and 50,000,000 to 50,399,999 | Commit c3aab7e | 9 failures. In 4, a shard forgot the metadata leader (fixed in a0a1710, without a dedicated test). In 1, two replicas without agents alternated as leader (fixed in 4e300d6; about 11 s of stall remain). 4 were in the simulator (3 fixed in 9d7a250, 1 in a73c72b) |
+| 8,000 `upgrade`, 8,000 `transfers` and 960 `restored-transfers` | Commit c3aab7e | No violation |
+| 70,000,000 to 70,499,999 | Commit cf4b9a4 | No violation |
+| From 71,000,000: 4,000 each of `upgrade` and `transfers`; 2,000 each of `restore` and the three `keeps-*` variants | Commit cf4b9a4 | No violation |
+| From 71,000,000: 2,000 `restored-transfers` | Commit cf4b9a4 | 2 restores to an earlier time reported a missing checkpoint (71000031, 71001325; fixed in 9e9ef11), no other violation |
+| 72,000,000 to 72,100,031 | Commit 52849df | 1 stall (72031148), no other violation |
+| From 72,000,000: 10,240 `restore` | Commit 52849df | No violation |
+| From 72,000,000: 20,480 `restored-transfers` | Commit 52849df | In 4, the latest restore moved back or failed (72005261, 72012772, 72014488, 72015417); see [promise-check.md](promise-check.md#simulation-and-review) |
