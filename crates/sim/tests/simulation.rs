@@ -51,7 +51,10 @@ fn conserves_transfers_under_random_faults() {
     let (mut message_count, mut timer_count) = (0, 0);
 
     let runs = (0..60).map(|seed| (seed, Variant::Transfers));
-    for (seed, variant) in runs.chain((60..70).map(|seed| (seed, Variant::RestoredTransfers))) {
+    // With the last seed, a segment is trimmed between the backup's first checkpoint and its first index.
+    let restored_seeds = (60..70).chain([72_014_488]);
+    for (seed, variant) in runs.chain(restored_seeds.map(|seed| (seed, Variant::RestoredTransfers)))
+    {
         let summary = run_variant(seed, variant)
             .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
         message_count += summary.counts["delivered messages"];

@@ -95,14 +95,18 @@ impl Chain<'_> {
         result
     }
 
-    /// Returns the index as written. It keeps the stored expiry if that is later, because a deposed
-    /// leader and its successor each delete objects according to their own copy.
+    /// Returns the index as written. It keeps the stored expiry and batch if they are later, because a
+    /// deposed leader's copy can name objects that its successor has deleted.
     pub(super) fn write_index(&self, index: &Index) -> Result<Index, StorageError> {
-        let stored = skip_damage(self.read_index())?.flatten();
-        let later =
-            stored.filter(|stored| stored.get_first_checkpoint() > index.get_first_checkpoint());
-        let index =
-            Index { oldest_checkpoint: later.unwrap_or(*index).oldest_checkpoint, ..*index };
+        let (stored, mut index) =
+            (skip_damage(self.read_index())?.flatten().unwrap_or(*index), *index);
+        if stored.get_first_checkpoint() > index.get_first_checkpoint() {
+            index.oldest_checkpoint = stored.oldest_checkpoint;
+        }
+        if stored.recent_batch > index.recent_batch {
+            (index.recent_batch, index.restorable_period) =
+                (stored.recent_batch, stored.restorable_period);
+        }
         let write_copy =
             |name: &String| self.archive.upload_object(name, [Ok(encode_frame(&index))]);
         self.list_index_names().iter().try_for_each(write_copy).map(|()| index)
@@ -198,18 +202,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_outdated_index_does_not_reverse_an_expiry() {
+    fn an_outdated_index_moves_neither_the_expiry_nor_the_recent_batch_back() {
         let archive = crate::MemoryArchive::default();
         let chain = Chain { archive: &archive, group: GroupId(0) };
         for (number, expected_number) in [(5, 5), (4, 5), (6, 6)] {
-            let checkpoint = CheckpointRef { number, time: Timestamp(0), first_batch: number };
+            let oldest_checkpoint =
+                Some(CheckpointRef { number, time: Timestamp(0), first_batch: number });
             chain
-                .write_index(&Index { oldest_checkpoint: Some(checkpoint), ..Index::default() })
+                .write_index(&Index { oldest_checkpoint, recent_batch: number, ..Index::default() })
                 .unwrap();
-            assert_eq!(
-                chain.read_index().unwrap().unwrap().get_first_checkpoint(),
-                expected_number
-            );
+            let stored = chain.read_index().unwrap().unwrap();
+            assert_eq!([stored.get_first_checkpoint(), stored.recent_batch], [expected_number; 2]);
         }
     }
 

@@ -69,6 +69,21 @@ impl Chain<'_> {
     pub(super) fn list_objects(&self, number: u64) -> Result<Vec<FileObject>, StorageError> {
         Ok(skip_damage(self.read_checkpoint(number))?.unwrap_or_default().objects)
     }
+
+    /// Returns the objects that the latest few checkpoints from `first_number` name.
+    pub(crate) fn list_recent_names(
+        &self,
+        first_number: u64,
+    ) -> Result<BTreeSet<String>, StorageError> {
+        const RECENT_CHECKPOINT_COUNT: usize = 8;
+        let has_checkpoint = |number| self.archive.has_object(&self.get_checkpoint_name(number));
+        let numbers = first_number..count_objects(first_number, has_checkpoint)?;
+        let mut names = BTreeSet::new();
+        for number in numbers.rev().take(RECENT_CHECKPOINT_COUNT) {
+            names.extend(self.list_objects(number)?.into_iter().map(|object| object.name));
+        }
+        Ok(names)
+    }
 }
 
 impl CheckpointUpload<'_> {

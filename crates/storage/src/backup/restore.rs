@@ -110,9 +110,14 @@ impl<'a> Coverage<'a> {
                     time,
                 }));
             }
-            match previous.and_then(|batch| batch.restorable_period) {
-                Some(period) if period.end < time => time = period.end,
-                _ => return Ok(None),
+            // No period covers a run whose first checkpoint is named only by a later run.
+            let previous_run =
+                chain.find_header((index.get_first_batch()..batch.run_start).rev())?;
+            let period = previous.and_then(|batch| batch.restorable_period);
+            let ends = [period.map(|period| period.end), previous_run.map(|batch| batch.time)];
+            match ends.into_iter().flatten().filter(|end| *end < time).max() {
+                Some(end) => time = end,
+                None => return Ok(None),
             }
         }
     }
@@ -278,5 +283,41 @@ impl<'a> GroupRestore<'a> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryArchive, backup::batch::encode_batch};
+
+    #[test]
+    fn finds_a_run_whose_checkpoint_only_the_next_run_names() {
+        let archive = MemoryArchive::default();
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        // Batch N ends at time 10 N + 10. Checkpoint N is in the first batch of run N.
+        for (number, checkpoint_number) in (0..).zip([0, 0, 0, 0, 1]) {
+            let header = BatchHeader {
+                number,
+                run_start: number / 2 * 2,
+                position: Default::default(),
+                time: Timestamp(10 * number as i64 + 10),
+                checkpoint: Some(CheckpointRef {
+                    number: checkpoint_number,
+                    time: Timestamp(20 * checkpoint_number as i64 + 10),
+                    first_batch: 2 * checkpoint_number,
+                }),
+                restorable_period: Some(Period { start: Timestamp(10), end: Timestamp(20) }),
+            };
+            chain
+                .archive
+                .insert_object(&chain.get_batch_name(number), encode_batch(&header, &[]))
+                .unwrap();
+        }
+        let restore = Coverage::read_coverage(chain).unwrap().find_restore(Timestamp(45)).unwrap();
+        assert_eq!(
+            restore.map(|restore| (restore.time.0, restore.checkpoint.number)),
+            Some((40, 1))
+        );
     }
 }

@@ -176,8 +176,16 @@ impl GroupStore {
         self.spawn_archive_job(Task::DeleteObjects, move || {
             storage.verify_archive()?;
             // A checkpoint of the backup from before `delete_at` can still reference the object.
-            if let Some(index) = (Chain { archive: &*archive, group }).read_index()? {
-                objects.retain(|object| object.delete_at <= index.get_start_time());
+            let chain = Chain { archive: &*archive, group };
+            let index = chain.read_index()?;
+            objects.retain(|object| {
+                index.is_none_or(|index| object.delete_at <= index.get_start_time())
+            });
+            // So can one that precedes the first index, or one from a leader whose trims lag.
+            if !objects.is_empty() {
+                let used_names =
+                    chain.list_recent_names(index.unwrap_or_default().get_first_checkpoint())?;
+                objects.retain(|object| !used_names.contains(&object.name));
             }
             if objects.is_empty() {
                 let delay = storage.config.scrub_interval;
