@@ -287,6 +287,7 @@ Two more models, which wrote none of the code, checked the promises of `docs/gua
 queries, Kafka clients, pauses, rollbacks, timers, messages and restores. The check of cf4b9a4 found one fault, in the
 simulation. The combined faults and three simulation variants were repeated on 52849df, which has its fix.
 **Five fresh seeds [failed there](#simulation-and-review)**, and the check stopped before it repeated the restore on separate machines.
+[The check of d1ccf80](#the-check-of-commit-d1ccf80) followed the fixes for four of them.
 
 ### Method
 
@@ -353,14 +354,14 @@ both times fell inside one of its own pauses, which a restore keeps, and it neve
 time reported a missing checkpoint instead of the covered period. Both seeds pass on 52849df.
 
 A sweep of 52849df with ten times as many `restored-transfers` seeds found these failures. Each is reproducible. None was run on
-cf4b9a4, and the causes of the first four were not established.
+cf4b9a4. Commit d1ccf80 fixes the first four. The guess that a deposed leader's index had caused the planner's three was wrong.
 
 | Seeds | Variant | Failure on 52849df |
 |---|---|---|
-| 72005261, 72015417 | `restored-transfers` | A change to one batch object moved the latest restorable time back, by 10.2 and 2.2 s |
-| 72012772 | `restored-transfers` | After a change to one batch object, a restore to the latest time found no time that all groups cover |
-| 72014488 | `restored-transfers` | A segment that the latest restore needed was deleted from the archive |
-| 72031148 | `plain` | **Promise 3.** With one of three nodes down, a follower whose disk had been full needed the leader's checkpoint, whose workload table had a flipped bit. The leader detected that, but did not replace the file, and every transfer failed for 15 s. |
+| 72005261, 72015417 | `restored-transfers` | A change to one batch object moved the latest restorable time back, by 10.2 and 2.2 s. The planner skipped a run whose first checkpoint only a later run named. |
+| 72012772 | `restored-transfers` | After a change to one batch object, a restore to the latest time found no time that all groups cover. The cause was the same. |
+| 72014488 | `restored-transfers` | A segment that the latest restore needed was deleted from the archive. A trim deleted it between the first checkpoint and the first index. |
+| 72031148 | `plain` | **Promise 3; not fixed.** With one of three nodes down, a follower whose disk had been full needed the leader's checkpoint, whose workload table had a flipped bit. The leader detected that, but did not replace the file, and every transfer failed for 15 s. |
 
 | Change | Verdict |
 |---|---|
@@ -370,6 +371,48 @@ cf4b9a4, and the causes of the first four were not established.
 
 These runs on separate machines had no wrong clocks, corrupt or full disks, failed gateways, archive outages, redrives, canaries or
 upgrades from an earlier release. The benchmark's inputs were not compared after a restore.
+
+## The check of commit d1ccf80
+
+Another model, which wrote none of the code, repeated the combined run, the restores and three simulation variants with the same
+[method](#method). It found no new violation. **The stall of `plain` seed 72031148 is not fixed**, and recurs on this commit.
+
+The four `restored-transfers` seeds that failed on 52849df pass. So do 19,640 fresh `restored-transfers`, 9,890 `restore` and 49,575
+`plain` seeds. The sweep's timeout of 350 s interrupted 4 of its 36 machines, so 1,535 of the 80,640 planned seeds have no result.
+
+| Combined run | Three replicas | Five replicas |
+|---|---|---|
+| Recorded inputs | 995,940 | 961,544 |
+| Calls | 7,261 | 5,754 |
+| Live queries | 9,591 | 8,110 |
+| Benchmark inputs read back | 4,451,004 | 4,450,612 |
+| Inputs through librdkafka | 666,343 | 666,837 |
+| Timers, and as many messages | 31,886 | 27,745 |
+| Pauses | 72 | 69 |
+| Rollbacks | 63 | 57 |
+| Objects that `backup verify` read, all intact | 8,161 | 7,878 |
+| Violations | 0 | 0 |
+| Longest stall | 5.2 s | 5.1 s |
+
+By mistake, the benchmark also ran on the two buffered clusters. Their horizon of 60 s correctly refused its read-back, so those two
+benchmarks exited with an error and no verdict, and their inputs are not counted. They raised the load on each set of log machines
+from 27,000 to 47,000 inputs/s, and CPU use to as much as 98%. The stalls are therefore not comparable with the 3.3 s of 52849df.
+
+| Replicas | Restored time | Inputs kept | Inputs after that time | Period lost | Violations |
+|---|---|---|---|---|---|
+| 3 | Earlier | 5,492 | 2,378 | 13.0 s | 0 |
+| 5 | Latest | 7,246 | 433 | 2.4 s | 0 |
+
+No test was weakened. The limits below come from reading the code; no run showed them.
+
+| Change in d1ccf80 | Verdict |
+|---|---|
+| The planner also tries the end of the previous run | It fixes the cause, and has a new unit test. A plan is still limited to the end of each group's latest period, so such a run is found only once a later run is restorable. |
+| A trim keeps the objects that recent checkpoints name | It fixes the cause, and 72014488 is now a test. It reads only the latest 8 checkpoints, and a checkpoint that is written between that read and the deletion is not seen. |
+| A write of the index keeps a later `recent_batch` | Its unit test became stricter. The read and the write are still separate requests, so the race is narrowed, not closed. |
+
+The omissions of the previous check on separate machines apply here too. The `upgrade`, `transfers` and `keeps-*` variants were not
+swept again.
 
 ## What this check does not show
 
