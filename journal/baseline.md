@@ -88,3 +88,23 @@ change, so the goal of 7 CPU seconds per million inputs is still missed.
 
 The fault table and the idle cost are from the same commit. The table of other loads is from b29b33f, on a third
 virtual machine and without an unrecorded first run.
+
+## The baseline, 0.1.0 and 0.2.0
+
+Three alternating runs each of `tailfold bench --warmup 5s --duration 8s` on 32 vCPUs of a contended host. No run had a violation.
+Each cell has the p99 in ms, and the CPU seconds per million inputs.
+
+| Inputs/s, agents | 4e334ba | eaa3e7c (0.1.0) | cf4b9a4 |
+|---|---|---|---|
+| 25,000, 12 | 5.5–6.0; 339–354 | 10.8–11.4; 308–324 | 4.9–6.1; 177–198 |
+| 250,000, 12 | 13.8–22.4; 50–51 | 13.8–148; 29–33 | 7.4–15.0; 32–34 |
+| 250,000, 300 | 22.4–26.0; 74–81 | 17.0–17.7; 69–72 | 7.6–8.1; 38–40 |
+| 1,250,000, 12 | Overloaded | 27–50; 10.2–10.3 | 50–107; 11.9–12.1 |
+
+A second series followed the [change to merging lanes](elastic-threads.md#merging-again), which traded some of the p99 for CPU:
+
+| Inputs/s, agents | eaa3e7c | 52849df |
+|---|---|---|
+| 25,000, 12 | 4.5–10.7; 320–324 | 5.2–5.8; 147–166 |
+| 250,000, 12 | 14.7–16.3; 30–33 | 7.9–14.3; 28–30 |
+| 250,000, 300 | 12.0–18.2; 52–71 | 9.9–11.4; 35–39 |

@@ -61,3 +61,12 @@ was also compiling (load average 50 to 150), so these are upper bounds. No run h
 
 The last row misses the 100 ms goal. Its cause was not separated from the machine's other load.
 `takeover-policy.md` has the later measurements on a quiet machine, and the fixes to catch-up.
+
+## Large snapshots and overload in 0.1.0
+
+`scripts/run-benchmarks.py snapshot/one-shard --duration 15s` forces a snapshot of a 100 MB state every 4 s beside 1,667 workloads
+of the same shard. In three runs the p99 was 11.3 to 11.8 ms, and that of the worst second 13 to 26 ms.
+
+Offered 8 million inputs/s (`policy/overload/*`), the default policy processed 2.26 to 2.35 million and `lease_only` 2.34 to 2.52,
+with no hedge and 7.2 to 8.0 GB of memory. The default always ran second, and one of its runs had three elections. A single
+overloaded agent processed 121,000 to 172,000 JSON inputs in every second, with no hedge or election.
