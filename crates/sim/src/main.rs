@@ -9,9 +9,10 @@ use std::{
     sync::{
         Mutex,
         atomic::{AtomicU64, Ordering},
+        mpsc::{self, RecvTimeoutError},
     },
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use clap::Parser;
@@ -36,6 +37,9 @@ struct Arguments {
     /// Stops after this many failed seeds.
     #[arg(long, default_value_t = 20)]
     max_failures: u64,
+    /// Exits if one seed runs for this many seconds of real time.
+    #[arg(long, default_value_t = 600)]
+    seed_timeout_seconds: u64,
     /// Logs to stderr: `info` shows faults and node logs, `debug` append results, `trace` messages.
     #[arg(long)]
     log: Option<tracing::Level>,
@@ -46,6 +50,8 @@ struct Totals {
     passed_count: u64,
     failed_count: u64,
     counts: BTreeMap<String, u64>,
+    /// The longest real time of a run, and its seed.
+    slowest_run: (Duration, u64),
 }
 
 thread_local! {
@@ -75,6 +81,18 @@ fn run_catching_panics(seed: u64, variant: Variant) -> Result<RunSummary, Violat
     })
 }
 
+/// Exits the process unless the result is dropped within `timeout`.
+fn start_watchdog(seed: u64, timeout: Duration) -> mpsc::Sender<()> {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        if receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout) {
+            println!("seed {seed} failed: no result after {timeout:?}");
+            std::process::exit(1);
+        }
+    });
+    sender
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     install_panic_hook();
@@ -93,8 +111,12 @@ fn main() -> ExitCode {
             && index < arguments.count
         {
             let seed = arguments.first_seed.wrapping_add(index);
+            let _watchdog =
+                start_watchdog(seed, Duration::from_secs(arguments.seed_timeout_seconds));
+            let run_started_at = Instant::now();
             let result = run_catching_panics(seed, arguments.variant);
             let mut totals = totals.lock().expect("no thread panics while it holds the totals");
+            totals.slowest_run = totals.slowest_run.max((run_started_at.elapsed(), seed));
             match result {
                 Ok(summary) => {
                     totals.passed_count += 1;
@@ -114,9 +136,10 @@ fn main() -> ExitCode {
         }
     };
     thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_seeds))));
-    let Totals { passed_count, failed_count, counts } =
+    let Totals { passed_count, failed_count, counts, slowest_run: (duration, seed) } =
         totals.into_inner().expect("all threads have ended");
     counts.iter().for_each(|(name, count)| println!("{count:>14} {name}"));
+    println!("the slowest seed, {seed}, took {duration:.1?}");
     println!(
         "{passed_count} seeds passed and {failed_count} failed in {:.1?}",
         started_at.elapsed()
