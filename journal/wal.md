@@ -58,6 +58,15 @@ there the metadata update of a first write would be a large share of a commit.
 An earlier series, with a load average near 60 from other work, was overloaded in both variants (p50 of 504 to 1,982 ms
 zeroed, 31 to 958 ms allocated).
 
+## A full disk within allocated space
+
+On a copy-on-write file system, a write can fail with `ENOSPC` despite `fallocate`. A frame that is written together with the zeros
+after it can then be valid although its write failed, and the node stopped for that reason.
+
+Writing the zeros first would add a second synchronous write to one small commit in 65, which is inside the p99; it was not built.
+The valid frame is harmless, because its batches stay queued and were never refused. Only a second frame with its sequence, in the
+next file, is not: recovery reports that as corruption. So the retry keeps the failed frame's position, and omits the zeros.
+
 ## A stall every 30 seconds
 
 Every run longer than 30 s had one second with a p99 of 30 to 80 ms, at the same point at any rate. The first guess was

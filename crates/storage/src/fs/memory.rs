@@ -45,6 +45,8 @@ struct Disk {
     durable_names: Names,
     unsynced_operations: Vec<DirectoryOperation>,
     capacity_bytes: Option<u64>,
+    writable_bytes: Option<u64>,
+    is_allocation_disabled: bool,
     /// The number of mutating operations that succeed before the disk halts.
     operations_until_halt: Option<u64>,
     is_halted: bool,
@@ -202,6 +204,17 @@ impl MemoryFileSystem {
         self.0.lock().capacity_bytes = capacity_bytes;
     }
 
+    /// Limits the total size of later writes, including overwrites, like a copy-on-write file system.
+    /// A write past the limit applies the part that fits and fails with `StorageFull`.
+    pub fn set_writable_bytes(&self, writable_bytes: Option<u64>) {
+        self.0.lock().writable_bytes = writable_bytes;
+    }
+
+    /// Makes [`File::allocate_space`] fail with `Unsupported`.
+    pub fn disable_allocation(&self) {
+        self.0.lock().is_allocation_disabled = true;
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.0.lock().get_used_bytes()
     }
@@ -325,6 +338,13 @@ impl File for MemoryFile {
             return Err(io::Error::other("injected fault: the write failed"));
         }
         let is_synchronous = self.mode == WriteMode::DirectSynchronous;
+        if let Some(writable_bytes) = disk.writable_bytes {
+            disk.writable_bytes = Some(writable_bytes.saturating_sub(buffer.len() as u64));
+            if writable_bytes < buffer.len() as u64 {
+                inode.write_at(&buffer[..writable_bytes as usize], offset as usize, false);
+                return Err(ErrorKind::StorageFull.into());
+            }
+        }
         let mut result = disk.count_operation();
         if is_synchronous && std::mem::take(&mut disk.should_fail_sync) {
             result = Err(io::Error::other("injected fault: the synchronous write failed"));
@@ -334,6 +354,9 @@ impl File for MemoryFile {
     }
 
     fn allocate_space(&self, size_bytes: u64) -> io::Result<()> {
+        if self.file_system.0.lock().is_allocation_disabled {
+            return Err(ErrorKind::Unsupported.into());
+        }
         self.write_all_at(&super::AlignedBuffer::new_zeroed(size_bytes as usize), 0)
     }
 

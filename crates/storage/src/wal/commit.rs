@@ -43,6 +43,10 @@ pub(super) struct Committer {
     next_sequence: u64,
     /// The file that the next frame starts. It stays selected until that frame is durable.
     next_file: Option<WalFile>,
+    /// Whether a write of the next frame has failed within its file, as on a full copy-on-write file
+    /// system. That frame can be valid, so the next attempt must overwrite it: recovery refuses two
+    /// frames with one sequence. Its batches stay queued, so recovering it after a crash is harmless.
+    has_failed_frame: bool,
     encoder: FrameEncoder,
     frame_counter: metrics::Counter,
     byte_counter: metrics::Counter,
@@ -58,6 +62,7 @@ impl Committer {
         Self {
             next_sequence,
             next_file: None,
+            has_failed_frame: false,
             encoder: FrameEncoder::default(),
             frame_counter: metrics::counter!("tailfold_wal_frames_total"),
             byte_counter: metrics::counter!("tailfold_wal_written_bytes_total"),
@@ -77,7 +82,7 @@ impl Committer {
                 || current.as_ref().is_none_or(|current| {
                     current.written_bytes + required_bytes > current.file.size_bytes
                 });
-            self.next_file = index.spares.pop_if(|_| should_roll);
+            self.next_file = index.spares.pop_if(|_| should_roll && !self.has_failed_frame);
             if self.next_file.is_none() {
                 // Without a spare the current file grows, which is slower but needs no waiting.
                 let current = current.expect("recovery leaves a retained file or a spare file");
@@ -106,35 +111,34 @@ impl Committer {
         self.encoder.finish_frame(shared.salt, self.next_sequence, first_retained_sequence);
         let end = offset + self.encoder.buffer.len() as u64;
         let has_zeros = file.zeroed_end.is_some_and(|zeroed_end| end > zeroed_end)
-            && end < file.size_bytes - RESERVED_BYTES;
+            && end < file.size_bytes - RESERVED_BYTES
+            && !self.has_failed_frame;
         if has_zeros {
             let zeroed_end = (end + ZEROED_AHEAD_BYTES).min(file.size_bytes);
             self.encoder.buffer.resize((zeroed_end - offset) as usize);
             file.zeroed_end = Some(zeroed_end);
         }
 
-        // The reserved block is written first, so a frame whose write failed is never valid.
+        // The reserved block is written first, so a frame that fails to extend its file is never valid.
         let may_use_reserve = is_retiring && batches.is_empty();
         let mut result = Ok(());
-        if end + RESERVED_BYTES > file.size_bytes && !(may_use_reserve && end <= file.size_bytes) {
+        let extends_file =
+            end + RESERVED_BYTES > file.size_bytes && !(may_use_reserve && end <= file.size_bytes);
+        if extends_file {
             result =
                 file.handle.write_all_at(&AlignedBuffer::new_zeroed(RESERVED_BYTES as usize), end);
             file.size_bytes = end + RESERVED_BYTES;
         }
         match result.and_then(|()| file.handle.write_all_at(&self.encoder.buffer, offset)) {
-            // A failure within the zeros would leave a valid frame, so it stops the node. Their
-            // space is allocated.
             Err(error)
-                if !has_zeros
-                    && matches!(
-                        error.kind(),
-                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
-                    ) =>
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
             {
+                self.has_failed_frame |= !extends_file;
                 return Ok(FrameOutcome::DiskFull);
             }
             result => result.map_err(attach_path(&file.path))?,
         }
+        self.has_failed_frame = false;
         self.frame_counter.increment(1);
         self.byte_counter.increment(end - offset);
 

@@ -38,6 +38,13 @@ impl Harness {
             scrub_interval: Duration::from_secs(1),
             ..WalConfig::new(directory)
         };
+        Self::open_with_config(config, file_system)
+    }
+
+    fn open_with_config(
+        config: WalConfig,
+        file_system: Arc<dyn FileSystem>,
+    ) -> Result<(Self, Recovery), WalError> {
         let (wal, recovery) = Wal::open(config, file_system, 7)?;
         let executor = ManualExecutor::new();
         let writer = wal.create_writer(executor.clone());
@@ -286,6 +293,66 @@ fn uses_its_reserve_on_a_full_disk_and_resumes_after_a_release_or_new_space() {
     assert!(!harness.wal.is_out_of_space());
     let expected: Vec<_> = (8..=last_index).map(|index| create_entry(index, 1, 1000)).collect();
     assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries, expected);
+}
+
+/// Returns a log of 65 entries in a file of 512 KiB, whose next frame is written with zeros after it.
+fn create_log_at_end_of_zeros() -> (MemoryFileSystem, Harness) {
+    let disk = MemoryFileSystem::new();
+    let config = WalConfig { min_file_size_bytes: 512 << 10, ..WalConfig::new(DIRECTORY) };
+    let mut harness = Harness::open_with_config(config, Arc::new(disk.clone())).unwrap().0;
+    assert!(harness.append_entries(1..=65));
+    let current = harness.wal.0.index.lock().files[&1].clone();
+    assert_eq!(current.file.zeroed_end, Some(current.written_bytes));
+    (disk, harness)
+}
+
+fn count_recovered_entries(disk: &MemoryFileSystem) -> usize {
+    Harness::open(disk).unwrap().1.groups[&GROUP].entries.len()
+}
+
+#[test]
+fn waits_for_space_if_a_write_to_allocated_space_fails() {
+    for (block_count, seed) in (0..3).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let (disk, mut harness) = create_log_at_end_of_zeros();
+        disk.set_writable_bytes(Some(block_count * BLOCK_SIZE_BYTES as u64));
+        assert!(!harness.append_entries(66..=66));
+        assert_eq!(harness.advance_time(1).unwrap(), Ticket(65));
+        assert!(harness.wal.is_out_of_space());
+        if seed == 0 {
+            // The retry needs no space for zeros.
+            disk.set_writable_bytes(Some(BLOCK_SIZE_BYTES as u64));
+            assert_eq!(harness.advance_time(1).unwrap(), Ticket(66));
+        }
+        let Ticket(durable_count) = harness.run_jobs().unwrap();
+        disk.lose_power(seed);
+        assert!((durable_count as usize..=66).contains(&count_recovered_entries(&disk)));
+    }
+}
+
+#[test]
+fn overwrites_a_valid_frame_whose_write_failed_before_it_starts_another_file() {
+    let (disk, mut harness) = create_log_at_end_of_zeros();
+    // The empty frame of an idle WAL fits, and its zeros do not.
+    disk.set_writable_bytes(Some(BLOCK_SIZE_BYTES as u64));
+    harness.advance_time(1).unwrap();
+    let entries = vec![create_entry(66, 1, 400 << 10)];
+    let ticket = harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
+    disk.set_writable_bytes(None);
+    assert_eq!(harness.advance_time(1).unwrap(), ticket);
+    assert!(harness.append_entries(67..=70));
+    assert_eq!((list_retained_files(&disk).len(), count_recovered_entries(&disk)), (2, 70));
+}
+
+#[test]
+fn reserves_space_with_zeros_where_the_file_system_cannot_allocate_it() {
+    let disk = MemoryFileSystem::new();
+    disk.disable_allocation();
+    let mut harness = Harness::open(&disk).unwrap().0;
+    assert!(harness.append_entries(1..=1));
+    disk.set_capacity_bytes(Some(disk.get_used_bytes()));
+    assert!(harness.append_entries(2..=21));
+    disk.lose_power(0);
+    assert_eq!(count_recovered_entries(&disk), 21);
 }
 
 #[test]
