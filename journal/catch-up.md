@@ -36,6 +36,20 @@ its resumption and the end of the run. The longest stall of the run, 511 ms, was
 - *One transfer per lane is enough.* The copy of a whole replica would hold up every short catch-up on
   its lane. A lane runs four, under one rate limit.
 
+## A damaged leader and a lagging follower
+
+Seed 72031148 had one of three nodes down, a flipped bit in the leader's workload run, and a follower that needed the leader's
+checkpoint. Each waited for the other: the leader asked for a checkpoint as recent as its own, and the follower for the damaged file.
+
+| Option | Verdict |
+|---|---|
+| Write every row at the next seal | Kept, but not enough: no entry commits, so there is no next seal |
+| Rewrite the run from memory, at the checkpoint's index | Impossible. Memory has the rows at the applied index |
+| The leader seals at its applied index when a peer asks | Chosen. Seal thresholds depend on the previous seal, so it requests a seal entry until one is applied. One proposal is not enough, because a new leader cannot propose before its first commit |
+| Repair from any checkpoint that reaches the damaged file's end | Chosen for segments, key runs and modules. Each kind is cut at its own last common boundary; one boundary for all kinds rarely exists at an old checkpoint |
+
+The unit of repair is the file. A merged file whose range the follower holds only in part stays damaged, even if the flipped bit is in that part.
+
 ## Idle cost
 
 Heartbeats of all groups share one frame per peer and lane, and a node has links only to the nodes that

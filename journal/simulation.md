@@ -155,7 +155,7 @@ Each of these first looked like a product fault.
 | 70,000,000 to 70,499,999 | Commit cf4b9a4 | No violation |
 | From 71,000,000: 4,000 each of `upgrade` and `transfers`; 2,000 each of `restore` and the three `keeps-*` variants | Commit cf4b9a4 | No violation |
 | From 71,000,000: 2,000 `restored-transfers` | Commit cf4b9a4 | 2 restores to an earlier time reported a missing checkpoint (71000031, 71001325; fixed in 9e9ef11), no other violation |
-| 72,000,000 to 72,100,031 | Commit 52849df | 1 stall (72031148; **not fixed**), no other violation |
+| 72,000,000 to 72,100,031 | Commit 52849df | 1 stall (72031148; fixed later, see [catch-up.md](catch-up.md#a-damaged-leader-and-a-lagging-follower)), no other violation |
 | From 72,000,000: 10,240 `restore` | Commit 52849df | No violation |
 | From 72,000,000: 20,480 `restored-transfers` | Commit 52849df | In 4, the latest restore moved back or failed (72005261, 72012772, 72014488, 72015417). In 72014488, a trim deleted a segment between the first checkpoint and the first index. In the others, the planner skipped a run whose first checkpoint only a later run named. Both are fixed in d1ccf80; see [promise-check.md](promise-check.md#simulation-and-review) |
 | From 73,000,000: 49,575 `plain`, 9,890 `restore` and 19,640 `restored-transfers` | Commit d1ccf80 | No violation. Another 1,535 seeds had no result at the sweep's timeout |

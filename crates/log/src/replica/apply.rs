@@ -271,6 +271,7 @@ impl Replica {
             self.raft.advance_applied_index(index);
             self.record_backup_entry(lane, index, &entry);
             if entry.kind == EntryKind::Seal || self.get_service().get_store().should_seal() {
+                self.checkpoints.needs_seal_entry &= entry.kind != EntryKind::Seal;
                 self.seal_checkpoint(lane.now.monotonic, index, entry.term);
             }
         }

@@ -3,6 +3,7 @@
 //! # Invariants
 //!
 //! - Every replica seals at the same indexes: where the store asks for it, and at seal entries.
+//!   Only a leader with a damaged workload run adds a seal of its own.
 //! - Raft learns of a peer's checkpoint only once it is durable. Until then the old log stays.
 
 use bytes::Bytes;
@@ -33,6 +34,9 @@ pub struct CheckpointState {
     sealed_at: MonotonicTime,
     /// The term and index of the last seal entry that this replica proposed.
     proposed_seal: LogPosition,
+    /// Set by a seal that the peers lack. The store's next seal depends on its last one, so only a
+    /// seal entry aligns the replicas again.
+    pub needs_seal_entry: bool,
     released_index: LogIndex,
     /// The applied index while the replica pins the WAL, and the tick from which a rewrite is timed.
     stalled_since: Option<(LogIndex, u64)>,
@@ -51,6 +55,7 @@ impl CheckpointState {
             sealed_index,
             sealed_at: now,
             proposed_seal: LogPosition::default(),
+            needs_seal_entry: false,
             released_index: LogIndex(0),
             stalled_since: None,
             apply_failure: None,
@@ -124,9 +129,12 @@ impl Replica {
     }
 
     /// Seals a group with little traffic, so that its store trims and archives.
-    pub(super) fn tick_checkpoints(&mut self, lane: &LaneState) {
+    pub(super) fn tick_checkpoints(&mut self, lane: &mut LaneState) {
         if let Some(conflict_index) = self.raft.get_conflict_index() {
             return self.seal_conflicting_history(lane, conflict_index);
+        }
+        if self.checkpoints.needs_seal_entry {
+            self.request_seal(lane, self.raft.get_applied_index() + 1);
         }
         let age = lane.now.monotonic.duration_since(self.checkpoints.sealed_at);
         if age >= lane.get_config().seal_interval
@@ -186,10 +194,7 @@ impl Replica {
         if self.checkpoints.installing.is_some() || self.checkpoints.decode_failure.is_some() {
             return None;
         }
-        self.get_replacement_index().or_else(|| {
-            let store = self.get_service().get_store();
-            store.get_corruption().map(|_| store.get_durable_index())
-        })
+        self.get_replacement_index().or_else(|| self.get_service().get_store().get_repair_index())
     }
 
     /// Returns the peers that can supply a checkpoint, the leader first.
@@ -209,6 +214,7 @@ impl Replica {
         if self.raft.get_conflict_index().is_some() {
             return None;
         }
+        self.rewrite_damaged_workloads(lane.now.monotonic);
         let export = self.get_service().get_store().export_checkpoint();
         let export = export.filter(|export| export.get_checkpoint().index >= min_index);
         if export.is_none() {
@@ -216,6 +222,21 @@ impl Replica {
             self.request_seal(lane, min_index.max(INITIAL_POSITION.index + 1));
         }
         export
+    }
+
+    /// Seals a leader at its applied index if that replaces a damaged workload run. It cannot wait for
+    /// a seal entry, whose commit can depend on the peer that needs the checkpoint.
+    fn rewrite_damaged_workloads(&mut self, now: MonotonicTime) {
+        let index = self.raft.get_applied_index();
+        if self.raft.is_leader()
+            && self.checkpoints.can_apply()
+            && self.get_service().get_store().needs_workload_rewrite()
+            && let Some(term) = self.raft.get_log().get_term(index)
+        {
+            tracing::warn!(group = %self.group, %index, "rewriting the workload table from memory");
+            self.seal_checkpoint(now, index, term);
+            self.checkpoints.needs_seal_entry = true;
+        }
     }
 
     /// Closes the store, and frees the service's state off the lane.

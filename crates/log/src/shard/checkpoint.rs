@@ -29,6 +29,9 @@ impl ShardState {
             // The workloads stay marked as changed, so the first later checkpoint has them all.
             FormatVersion::V1 => write_value(version, &CheckpointV1::from(&*self), &mut bytes),
             FormatVersion::V2 => {
+                if store.begin_workload_rewrite() {
+                    self.workloads.mark_all_changed();
+                }
                 self.workloads.drain_changes(|index, workload| {
                     store.put_workload(index, |buffer| write_value(version, workload, buffer));
                 });

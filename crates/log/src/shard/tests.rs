@@ -120,7 +120,11 @@ fn open_store(storage: &Storage, executor: &Arc<ManualExecutor>) -> (GroupStore,
 
 impl TestShard {
     fn new() -> Self {
-        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
+        Self::with_disk(MemoryFileSystem::new())
+    }
+
+    fn with_disk(disk: MemoryFileSystem) -> Self {
+        let storage = Storage::new(StoreConfig::default(), Arc::new(disk));
         let (executor, clock) = (ManualExecutor::new(), Timestamp(1_800_000_000_000_000));
         let (store, state) = open_store(&storage, &executor);
         let mut shard = Self {

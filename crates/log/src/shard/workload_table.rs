@@ -1,6 +1,6 @@
 //! A shard's workloads by index and by key, and the set of those that changed since a checkpoint.
 //!
-//! No operation takes time in proportion to the table: workloads are in pages that never move, and
+//! Only a repair takes time in proportion to the table: workloads are in pages that never move, and
 //! the index by key is divided into parts that grow separately.
 
 use std::{collections::BTreeMap, hash::BuildHasher, ops::Index};
@@ -223,6 +223,12 @@ impl WorkloadTable {
         start: WorkloadIndex,
     ) -> impl ExactSizeIterator<Item = (WorkloadIndex, &Workload)> {
         (start.0..self.len as u32).map(WorkloadIndex).map(|index| (index, &self[index]))
+    }
+
+    pub(super) fn mark_all_changed(&mut self) {
+        for index in 0..self.len as u32 {
+            self.get_mut(WorkloadIndex(index));
+        }
     }
 
     /// Visits each workload that has changed since the last call.

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod commit_order;
+mod damage;
 mod degradation;
 mod failover;
 mod membership;

@@ -25,6 +25,8 @@ pub(super) struct SealedMemtable {
     pub checkpoint: Checkpoint,
     pub times: Times,
     pub version: FormatVersion,
+    /// Whether its workload run replaces all earlier ones.
+    pub has_all_rows: bool,
 }
 
 pub(super) struct FlushedFiles {
@@ -60,6 +62,7 @@ impl SealedMemtable {
         let auxiliary_rows = memtable.list_auxiliary_rows();
         let has_workload_run = is_incremental && rows.len() + auxiliary_rows.len() > 0;
         let write_workloads = || {
+            let first_index = if self.has_all_rows { LogIndex(1) } else { first_index };
             WorkloadRun::write_run(directory, (first_index, last_index), |write_row| {
                 rows.into_iter().chain(auxiliary_rows).try_for_each(write_row)
             })
@@ -107,6 +110,9 @@ impl SealedMemtable {
         manifest.times = self.times;
         manifest.version = self.version;
         manifest.tails = Arc::new(files.all_tails);
+        if self.has_all_rows {
+            manifest.workload_runs.clear();
+        }
         manifest.workload_runs.extend(files.workload_run);
         manifest.segments.extend(files.segment);
         manifest.key_runs.extend(files.key_run);

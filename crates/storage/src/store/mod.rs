@@ -22,6 +22,7 @@ mod plan;
 mod policy;
 mod remote;
 mod removal;
+mod repair;
 mod scrub;
 mod transfer;
 
@@ -65,6 +66,8 @@ pub struct GroupStore {
     active: Memtable,
     seal_threshold_bytes: usize,
     changed_auxiliary_count: usize,
+    /// Whether `active` receives every row of the workload table.
+    is_rewriting_workloads: bool,
     /// Oldest first.
     sealed: VecDeque<Arc<SealedMemtable>>,
     manifest: Arc<Manifest>,
@@ -246,7 +249,9 @@ impl GroupStore {
         let successor = self.active.create_successor();
         let memtable = std::mem::replace(&mut self.active, successor);
         let (first_index, times, version) = (sealed_index + 1, self.times, self.version);
-        let sealed = SealedMemtable { memtable, first_index, checkpoint, times, version };
+        let has_all_rows = std::mem::take(&mut self.is_rewriting_workloads);
+        let sealed =
+            SealedMemtable { memtable, first_index, checkpoint, times, version, has_all_rows };
         self.sealed.push_back(Arc::new(sealed));
         self.update_seal_threshold();
         self.scheduler.request_scheduling();
@@ -289,8 +294,7 @@ impl GroupStore {
         self.sealed.len() >= MAX_SEALED_COUNT
     }
 
-    /// Describes a damaged file, from the next `poll` after its detection until `repair_files` or
-    /// `install_checkpoint` replaces it.
+    /// Describes a damaged file, from the next `poll` after its detection until it is replaced.
     pub fn get_corruption(&self) -> Option<String> {
         self.corruption.clone()
     }

@@ -106,6 +106,7 @@ impl GroupStore {
             version: manifest.version,
             seal_threshold_bytes: 0,
             changed_auxiliary_count: 0,
+            is_rewriting_workloads: false,
             sealed: Default::default(),
             times: manifest.times,
             next_scheduling_time: Timestamp::default(),

@@ -12,7 +12,6 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::LogIndex;
 
 use super::GroupStore;
 use crate::{
@@ -144,7 +143,7 @@ impl CheckpointImport {
         Ok(LoadedImport { tails: self.manifest.load_workloads(visit)?, import: self })
     }
 
-    fn into_manifest(mut self, local: &Manifest) -> Manifest {
+    pub(super) fn into_manifest(mut self, local: &Manifest) -> Manifest {
         assert!(self.missing_files.is_empty(), "the import is complete");
         self.keep_local_base(local);
         self.manifest.remote_files.clone_from(&local.remote_files);
@@ -216,51 +215,6 @@ impl GroupStore {
         self.update_seal_threshold();
         self.scheduler.wake_lane();
         get_checkpoint(&self.manifest).clone()
-    }
-
-    /// Replaces the files up to a complete import's checkpoint and keeps everything later, so the
-    /// applied index is unchanged. Returns false if that checkpoint is not flushed here or lies
-    /// within a file, or if it also references a missing object; retry with another peer.
-    pub fn repair_files(&mut self, import: CheckpointImport) -> bool {
-        let mut peer = import.into_manifest(&self.manifest);
-        let index = peer.get_index();
-        let is_split = |first: LogIndex, last: LogIndex| first <= index && index < last;
-        if index > self.manifest.get_index()
-            || self
-                .manifest
-                .segments
-                .iter()
-                .any(|segment| is_split(segment.extent.first_index, segment.extent.last_index))
-            || self
-                .manifest
-                .key_runs
-                .iter()
-                .any(|run| is_split(run.extent.first_index, run.extent.last_index))
-            || (self.manifest.workload_runs.iter())
-                .any(|run| is_split(run.first_index, run.last_index))
-        {
-            return false;
-        }
-        // The files are replaced even then, so that the next trim finds an object that has returned.
-        let has_missing_object = self.manifest.segments.iter().any(|local| {
-            local.file.get_damage().is_some_and(|damage| damage.contains(&local.get_object_name()))
-                && (peer.segments.iter())
-                    .any(|segment| segment.is_archived() && segment.get_hash() == local.get_hash())
-        });
-        self.edit_manifest(|manifest| {
-            manifest.segments.retain(|segment| segment.extent.last_index > index);
-            manifest.key_runs.retain(|run| run.extent.last_index > index);
-            manifest.workload_runs.retain(|run| run.last_index > index);
-            manifest.blobs.retain(|blob| peer.find_blob(&blob.digest).is_none());
-            manifest.segments.splice(..0, peer.segments);
-            manifest.key_runs.splice(..0, peer.key_runs);
-            manifest.workload_runs.splice(..0, peer.workload_runs);
-            manifest.blobs.append(&mut peer.blobs);
-            // The peer's segments can reference objects that this replica had trimmed.
-            manifest.expired_objects = peer.expired_objects;
-        });
-        self.scheduler.wake_lane();
-        !has_missing_object
     }
 }
 

@@ -186,7 +186,15 @@ fn keeps_its_base_segment_when_it_installs_an_untrimmed_checkpoint() {
 
 #[test]
 fn keeps_its_base_segment_when_it_repairs_from_an_untrimmed_peer() {
-    let (model, mut trimmed, [peer, _]) = create_replicas_with_deleted_objects();
+    let (mut model, mut trimmed, [mut peer, _]) = create_replicas_with_deleted_objects();
+    model.append_random_entries(5);
+    model.append_seal(Duration::ZERO);
+    for replica in [&mut trimmed, &mut peer] {
+        replica.apply_log(&model);
+        replica.store.flush_checkpoints().unwrap();
+    }
+    trimmed.disk.flip_bit(&trimmed.list_files("segment").pop().unwrap().0, 200);
+    run_until_corruption(&mut trimmed);
     let (import, _) = trimmed.fetch_checkpoint(&peer).unwrap();
     assert!(trimmed.store.repair_files(import));
     trimmed.run_until_idle();

@@ -1,6 +1,6 @@
 //! Damaged files, full disks and failed syncs.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use proptest::prelude::*;
 use rand::RngExt;
@@ -46,6 +46,39 @@ fn detects_and_repairs_a_flipped_bit_in_any_file() {
         check_replica(&replica, &model).unwrap();
     }
     assert!(failed_read_count > 0);
+}
+
+#[test]
+fn repairs_a_merged_file_from_the_unmerged_files_of_a_lagging_peer() {
+    let (mut model, mut replica) = create_history(LONG_HORIZON, 400, Replica::new(None));
+    let mut lagging = Replica::new(None);
+    lagging.apply_log(&model);
+    lagging.store.flush_checkpoints().unwrap();
+    let old_files = replica.disk.list_files();
+    model.append_random_entries(30);
+    model.append_seal(Duration::ZERO);
+    replica.follow_log(&model);
+    let (image, mut blocking_extensions) = (replica.disk.capture_image(), BTreeSet::new());
+    for extension in ["segment", "keys", "blob"] {
+        replica.disk.restore_image(&image);
+        for file in replica.list_files(extension).iter().filter(|file| old_files.contains(file)) {
+            replica.disk.restore_image(&image);
+            replica.reopen().unwrap();
+            replica.disk.flip_bit(&file.0, 200);
+            run_until_corruption(&mut replica);
+            if lagging.fetch_checkpoint(&replica).is_err() {
+                blocking_extensions.insert(extension);
+            }
+            assert!(replica.store.get_repair_index().unwrap() <= lagging.store.get_durable_index());
+            let (import, _) = replica.fetch_checkpoint(&lagging).unwrap();
+            assert!(replica.store.repair_files(import), "file={file:?}");
+            assert_eq!(replica.store.get_corruption(), None);
+            replica.run_until_idle();
+            check_replica(&replica, &model).unwrap();
+            lagging.fetch_checkpoint(&replica).unwrap();
+        }
+    }
+    assert_eq!(blocking_extensions, ["keys", "segment"].into());
 }
 
 #[test]

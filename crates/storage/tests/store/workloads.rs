@@ -82,3 +82,29 @@ fn repairs_a_damaged_workload_run_while_running_and_refuses_it_at_a_start() {
     replica.run_until_idle();
     assert_eq!(replica.disk.list_files(), files);
 }
+
+#[test]
+fn replaces_damaged_workload_runs_without_a_peer() {
+    let (mut model, mut replica) = create_history(LONG_HORIZON, 400, Replica::new(None));
+    assert!(!replica.store.begin_workload_rewrite());
+    replica.disk.flip_bit(&replica.list_files("workloads")[0].0, 200);
+    run_until_corruption(&mut replica);
+    assert!(replica.store.begin_workload_rewrite());
+    for (workload, state) in model.collect_states(400) {
+        replica.store.put_workload(WorkloadIndex(workload), |buffer| buffer.extend(state));
+    }
+    replica.store.seal(create_checkpoint(400));
+    assert!(!replica.store.needs_workload_rewrite());
+    replica.run_until_idle();
+    assert_eq!((replica.store.get_corruption(), replica.list_files("workloads").len()), (None, 1));
+
+    let mut receiver = Replica::new(None);
+    receiver.install_from(&replica);
+    model.append_random_entries(400);
+    for mut replica in [replica, receiver] {
+        replica.follow_log(&model);
+        replica.reopen().unwrap();
+        replica.apply_log(&model);
+        check_replica(&replica, &model).unwrap();
+    }
+}

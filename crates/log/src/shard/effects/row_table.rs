@@ -50,6 +50,9 @@ impl<T: Serialize + DeserializeOwned> RowTable<T> {
 
     /// Puts each changed row into `store`, at its index plus `first_row`.
     pub fn store_changes(&mut self, store: &mut GroupStore, first_row: u32) {
+        if store.is_rewriting_workloads() {
+            self.changed_indexes.extend(0..self.row_count);
+        }
         let mut indexes = Vec::from_iter(std::mem::take(&mut self.changed_indexes));
         indexes.sort_unstable();
         for index in indexes {

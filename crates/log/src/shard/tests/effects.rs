@@ -5,7 +5,7 @@ use tailfold_protocol::{
     relay::{Delivery, InboundChannel, MessageBatch, MessageId},
     step::StepEffects,
 };
-use tailfold_storage::{Query, ReadResult};
+use tailfold_storage::{PieceId, Query, ReadResult};
 
 use super::*;
 use crate::shard::effects::{Directory, OutboundChannel};
@@ -132,4 +132,24 @@ fn a_step_with_an_invalid_effect_has_none() {
     let effects = [build_message(b"a"), Effect::Send { app: "app", key: "", data: b"" }];
     assert_eq!(shard.commit_effects(&effects), StepVerdict::Invalid);
     assert_eq!(shard.state.channels.outbox.get_size_bytes(), 0);
+}
+
+#[test]
+fn the_checkpoint_after_a_damaged_workload_run_has_every_unchanged_row() {
+    let disk = MemoryFileSystem::new();
+    let mut shard = TestShard::with_disk(disk.clone());
+    let (timer_id, deadline) = (TimerId(1), shard.clock.saturating_add(HOUR));
+    shard.install_directory();
+    shard.commit_effects(&[Effect::SetTimer { timer_id, deadline }, build_message(b"a")]);
+    shard.write_checkpoint();
+    let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+    disk.flip_bit(&paths.find(|path| path.extension() == Some("workloads".as_ref())).unwrap(), 200);
+    let export = shard.store.export_checkpoint().unwrap();
+    (0..).find(|&file_index| export.read_piece(PieceId { file_index, piece_index: 0 }).is_err());
+    assert!(shard.store.needs_workload_rewrite());
+
+    shard.restart_from_checkpoint();
+    assert_eq!(shard.state.workloads.len(), 1);
+    assert!(shard.state.workloads.effect_rows.timers.find_timer(WORKLOAD, timer_id).is_some());
+    assert_eq!(shard.build_delivery().messages.iter().count(), 1);
 }
