@@ -189,7 +189,14 @@ async fn an_earlier_restore_refuses_lost_cursors_and_is_isolated_from_its_source
 
 #[tokio::test]
 async fn verification_reports_damage_and_repairs_what_the_leaders_have() {
-    let (fixture, archive) = start_fixture().await;
+    let archive = tempdir().unwrap();
+    let fixture = Fixture::start_with(|options| {
+        options.settings.archive = Some(create_directory_archive(archive.path()));
+        // A new leader writes its index, its files and the catalog again, which would repair them
+        // before the verification. A single node keeps its leaderships.
+        options.log_node_count = 1;
+    })
+    .await;
     append_keyed(&fixture, "a").await;
     fixture.run_command("backup verify", "").await.get_text();
     let [file, index, batch, slot] =
