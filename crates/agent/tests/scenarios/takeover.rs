@@ -24,6 +24,21 @@ fn start_loaded(agent_count: u32, takeover_policy: TakeoverPolicy) -> (Cluster, 
     (cluster, owner)
 }
 
+/// Alternately freezes and resumes `agent` under load.
+fn freeze_periodically(
+    cluster: &mut Cluster,
+    agent: NodeId,
+    cycle_count: u32,
+    (frozen_round_count, running_round_count): (u64, u64),
+) {
+    for _ in 0..cycle_count {
+        for (is_frozen, round_count) in [(true, frozen_round_count), (false, running_round_count)] {
+            cluster.get_agent(agent).is_frozen = is_frozen;
+            cluster.run_load(round_count);
+        }
+    }
+}
+
 #[test]
 fn runs_without_refusals_hedges_or_moves_when_nothing_fails() {
     let (mut cluster, owner) = start_loaded(6, TakeoverPolicy::default());
@@ -150,12 +165,7 @@ fn the_last_agent_serves_a_shard_that_is_not_its_own() {
 #[test]
 fn a_flapping_agent_loses_its_workloads() {
     let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
-    for _ in 0..30 {
-        for is_frozen in [true, false] {
-            cluster.get_agent(owner).is_frozen = is_frozen;
-            cluster.run_load(200);
-        }
-    }
+    freeze_periodically(&mut cluster, owner, 30, (200, 200));
     cluster.finish_outputs();
     let hedge_count = cluster.get_status().hedge_count;
     assert!((3..=8).contains(&hedge_count), "{hedge_count}");
@@ -185,12 +195,7 @@ fn accepts_appends_while_no_agent_is_alive() {
 #[test]
 fn a_slow_agent_loses_its_workloads_without_a_hedge() {
     let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
-    for _ in 0..60 {
-        for (is_frozen, round_count) in [(true, 45), (false, 5)] {
-            cluster.get_agent(owner).is_frozen = is_frozen;
-            cluster.run_load(round_count);
-        }
-    }
+    freeze_periodically(&mut cluster, owner, 60, (45, 5));
     assert!(cluster.finish_outputs() < Duration::from_millis(60));
     assert!(!cluster.list_owners().contains(&owner));
     let status = cluster.get_status();
@@ -232,12 +237,7 @@ fn a_new_leader_compares_a_frozen_owner_with_the_agents_that_answer() {
 #[test]
 fn a_slow_agent_is_named_and_gets_no_workloads_until_it_recovers() {
     let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
-    for _ in 0..250 {
-        for (is_frozen, round_count) in [(true, 43), (false, 4)] {
-            cluster.get_agent(owner).is_frozen = is_frozen;
-            cluster.run_load(round_count);
-        }
-    }
+    freeze_periodically(&mut cluster, owner, 250, (43, 4));
     let status = cluster.get_status();
     assert_eq!((status.degradations[0].node, status.move_count), (owner, 1));
     cluster.run_load(3000);

@@ -204,3 +204,26 @@ fn a_takeover_needs_no_replica_of_the_metadata_group() {
         metadata_nodes.into_iter().try_for_each(|node| simulation.start_node(node))
     });
 }
+
+#[test]
+fn a_frozen_metadata_follower_delays_no_deployment() {
+    run_scenario(5, 5, |simulation, nodes| {
+        let deploy_module = |simulation: &mut Simulation| {
+            let expected_count = simulation.fetch_deployments(0)?.len() + 1;
+            let request = simulation.build_deploy_request();
+            simulation.require_response(GroupId::METADATA, request)?;
+            simulation.run_for(SECOND)?;
+            assert_eq!(simulation.fetch_deployments(0)?.len(), expected_count);
+            Ok(())
+        };
+        // The shard learns the metadata leader from this fetch.
+        deploy_module(simulation)?;
+        let leader = simulation.world.monitor.find_leader(GroupId::METADATA).unwrap().get_node();
+        for follower in nodes[1..].iter().filter(|node| **node != leader) {
+            simulation.world.freeze_process(*follower);
+            (0..3).try_for_each(|_| deploy_module(simulation))?;
+            simulation.world.resume_process(*follower);
+        }
+        Ok(())
+    });
+}
