@@ -49,6 +49,21 @@ override count, so the first leader proposes `BeginEpoch` at the majority's time
   the archive, and the lane would have read it from there. That group no longer archives.
 - **A message directory came from the map without a later stamp.** A cut could have kept an application id that the metadata group then reused.
 
+## The index and trimmed segments, revisited
+
+An outdated index is not harmless, as assumed above. Once more than 256 batches after its hint have expired, a reader finds no
+batch, and a new leader would continue the chain at a deleted number.
+
+| Option | Verdict |
+|---|---|
+| Read, merge and write | Narrows the race. A leader can freeze between the two requests |
+| Readers merge both copies | Not built. Two interleaved writers can still lose an update in both |
+| **Conditional replacement** | `If-Match` on S3. In a directory, a writer removes the other writers' staging files before its read; a frozen process would keep a lock |
+
+A trimmed segment's object was kept if one of the last 8 checkpoints named it. A leader whose trims lag by over a day, followed by
+8 checkpoints of another leader, therefore left a retained checkpoint whose segment was deleted. Reading all retained checkpoints
+costs at least 2,016 manifests for each deletion. The leader now lists its expired segments in one small object instead.
+
 ## Results
 
 See [Backup](../docs/backup.md#measurements).

@@ -26,7 +26,7 @@ mod tail_table;
 pub mod wal;
 mod workloads;
 
-pub use archive::{Archive, MemoryArchive};
+pub use archive::{Archive, MemoryArchive, ObjectUpdate};
 pub use backup::{
     BackupActions, BackupTick, GroupBackup, GroupRestore, RestoreError, RestorePlan, StampedEntry,
     open_source_archives, select_source,

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_storage::{Archive, MemoryArchive};
+use tailfold_storage::{Archive, MemoryArchive, ObjectUpdate};
 
 /// An object's name, and its new content unless it was deleted.
 pub type ObjectChange = (String, Option<Bytes>);
@@ -57,6 +57,10 @@ impl Archive for RecordingArchive {
 
     fn create_object(&self, name: &str, content: Bytes) -> io::Result<()> {
         self.change_object(name, || self.archive.create_object(name, content))
+    }
+
+    fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
+        self.change_object(name, || self.archive.update_object(name, update))
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {

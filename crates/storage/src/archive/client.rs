@@ -4,7 +4,8 @@ use std::{io, ops::Range, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem, path::Path,
+    ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, local::LocalFileSystem,
+    path::Path,
 };
 use parking_lot::Mutex;
 use tailfold_protocol::archive::ArchiveConfig;
@@ -12,9 +13,11 @@ use tokio::runtime::Runtime;
 use url::Url;
 
 use super::{
-    Archive,
+    Archive, ObjectUpdate,
     identity::{MARKER_NAME, PROBE_NAME},
+    local_update::update_file,
     s3::configure_s3,
+    skip_missing,
 };
 use crate::StorageError;
 
@@ -137,6 +140,28 @@ impl Archive for ObjectStoreArchive {
         }
     }
 
+    fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
+        let path = self.get_path(name)?;
+        if self.local_root.is_some() {
+            return update_file(&LocalFileSystem::new().path_to_filesystem(&path)?, update);
+        }
+        let read = async {
+            let object = self.store.get(&path).await?;
+            Ok((object.meta.e_tag.clone(), object.bytes().await?))
+        };
+        let stored = skip_missing(match self.wait_for(async { Ok(read.await) })? {
+            Err(error @ object_store::Error::PermissionDenied { .. }) => {
+                Err(io::Error::new(self.classify_refusal(&path)?, error))
+            }
+            result => result.map_err(io::Error::from),
+        })?;
+        let (e_tag, content) = stored.unzip();
+        let mode = e_tag.map_or(PutMode::Create, |e_tag| {
+            PutMode::Update(UpdateVersion { e_tag, version: None })
+        });
+        self.wait_for(self.store.put_opts(&path, update(content)?.into(), mode.into())).map(drop)
+    }
+
     /// After a failure, one read at a time contacts the store and the others fail at once. Reads
     /// therefore do not accumulate while the store is unresponsive.
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
@@ -184,5 +209,41 @@ impl Drop for ObjectStoreArchive {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs another update between the read and the write, of a missing and of an existing object.
+    fn check_overlapping_updates(url: String, endpoint: Option<String>) {
+        let config = ArchiveConfig { url, endpoint, ..ArchiveConfig::default() };
+        let archive = ObjectStoreArchive::new(&config, "updates").unwrap();
+        archive.create_object(MARKER_NAME, "marker".into()).unwrap();
+        for (previous, next) in [(None, "first"), (Some("first".into()), "second")] {
+            let result = archive.update_object("index", &mut |stored| {
+                assert_eq!(stored, previous);
+                archive.update_object("index", &mut |_| Ok(next.into())).unwrap();
+                Ok("outdated".into())
+            });
+            assert!(result.is_err());
+            assert_eq!(archive.read_range("index", 0..100).unwrap(), next);
+        }
+    }
+
+    #[test]
+    fn refuses_an_outdated_update_in_a_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        check_overlapping_updates(format!("file://{}", directory.path().display()), None);
+        assert_eq!(std::fs::read_dir(directory.path().join("updates")).unwrap().count(), 2);
+    }
+
+    #[test]
+    #[ignore = "needs an S3 server; run it through scripts/with-minio"]
+    fn refuses_an_outdated_update_in_s3() {
+        let get_variable = |name| std::env::var(name).expect(name);
+        let endpoint = get_variable("TAILFOLD_TEST_S3_ENDPOINT");
+        check_overlapping_updates(get_variable("TAILFOLD_TEST_S3_URL"), Some(endpoint));
     }
 }

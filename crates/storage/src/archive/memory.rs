@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::Archive;
+use super::{Archive, ObjectUpdate};
 
 /// Fails every request while `is_down`, and flips a bit of each upload while `is_corrupting`.
 #[derive(Default)]
@@ -52,6 +52,18 @@ impl Archive for MemoryArchive {
                 Ok(())
             }
         }
+    }
+
+    fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
+        self.check_availability()?;
+        let stored = self.objects.lock().get(name).cloned();
+        let content = update(stored.clone())?;
+        let mut objects = self.objects.lock();
+        if objects.get(name) != stored.as_ref() {
+            return Err(io::Error::other("another writer has changed the object"));
+        }
+        objects.insert(name.to_owned(), content);
+        Ok(())
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {

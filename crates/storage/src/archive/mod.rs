@@ -11,6 +11,7 @@
 
 mod client;
 mod identity;
+mod local_update;
 mod memory;
 mod s3;
 
@@ -39,7 +40,10 @@ use crate::{
 
 const VERIFICATION_READ_BYTES: u64 = 8 << 20;
 
-/// A store of immutable objects. Every method blocks for a bounded time.
+/// Returns the new content of an object, given its current content unless it is missing.
+pub type ObjectUpdate<'a> = dyn FnMut(Option<Bytes>) -> io::Result<Bytes> + 'a;
+
+/// A store of objects. Every method blocks for a bounded time.
 pub trait Archive: Send + Sync {
     /// Atomically creates or replaces an object, unless `pieces` yields an error.
     fn put_object(
@@ -51,12 +55,25 @@ pub trait Archive: Send + Sync {
     /// Atomically creates an object. Fails with `AlreadyExists` if it exists.
     fn create_object(&self, name: &str, content: Bytes) -> io::Result<()>;
 
+    /// Atomically creates or replaces a small object with the result of `update`. Fails, and changes
+    /// nothing, if another update has changed it since its read. Its directory must already hold an
+    /// object.
+    fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()>;
+
     /// Returns `range` of an object, or its existing part. Fails with `NotFound` if the object does
     /// not exist.
     fn read_range(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<Bytes>;
 
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
+}
+
+/// Returns `None` for `NotFound`.
+fn skip_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 pub(crate) fn create_archive_error(object: &str, reason: impl ToString) -> StorageError {

@@ -5,19 +5,18 @@ use tailfold_protocol::{GroupId, Timestamp, backup::Period};
 
 use super::{
     batch::{BatchHeader, CheckpointRef},
-    object::{create_damage_error, encode_frame, skip_damage, take_frame},
+    object::{create_damage_error, skip_damage, take_frame},
 };
 use crate::{Archive, StorageError};
 
 /// A search continues across fewer than this many consecutive lost objects.
 pub(super) const LOOKAHEAD_COUNT: u64 = 4;
-/// A deposed leader can replace the index with one whose `recent_batch` has since been deleted. The
-/// search for a retained batch then makes this many requests.
+/// `recent_batch` can be deleted after its index was read. The search for a retained batch then makes
+/// this many requests.
 const MAX_PROBE_COUNT: u64 = 64;
 const MAX_HEADER_BYTES: u64 = 256;
 
-/// The only object that is overwritten. An outdated one finds every retained object, but makes
-/// expired ones look lost until the next write.
+/// No write moves it back, not even that of a deposed leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Index {
     /// A batch that existed when the index was written.
@@ -33,6 +32,20 @@ pub(crate) struct Index {
 }
 
 impl Index {
+    /// Keeps the later value of each field.
+    fn merge_progress(&mut self, other: Self) {
+        if other.get_first_checkpoint() > self.get_first_checkpoint() {
+            self.oldest_checkpoint = other.oldest_checkpoint;
+        }
+        if other.recent_batch > self.recent_batch {
+            (self.recent_batch, self.restorable_period) =
+                (other.recent_batch, other.restorable_period);
+        }
+        self.deleted_batch_count = self.deleted_batch_count.max(other.deleted_batch_count);
+        self.deleted_checkpoint_count =
+            self.deleted_checkpoint_count.max(other.deleted_checkpoint_count);
+    }
+
     pub fn get_first_batch(&self) -> u64 {
         self.oldest_checkpoint.map_or(0, |checkpoint| checkpoint.first_batch)
     }
@@ -95,21 +108,20 @@ impl Chain<'_> {
         result
     }
 
-    /// Returns the index as written. It keeps the stored expiry and batch if they are later, because a
-    /// deposed leader's copy can name objects that its successor has deleted.
+    /// Advances each copy to `index`, and returns the index as written.
     pub(super) fn write_index(&self, index: &Index) -> Result<Index, StorageError> {
-        let (stored, mut index) =
-            (skip_damage(self.read_index())?.flatten().unwrap_or(*index), *index);
-        if stored.get_first_checkpoint() > index.get_first_checkpoint() {
-            index.oldest_checkpoint = stored.oldest_checkpoint;
+        let mut index = *index;
+        for name in self.list_index_names() {
+            self.archive.update_value(&name, |stored| {
+                let stored = match stored {
+                    None => skip_damage(self.read_index())?.flatten(),
+                    intact => intact,
+                };
+                index.merge_progress(stored.unwrap_or_default());
+                Ok(index)
+            })?;
         }
-        if stored.recent_batch > index.recent_batch {
-            (index.recent_batch, index.restorable_period) =
-                (stored.recent_batch, stored.restorable_period);
-        }
-        let write_copy =
-            |name: &String| self.archive.upload_object(name, [Ok(encode_frame(&index))]);
-        self.list_index_names().iter().try_for_each(write_copy).map(|()| index)
+        Ok(index)
     }
 
     /// Returns the header of the first intact batch among a few of `numbers`.
@@ -213,6 +225,19 @@ mod tests {
                 .unwrap();
             let stored = chain.read_index().unwrap().unwrap();
             assert_eq!([stored.get_first_checkpoint(), stored.recent_batch], [expected_number; 2]);
+        }
+    }
+
+    #[test]
+    fn an_outdated_index_replaces_a_lost_copy_with_the_other_copy() {
+        let archive = crate::MemoryArchive::default();
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        let expected = Index { recent_batch: 5, deleted_batch_count: 2, ..Index::default() };
+        chain.write_index(&expected).unwrap();
+        for name in chain.list_index_names() {
+            chain.archive.remove_object(&name).unwrap();
+            assert_eq!(chain.write_index(&Index::default()).unwrap(), expected);
+            assert_eq!(chain.archive.fetch_value::<Index>(&name).unwrap(), expected);
         }
     }
 

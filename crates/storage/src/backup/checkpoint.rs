@@ -54,6 +54,8 @@ pub(super) struct CheckpointUpload<'a> {
     pub manifest: &'a Manifest,
     /// The latest checkpoint that a batch names.
     pub published: Option<CheckpointRef>,
+    /// Checkpoints with a lower number have expired.
+    pub first_retained_number: u64,
     /// The inherited objects that have been copied since the previous checkpoint.
     pub copied_names: &'a BTreeSet<String>,
     /// The upload is cancelled when this has no strong reference.
@@ -68,21 +70,6 @@ impl Chain<'_> {
     /// Returns no objects for a checkpoint that is missing or damaged.
     pub(super) fn list_objects(&self, number: u64) -> Result<Vec<FileObject>, StorageError> {
         Ok(skip_damage(self.read_checkpoint(number))?.unwrap_or_default().objects)
-    }
-
-    /// Returns the objects that the latest few checkpoints from `first_number` name.
-    pub(crate) fn list_recent_names(
-        &self,
-        first_number: u64,
-    ) -> Result<BTreeSet<String>, StorageError> {
-        const RECENT_CHECKPOINT_COUNT: usize = 8;
-        let has_checkpoint = |number| self.archive.has_object(&self.get_checkpoint_name(number));
-        let numbers = first_number..count_objects(first_number, has_checkpoint)?;
-        let mut names = BTreeSet::new();
-        for number in numbers.rev().take(RECENT_CHECKPOINT_COUNT) {
-            names.extend(self.list_objects(number)?.into_iter().map(|object| object.name));
-        }
-        Ok(names)
     }
 }
 
@@ -105,6 +92,7 @@ impl CheckpointUpload<'_> {
             }
             min_number = number + 1;
         };
+        chain.pin_expired_segments(manifest, number, self.first_retained_number)?;
         let published = match self.published {
             Some(_) if number == published_count => &previous,
             Some(checkpoint) => &chain.list_objects(checkpoint.number)?,

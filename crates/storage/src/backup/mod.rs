@@ -7,6 +7,7 @@
 //! CLUSTER_ID/backup/GROUP/checkpoints/N        a manifest, and the object of each of its files
 //! CLUSTER_ID/backup/GROUP/files/TIME-N-HASH    a file that checkpoint N was the first to name
 //! CLUSTER_ID/backup/GROUP/index-0, index-1     where the batches start, and a recent one
+//! CLUSTER_ID/backup/GROUP/pins                 the expired segments that checkpoints name
 //! ```
 //!
 //! # Invariants
@@ -26,6 +27,7 @@ mod entry_buffer;
 mod expiry;
 mod maintainer;
 mod object;
+mod pins;
 mod restore;
 mod sources;
 mod uploader;

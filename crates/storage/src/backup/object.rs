@@ -90,6 +90,11 @@ pub(super) fn convert_read_error(name: &str, error: io::Error) -> StorageError {
     }
 }
 
+/// Returns a wrapped `StorageError` unchanged.
+fn convert_write_error(name: &str, error: io::Error) -> StorageError {
+    error.downcast().unwrap_or_else(|error| create_archive_error(name, error))
+}
+
 /// Returns `None` for a missing or damaged object.
 pub(super) fn skip_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
     match result {
@@ -127,6 +132,23 @@ impl dyn Archive + '_ {
         Ok(true)
     }
 
+    /// Replaces the value of an object that has one frame, or fails if another writer does so
+    /// meanwhile. `update` receives `None` for a missing or damaged object.
+    pub(super) fn update_value<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        mut update: impl FnMut(Option<T>) -> Result<T, StorageError>,
+    ) -> Result<(), StorageError> {
+        let mut size_bytes = 0;
+        let result = self.update_object(name, &mut |content| {
+            let stored = skip_damage(take_last_frame(name, content.unwrap_or_default()));
+            let frame = encode_frame(&stored.and_then(&mut update).map_err(io::Error::other)?);
+            size_bytes = frame.len() as u64;
+            Ok(frame)
+        });
+        result.map(|()| record_upload(size_bytes)).map_err(|error| convert_write_error(name, error))
+    }
+
     /// Creates or replaces an object. An error of `pieces` is returned unchanged.
     pub(crate) fn upload_object(
         &self,
@@ -137,9 +159,7 @@ impl dyn Archive + '_ {
         let mut pieces = pieces.into_iter().map(|piece| {
             piece.inspect(|piece| size_bytes += piece.len() as u64).map_err(io::Error::other)
         });
-        self.put_object(name, &mut pieces).map_err(|error| {
-            error.downcast().unwrap_or_else(|error| create_archive_error(name, error))
-        })?;
+        self.put_object(name, &mut pieces).map_err(|error| convert_write_error(name, error))?;
         record_upload(size_bytes);
         Ok(())
     }

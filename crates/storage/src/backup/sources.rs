@@ -58,6 +58,10 @@ impl Archive for ReadOnlyArchive {
         Err(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 
+    fn update_object(&self, _: &str, _: &mut crate::ObjectUpdate<'_>) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         self.0.read_range(name, range)
     }

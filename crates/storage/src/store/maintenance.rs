@@ -175,18 +175,7 @@ impl GroupStore {
         let (storage, group) = (self.directory.storage.clone(), self.directory.group);
         self.spawn_archive_job(Task::DeleteObjects, move || {
             storage.verify_archive()?;
-            // A checkpoint of the backup from before `delete_at` can still reference the object.
-            let chain = Chain { archive: &*archive, group };
-            let index = chain.read_index()?;
-            objects.retain(|object| {
-                index.is_none_or(|index| object.delete_at <= index.get_start_time())
-            });
-            // So can one that precedes the first index, or one from a leader whose trims lag.
-            if !objects.is_empty() {
-                let used_names =
-                    chain.list_recent_names(index.unwrap_or_default().get_first_checkpoint())?;
-                objects.retain(|object| !used_names.contains(&object.name));
-            }
+            Chain { archive: &*archive, group }.retain_deletable_objects(&mut objects)?;
             if objects.is_empty() {
                 let delay = storage.config.scrub_interval;
                 return Ok(Box::new(move |store| {

@@ -176,6 +176,7 @@ impl Worker {
             chain: context.get_chain(),
             manifest,
             published: arguments.batch.checkpoint,
+            first_retained_number: self.report.index.unwrap_or_default().get_first_checkpoint(),
             copied_names: &self.copied_names,
             guard: &self.guard,
         };
@@ -194,13 +195,12 @@ impl Worker {
         chain: Chain<'_>,
         &JobArguments { batch, shard_count, restore_window, .. }: &JobArguments,
     ) -> Result<(), StorageError> {
-        let stored =
-            self.report.index.map_or_else(|| chain.read_index(), |index| Ok(Some(index)))?;
-        let restorable_period = batch.restorable_period;
+        let (stored, restorable_period) = (self.report.index, batch.restorable_period);
         let mut index =
             Index { recent_batch: batch.number, restorable_period, ..stored.unwrap_or_default() };
         let interval = MAX_EXPIRY_INTERVAL.min(restore_window / EXPIRIES_PER_WINDOW);
-        if batch.time.duration_since(self.expiry_time) >= interval {
+        // A leader learns the stored expiry from its first write.
+        if stored.is_some() && batch.time.duration_since(self.expiry_time) >= interval {
             self.expiry_time = batch.time;
             let window_start = batch.time.saturating_sub(restore_window);
             let oldest =

@@ -1,0 +1,135 @@
+//! Keeps a replica from deleting an archived segment that a retained checkpoint names.
+//!
+//! A segment expires before any replica trims it. So a checkpoint that names it either precedes its
+//! `delete_at`, or is from a leader that had not yet trimmed the expired segment. That leader pins it.
+
+use std::collections::BTreeMap;
+
+use super::{
+    chain::{Chain, count_objects},
+    object::skip_damage,
+};
+use crate::{
+    StorageError,
+    manifest::{ExpiredObject, Manifest},
+    segment::Stage,
+};
+
+/// The number of the last checkpoint that names each expired segment, by object name.
+type Pins = BTreeMap<String, u64>;
+
+impl Chain<'_> {
+    fn get_pins_name(&self) -> String {
+        self.get_name(format_args!("pins"))
+    }
+
+    /// Pins the expired segments of checkpoint `number`, and drops the pins before `first_number`.
+    pub(super) fn pin_expired_segments(
+        &self,
+        manifest: &Manifest,
+        number: u64,
+        first_number: u64,
+    ) -> Result<(), StorageError> {
+        let expired = manifest.segments.iter().filter(|segment| {
+            matches!(segment.stage, Stage::Final | Stage::Archived(_))
+                && segment.extent.sealed_at < manifest.times.horizon_start
+        });
+        if expired.clone().next().is_none() {
+            return Ok(());
+        }
+        self.archive.update_value(&self.get_pins_name(), |stored: Option<Pins>| {
+            let mut pins = stored.unwrap_or_default();
+            pins.retain(|_, last_number| *last_number >= first_number);
+            for segment in expired.clone() {
+                let last_number = pins.entry(segment.get_object_name()).or_default();
+                *last_number = number.max(*last_number);
+            }
+            Ok(pins)
+        })
+    }
+
+    /// Removes from `objects` those that a retained checkpoint can name.
+    pub(crate) fn retain_deletable_objects(
+        &self,
+        objects: &mut Vec<ExpiredObject>,
+    ) -> Result<(), StorageError> {
+        let has_checkpoint = |number| self.archive.has_object(&self.get_checkpoint_name(number));
+        let index = match self.read_index()? {
+            None if count_objects(0, has_checkpoint)? == 0 => return Ok(()),
+            index => index.unwrap_or_default(),
+        };
+        let pins: Pins =
+            skip_damage(self.archive.fetch_value(&self.get_pins_name()))?.unwrap_or_default();
+        objects.retain(|object| {
+            object.delete_at <= index.get_start_time()
+                && pins.get(&object.name).is_none_or(|last| *last < index.get_first_checkpoint())
+        });
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tailfold_protocol::{
+        GroupId, InputOffset, LogIndex, Timestamp, WorkloadIndex, records::InputRecord,
+    };
+
+    use super::*;
+    use crate::{
+        Checkpoint, GroupStore, ManualExecutor, MemoryArchive, Storage, StoreConfig,
+        backup::{batch::CheckpointRef, chain::Index, checkpoint::CheckpointUpload},
+        fs::MemoryFileSystem,
+    };
+
+    fn create_manifest_with_expired_segment(storage: &Storage) -> Manifest {
+        let (path, executor) = ("/shard".as_ref(), ManualExecutor::new());
+        let (mut store, _) =
+            GroupStore::open(storage, path, GroupId(0), executor, 0, &mut |_, _| Ok(())).unwrap();
+        let (offset, timestamp, cause) = (InputOffset(0), Timestamp(0), Default::default());
+        store.append_input(WorkloadIndex(0), &InputRecord { offset, timestamp, data: b"", cause });
+        store.seal(Checkpoint { index: LogIndex(1), ..Checkpoint::default() });
+        store.flush_checkpoints().unwrap();
+        let mut manifest = Manifest::clone(&store.get_durable_manifest());
+        manifest.segments[0].stage = Stage::Final;
+        (manifest.times.horizon_start, manifest.times.shard_time) =
+            (Timestamp(1), Timestamp(1 << 50));
+        manifest
+    }
+
+    #[test]
+    fn keeps_an_expired_segment_until_the_last_checkpoint_that_names_it_expires() {
+        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
+        let (lagging, trimmed) =
+            (create_manifest_with_expired_segment(&storage), Manifest::default());
+        let (archive, guard) = (MemoryArchive::default(), Arc::new(()));
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        let name = lagging.segments[0].get_object_name();
+        let is_deletable = || {
+            let mut objects = vec![ExpiredObject { name: name.clone(), delete_at: Timestamp(2) }];
+            chain.retain_deletable_objects(&mut objects).unwrap();
+            !objects.is_empty()
+        };
+        assert!(is_deletable());
+        for number in 0..30 {
+            let upload = CheckpointUpload {
+                storage: &storage,
+                chain,
+                manifest: if number == 10 { &lagging } else { &trimmed },
+                published: None,
+                first_retained_number: 0,
+                copied_names: &Default::default(),
+                guard: &Arc::downgrade(&guard),
+            };
+            upload.upload_checkpoint().unwrap();
+        }
+        assert!(chain.archive.has_object(&name).unwrap() && !is_deletable());
+        for number in 1..30 {
+            let oldest_checkpoint =
+                Some(CheckpointRef { number, time: Timestamp(3), first_batch: 0 });
+            chain.write_index(&Index { oldest_checkpoint, ..Index::default() }).unwrap();
+            assert_eq!(is_deletable(), number > 10, "number={number}");
+        }
+    }
+}
