@@ -4,7 +4,7 @@ use tailfold_sim::{Variant, run_old_disk_scenario, run_seed, run_variant};
 
 #[test]
 fn keeps_every_promise_under_random_faults() {
-    // With the last seed, a node is down and a follower needs the leader's damaged workload run.
+    // The last seed damages several files of one replica.
     for seed in (0..200).chain([72_031_148]) {
         if let Err(violation) = run_seed(seed) {
             panic!(

@@ -79,4 +79,8 @@ impl Archive for MemoryArchive {
         self.objects.lock().remove(name);
         Ok(())
     }
+
+    fn has_request_latency(&self) -> bool {
+        false
+    }
 }

@@ -66,6 +66,11 @@ pub trait Archive: Send + Sync {
 
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
+
+    /// Returns false if a request takes less time than the start of a thread.
+    fn has_request_latency(&self) -> bool {
+        true
+    }
 }
 
 /// Returns `None` for `NotFound`.

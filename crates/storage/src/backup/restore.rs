@@ -146,15 +146,17 @@ impl RestorePlan {
         requested_time: Option<Timestamp>,
     ) -> Result<Self, RestoreError> {
         let groups: Vec<_> = (0..shard_count).map(GroupId).chain([GroupId::METADATA]).collect();
-        let coverages =
-            map_in_parallel(&groups, |&group| Coverage::read_coverage(Chain { archive, group }))?;
+        let coverages = map_in_parallel(archive, &groups, |&group| {
+            Coverage::read_coverage(Chain { archive, group })
+        })?;
         let times = coverages.iter().map(|coverage| coverage.last.time);
         let source_time = times.max().expect("there is a metadata group");
         let ends = coverages.iter().map(|coverage| coverage.period.end);
         let requested = requested_time.unwrap_or(source_time);
         let mut time = ends.fold(requested, Timestamp::min);
         let restores = loop {
-            let restores = map_in_parallel(&coverages, |coverage| coverage.find_restore(time))?;
+            let restores =
+                map_in_parallel(archive, &coverages, |coverage| coverage.find_restore(time))?;
             let Some(restores) = restores.into_iter().collect::<Option<Vec<_>>>() else {
                 let periods = coverages.iter().map(|coverage| Some(coverage.period));
                 return Err(match Period::intersect_all(periods) {
@@ -170,7 +172,7 @@ impl RestorePlan {
         if requested_time.is_some() && requested != time {
             return Err(RestoreError::NotCovered { requested, nearest: time });
         }
-        let needs_ancestors = map_in_parallel(&restores, |restore| {
+        let needs_ancestors = map_in_parallel(archive, &restores, |restore| {
             restore.probe_objects().map_err(|cause| restore.explain_error(cause))
         })?;
         Ok(Self { time, source_time, needs_ancestors: needs_ancestors.contains(&true) })
@@ -178,9 +180,13 @@ impl RestorePlan {
 }
 
 fn map_in_parallel<T: Sync, U: Send, E: Send>(
+    archive: &dyn Archive,
     items: &[T],
     map: impl Fn(&T) -> Result<U, E> + Sync,
 ) -> Result<Vec<U>, E> {
+    if !archive.has_request_latency() {
+        return items.iter().map(map).collect();
+    }
     std::thread::scope(|scope| {
         let chunks = items.chunks(items.len().div_ceil(PLANNING_THREAD_COUNT));
         let map = &map;
