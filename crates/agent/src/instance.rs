@@ -10,8 +10,6 @@ use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
 
 use crate::{inputs::InputRun, journal::Journal, schedule::SnapshotSchedule};
 
-/// A workload stops folding while its journal is larger.
-pub const MAX_JOURNAL_BYTES: usize = 1 << 20;
 /// The cost of a trap and its rollback, which gas does not include.
 const REJECTION_NS: u64 = 20_000;
 
@@ -118,7 +116,7 @@ impl WorkloadInstance {
             if self.get_offset() >= task.limit
                 || cost.total_ns >= task.budget_ns
                 || cost.wasted_ns > 0
-                || self.journal.get_size_bytes() >= MAX_JOURNAL_BYTES
+                || self.journal.is_full()
             {
                 break;
             }

@@ -24,6 +24,11 @@ use tailfold_protocol::{
 /// A step ends with the input whose outputs reach this size.
 const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;
 
+/// The range of a journal's size limit. A workload can fold only one journal in each commit's round
+/// trip, so small results have the higher limit.
+const SIZE_LIMITS_BYTES: (usize, usize) = (1 << 20, 4 << 20);
+const SMALL_RESULT_BYTES: usize = 512;
+
 /// A trim frees more unused capacity than this at once.
 const MAX_UNUSED_OUTPUT_BYTES: usize = 128 << 10;
 
@@ -68,6 +73,14 @@ impl Journal {
     #[inline]
     pub fn get_size_bytes(&self) -> usize {
         self.outputs.len() + self.effect_bytes + self.entries.len() * size_of::<Entry>()
+    }
+
+    /// Returns whether the workload must stop folding until a commit.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        let (min_bytes, max_bytes) = SIZE_LIMITS_BYTES;
+        self.get_size_bytes()
+            >= (self.entries.len() * SMALL_RESULT_BYTES).clamp(min_bytes, max_bytes)
     }
 
     /// Returns the buffer that receives the next input's outputs before [`Self::record_input`].
@@ -263,6 +276,21 @@ mod tests {
             from = journal.encode_step(Default::default(), from, &mut Vec::new(), &mut steps);
         }
         steps
+    }
+
+    #[test]
+    fn holds_more_bytes_of_small_results_than_of_large_ones() {
+        for (output_bytes, expected_mib) in [(64, 4), (16 << 10, 1)] {
+            let mut journal = Journal::new(create_position(0, 1));
+            while !journal.is_full() {
+                journal.get_output_buffer().extend(vec![0; output_bytes]);
+                journal.record_input(
+                    create_position(journal.get_end().0 + 1, 1),
+                    InputDigest::default(),
+                );
+            }
+            assert_eq!(journal.get_size_bytes() >> 20, expected_mib);
+        }
     }
 
     #[test]

@@ -30,10 +30,10 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// Workloads with cheap inputs have twice the limit, so that they do not wait for large outputs.
+    /// Workloads with cheap inputs have four times the limit, so that they do not wait for large outputs.
     #[inline]
     pub fn has_journal_space(&self, has_cheap_inputs: bool) -> bool {
-        self.journal_bytes < MAX_JOURNAL_SHARE_BYTES << u8::from(has_cheap_inputs)
+        self.journal_bytes < MAX_JOURNAL_SHARE_BYTES * if has_cheap_inputs { 4 } else { 1 }
     }
 }
 

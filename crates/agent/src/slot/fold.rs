@@ -12,7 +12,7 @@ use tailfold_runtime::RuntimeError;
 use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     guest_pool::Tier,
-    instance::{FoldCost, FoldTask, GAS_PER_US, MAX_JOURNAL_BYTES},
+    instance::{FoldCost, FoldTask, GAS_PER_US},
     shard::Scope,
 };
 
@@ -43,7 +43,7 @@ impl Slot {
             && self.inline_ns < INLINE_QUANTUM_NS
             && scope.host.loop_time.has_budget(self.app)
             && self.heavy_until <= scope.now
-            && self.accounted_journal_bytes < MAX_JOURNAL_BYTES
+            && !instance.journal.is_full()
             && scope.usage.get(self.app).has_journal_space(self.has_cheap_inputs)
         {
             let result = instance.try_input(input, gas_allowance);
@@ -129,7 +129,7 @@ impl Slot {
         let Some(run) = self.inputs.take_run(offset) else { return WakeCondition::Event };
         let (due, later) =
             upcoming.split_at(upcoming.partition_point(|boundary| boundary.input_offset == offset));
-        if offset >= limit || instance.journal.get_size_bytes() >= MAX_JOURNAL_BYTES {
+        if offset >= limit || instance.journal.is_full() {
             self.inputs.insert_run(run);
             // The journal may be full only of results that `flush_results` is about to trim.
             let can_trim = offset < limit && instance.journal.get_start() < self.committed_offset;

@@ -22,6 +22,8 @@ use crate::AppendError;
 const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// A shard applies a batch without interruption, so small records need a limit too.
 pub const TARGET_BATCH_RECORDS: usize = 512;
+const SMALL_RECORD_BYTES: usize = 512;
+const SMALL_RECORD_WINDOW_FACTOR: usize = 4;
 
 /// Receives the result of one [`ShardAppend`].
 pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Send>;
@@ -78,6 +80,7 @@ pub(super) struct Batch {
     /// Their records have moved to `message`.
     pub(super) appends: Vec<ShardAppend>,
     pub(super) size_bytes: usize,
+    record_count: usize,
     pub(super) deadline: MonotonicTime,
     pub(super) sent_at: MonotonicTime,
     /// The latest transmission, until it is answered.
@@ -89,6 +92,13 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    /// Returns the batch's part of its producer's window. Small records count less, because a hot
+    /// shard needs tens of thousands of them in flight.
+    pub(super) fn get_window_bytes(&self) -> usize {
+        let has_small_records = self.size_bytes <= self.record_count * SMALL_RECORD_BYTES;
+        self.size_bytes / if has_small_records { SMALL_RECORD_WINDOW_FACTOR } else { 1 }
+    }
+
     /// Merges the first appends of `queue`. Returns `None` if none is left to send.
     pub(super) fn from_queue(shard: GroupId, queue: &mut AppendQueue) -> Option<Self> {
         let mut records = AppendBatch::default();
@@ -128,6 +138,7 @@ impl Batch {
             size_bytes: append.records.get_size_bytes(),
             message: build_request(shard, Request::Shard(ShardRequest::Append(append))),
             appends,
+            record_count,
             sent_at: MonotonicTime(0),
             request_id: None,
             response: None,
@@ -168,6 +179,22 @@ impl Batch {
                 append.failure_flag.iter().for_each(FailureFlag::set_flag);
             }
             (append.callback)(Ok(AppendResult { timestamp: result.timestamp, outcomes }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_records_take_a_quarter_of_their_size_from_the_window() {
+        for (record_count, expected_bytes) in [(512, 16 << 10), (1, 64 << 10)] {
+            let (records, callback) = (AppendBatch(vec![0; 64 << 10]), Box::new(drop));
+            let append = ShardAppend { records, record_count, failure_flag: None, callback };
+            let mut queue = AppendQueue::from([(append, MonotonicTime(0))]);
+            let batch = Batch::from_queue(GroupId(0), &mut queue).unwrap();
+            assert_eq!(batch.get_window_bytes(), expected_bytes);
         }
     }
 }

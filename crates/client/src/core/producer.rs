@@ -31,7 +31,7 @@ use super::{
 };
 use crate::{AppendError, error::describe_wrong_response};
 
-/// No further batch is sent while this much is unanswered.
+/// No further batch is sent while this much is unanswered, by [`Batch::get_window_bytes`].
 const MAX_SENT_BYTES: usize = 2 << 20;
 /// A larger batch waits while its connection has this much queued, so that smaller ones pass it.
 const LARGE_BATCH_BYTES: usize = 128 << 10;
@@ -260,7 +260,7 @@ impl ShardProducer {
             return Some(next_poll);
         };
         let mut sent_bytes: usize =
-            self.batches.range(..self.sent_count).map(|batch| batch.size_bytes).sum();
+            self.batches.range(..self.sent_count).map(Batch::get_window_bytes).sum();
         while self.sent_count < self.window && sent_bytes < MAX_SENT_BYTES {
             if self.sent_count == self.batches.len() {
                 if now < flush_time && !self.queue.is_empty() {
@@ -277,7 +277,7 @@ impl ShardProducer {
             {
                 return Some(next_poll.min(now + CONNECTION_CHECK_INTERVAL));
             }
-            sent_bytes += batch.size_bytes;
+            sent_bytes += batch.get_window_bytes();
             let append = batch.get_append();
             (append.producer, append.stops_at_conflict) = (producer, self.stops_at_conflict);
             append.sequence = first_sequence + self.sent_count as u64;
