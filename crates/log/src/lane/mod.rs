@@ -7,7 +7,7 @@
 //! 3. Leaders apply committed entries, and their services propose new ones.
 //! 4. The entries of all replicas go to the WAL in one batch, and to each peer in one frame. A
 //!    leader sends in parallel with its own write, and under load only once its agents have answered.
-//! 5. Followers apply committed entries.
+//! 5. Followers apply committed entries, under load in batches.
 //! 6. After all messages are written, services do a slice of their reads of history and scans.
 //!
 //! A lane that fails stops at once and sends nothing more.

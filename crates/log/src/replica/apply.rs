@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tailfold_consensus::RaftNode;
 use tailfold_protocol::{
-    ConnectionId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
+    ConnectionId, GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     codec::decode_stored,
     machine::Network,
     message::Message,
@@ -30,6 +30,9 @@ const MAX_APPLY_BYTES_PER_POLL: usize = 1 << 20;
 /// The same for a follower while a replica of its lane is starting. A restarted node replays its
 /// logs then, and each round trip of a redemption or an election waits for a poll of every replica.
 const MAX_APPLY_BYTES_DURING_ELECTION: usize = 32 << 10;
+/// Under load a follower applies once per tick, or when this much waits. Consecutive entries find the
+/// shard's tables in the cache; see journal/cache-misses.md.
+const FOLLOWER_BATCH_BYTES: u64 = 32 << 10;
 
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
@@ -229,12 +232,28 @@ impl Replica {
         true
     }
 
+    fn should_defer_entries(&self, lane: &LaneState) -> bool {
+        static OFF: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("XOFF").is_ok());
+        !*OFF
+            && self.apply_tick == self.tick_count
+            && self.group != GroupId::METADATA
+            && !self.raft.is_leader()
+            && !lane.has_election
+            && !lane.proposal_interval.get_interval().is_zero()
+            && self.raft.get_unapplied_bytes() < FOLLOWER_BATCH_BYTES
+    }
+
     /// Returns whether it stopped at the limit of one poll.
     fn apply_entries(
         &mut self,
         lane: &mut LaneState,
         network: &mut dyn Network,
     ) -> Result<bool, NodeError> {
+        if self.should_defer_entries(lane) {
+            return Ok(false);
+        }
+        self.apply_tick = self.tick_count;
         let limit_bytes = match lane.has_election && !self.raft.is_leader() {
             true => MAX_APPLY_BYTES_DURING_ELECTION,
             false => MAX_APPLY_BYTES_PER_POLL,

@@ -61,6 +61,8 @@ pub struct Replica {
     backup: tailfold_storage::GroupBackup,
     apply_stall: status::ApplyStall,
     tick_count: u64,
+    /// The last tick in which committed entries were not deferred.
+    apply_tick: u64,
 }
 
 impl Replica {

@@ -199,6 +199,7 @@ impl Replica {
             backup: Default::default(),
             apply_stall: Default::default(),
             tick_count: 0,
+            apply_tick: 0,
             raft,
         })
     }
