@@ -1,5 +1,5 @@
 //! Keeps the page faults of a growing heap off the event loops. The first access to a huge page takes
-//! 2 to 12 ms on a virtual machine; see journal/mixed-traffic.md.
+//! 2 to 12 ms on a virtual machine; see journal/heap-reserve.md.
 
 use std::{
     ffi::c_long,

@@ -6,16 +6,18 @@
 use std::{
     cell::Cell,
     ops::{Deref, DerefMut, Range},
+    sync::Arc,
 };
 
 use tailfold_module::format::{HOST_MODULE, HostFunction};
 use tailfold_module::undo::ARENA_BYTES;
 use tailfold_protocol::{fault::FaultKind, version::FormatVersion};
-use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, Trap};
+use wasmtime::{Caller, Engine, Linker, ResourceLimiter, Trap};
 
 use crate::{
     RuntimeError,
     effects::{self, EffectContext},
+    memory::Extent,
     monitor::check_monitor,
     undo::UndoLog,
 };
@@ -269,7 +271,8 @@ impl Drop for Call {
 pub struct HostState {
     /// Present during a call.
     pub context: Option<Box<CallContext>>,
-    pub memory: Option<Memory>,
+    /// Of the store's guest memory.
+    pub extent: Option<Arc<Extent>>,
 }
 
 impl ResourceLimiter for HostState {
@@ -308,7 +311,9 @@ pub fn split_caller<'a>(
     caller: &'a mut Caller<'_, HostState>,
 ) -> wasmtime::Result<(&'a mut [u8], &'a mut CallContext)> {
     let create_error = || wasmtime::format_err!("the module called the host outside a dispatch");
-    let (memory, state) = caller.data().memory.ok_or_else(create_error)?.data_and_store_mut(caller);
+    let state = caller.data_mut();
+    // SAFETY: the store owns this memory, and the result borrows the store exclusively.
+    let memory = unsafe { &mut *state.extent.as_ref().ok_or_else(create_error)?.get_bytes() };
     Ok((memory, state.context.as_deref_mut().ok_or_else(create_error)?))
 }
 

@@ -5,14 +5,14 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tailfold_module::format::{
     Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, HostFunction, MEMORY_EXPORT,
 };
-use tailfold_protocol::version::FormatVersion;
+use tailfold_protocol::{prefetch::prefetch_value, version::FormatVersion};
 use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc, Val};
 
 use crate::{
     PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
     call::{Budget, Call, Fault, HostState, OUT_OF_MEMORY_REASON},
     data_image::DataImage,
-    memory::{self, SharedSize},
+    memory::{self, Extent},
     monitor::check_monitor,
     native_stack::run_on_guest_stack,
     prefetch::WorkingSet,
@@ -61,8 +61,8 @@ pub struct Instance {
     memory: Memory,
     memory_bytes: usize,
     instance: wasmtime::Instance,
-    shared_size: SharedSize,
-    pub working_set: WorkingSet,
+    extent: Arc<Extent>,
+    working_set: WorkingSet,
 }
 
 fn create_export_error(name: &str) -> RuntimeError {
@@ -78,7 +78,7 @@ impl Instance {
             check_monitor(|monitor| !monitor.is_cancelled())?;
             Ok(wasmtime::UpdateDeadline::Continue(1))
         });
-        let (instance, shared_size) = memory::create_with_image(&module.data_image, || {
+        let (instance, extent) = memory::create_with_image(&module.data_image, || {
             module.template.instantiate(&mut store)
         });
         let instance = instance.map_err(|error| {
@@ -87,11 +87,11 @@ impl Instance {
                 None => error.into(),
             }
         })?;
-        let (memory, shared_size) = instance
+        let (memory, extent) = instance
             .get_memory(&mut store, MEMORY_EXPORT)
-            .zip(shared_size)
+            .zip(extent)
             .ok_or_else(|| create_export_error(MEMORY_EXPORT))?;
-        store.data_mut().memory = Some(memory);
+        store.data_mut().extent = Some(extent.clone());
         let memory_bytes = memory.data_size(&store);
         if memory_bytes as u64 > budget.memory_bytes {
             return Err(RuntimeError::StartFailed(Fault::Memory(budget.memory_bytes).to_string()));
@@ -101,7 +101,7 @@ impl Instance {
         let working_set =
             WorkingSet::new(std::ptr::from_ref(store.data()) as usize, function_address);
         let mut instance =
-            Self { store, dispatcher, memory, memory_bytes, instance, shared_size, working_set };
+            Self { store, dispatcher, memory, memory_bytes, instance, extent, working_set };
         if module.has_entry(Entry::Start) {
             let mut call = Call::new(&[], &[], budget)?;
             if let Some(fault) = instance.run_call(&mut call, Entry::Start, 0, 0)?.fault {
@@ -109,6 +109,12 @@ impl Instance {
             }
         }
         Ok(instance)
+    }
+
+    #[inline]
+    pub fn prefetch_lines(&self) {
+        prefetch_value(&*self.extent);
+        self.working_set.prefetch_lines();
     }
 
     #[inline]
@@ -127,7 +133,7 @@ impl Instance {
         self.store.data_mut().context = call.0.take();
         let result = run_on_guest_stack(|| self.dispatcher.call(&mut self.store, arguments));
         call.0 = self.store.data_mut().context.take();
-        self.memory_bytes = self.memory.data_size(&self.store);
+        self.memory_bytes = self.extent.size_bytes.load(Relaxed);
         match result {
             Ok((remaining_gas @ 0.., cursor)) => {
                 call.undo_cursor = cursor;
@@ -222,7 +228,7 @@ impl Instance {
     /// Lowers the size of the memory, which must be zero from `size_bytes` on.
     pub fn shrink_memory(&mut self, size_bytes: usize) -> Result<(), RuntimeError> {
         // Growth by zero pages makes Wasmtime publish the lowered size to compiled code.
-        self.shared_size.store(size_bytes, Relaxed);
+        self.extent.size_bytes.store(size_bytes, Relaxed);
         self.grow_memory(0)?;
         assert_eq!(self.memory_bytes, size_bytes);
         Ok(())

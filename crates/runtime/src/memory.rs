@@ -4,7 +4,7 @@ use std::{
     cell::Cell,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicPtr, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -13,34 +13,49 @@ use wasmtime::{LinearMemory, MemoryCreator, MemoryType};
 
 use crate::{WASM_PAGE_BYTES, data_image::DataImage, region::Region, undo::Arena};
 
-/// A guest memory's size, shared with its instance so that a rollback can lower it.
-pub type SharedSize = Arc<AtomicUsize>;
+/// A guest memory's address and size, shared with its instance. A rollback lowers the size, and host
+/// functions avoid the cache misses of Wasmtime's own lookup.
+pub struct Extent {
+    address: AtomicPtr<u8>,
+    pub size_bytes: AtomicUsize,
+}
+
+impl Extent {
+    /// Valid until the memory grows, shrinks or is dropped.
+    #[inline]
+    pub fn get_bytes(&self) -> *mut [u8] {
+        std::ptr::slice_from_raw_parts_mut(
+            self.address.load(Relaxed),
+            self.size_bytes.load(Relaxed),
+        )
+    }
+}
 
 thread_local! {
     static NEXT_IMAGE: Cell<Option<Arc<DataImage>>> = const { Cell::new(None) };
-static CREATED_SIZE: Cell<Option<SharedSize>> = const { Cell::new(None) };
+    static CREATED_EXTENT: Cell<Option<Arc<Extent>>> = const { Cell::new(None) };
 }
 
-/// Runs `instantiate`, whose guest memory starts with `image`, and also returns that memory's size.
+/// Runs `instantiate`, whose guest memory starts with `image`, and also returns that memory's extent.
 /// Wasmtime passes no context to a [`MemoryCreator`], so both travel in thread-local variables.
 pub fn create_with_image<T>(
     image: &Arc<DataImage>,
     instantiate: impl FnOnce() -> T,
-) -> (T, Option<SharedSize>) {
+) -> (T, Option<Arc<Extent>>) {
     NEXT_IMAGE.set(Some(image.clone()));
-    (instantiate(), CREATED_SIZE.take())
+    (instantiate(), CREATED_EXTENT.take())
 }
 
 struct GuestMemory {
     region: Region,
-    size_bytes: SharedSize,
+    extent: Arc<Extent>,
 }
 
 // SAFETY: the region is mapped for `byte_capacity` bytes and moves only when growth exceeds that.
 // The engine is configured without guard pages or reservations.
 unsafe impl LinearMemory for GuestMemory {
     fn byte_size(&self) -> usize {
-        self.size_bytes.load(Relaxed)
+        self.extent.size_bytes.load(Relaxed)
     }
 
     fn byte_capacity(&self) -> usize {
@@ -49,7 +64,8 @@ unsafe impl LinearMemory for GuestMemory {
 
     fn grow_to(&mut self, size_bytes: usize) -> wasmtime::Result<()> {
         self.region.reserve(size_bytes, self.byte_size())?;
-        self.size_bytes.store(size_bytes, Relaxed);
+        self.extent.address.store(self.region.as_ptr(), Relaxed);
+        self.extent.size_bytes.store(size_bytes, Relaxed);
         Ok(())
     }
 
@@ -96,9 +112,10 @@ unsafe impl MemoryCreator for SlabCreator {
             let image = NEXT_IMAGE.take().ok_or("the module has a second guest memory")?;
             let mut region = Region::allocate(minimum).map_err(|error| error.to_string())?;
             region.load_image(&image).map_err(|error| error.to_string())?;
-            let size_bytes = SharedSize::new(minimum.into());
-            CREATED_SIZE.set(Some(size_bytes.clone()));
-            return Ok(Box::new(GuestMemory { region, size_bytes }));
+            let extent =
+                Arc::new(Extent { address: region.as_ptr().into(), size_bytes: minimum.into() });
+            CREATED_EXTENT.set(Some(extent.clone()));
+            return Ok(Box::new(GuestMemory { region, extent }));
         }
         if (minimum, maximum) != (ARENA_BYTES, Some(ARENA_BYTES)) {
             return Err(format!(

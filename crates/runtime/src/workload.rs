@@ -161,7 +161,7 @@ impl Workload {
     /// Starts loading the memory that the next input probably touches.
     #[inline]
     pub fn prefetch_instance(&self) {
-        self.instance.working_set.prefetch_lines();
+        self.instance.prefetch_lines();
     }
 
     /// Folds `input`, whose offset must be the position's `next_input_offset`, and appends one

@@ -2,8 +2,10 @@
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
+    WorkloadIndex,
     agent::{FeedBatch, FeedItem},
-    codec::{DecodeError, batch::measure_batch},
+    codec::{DecodeError, batch::measure_batch, decode_prefix},
+    prefetch::prefetch_value,
 };
 
 use super::{
@@ -11,6 +13,12 @@ use super::{
     queues::Queues,
     table::{PREFETCH_GROUP_SIZE, Slots},
 };
+
+/// About the size of one group of small inputs.
+const PREFETCHED_FEED_BYTES: usize = 2048;
+/// An instance is prefetched this many inputs ahead. The lines of a whole group would exceed the
+/// processor's queue of misses, so that no fold could overlap them.
+const INSTANCE_PREFETCH_DISTANCE: usize = 1;
 
 pub fn handle_feed(
     scope: &mut Scope<'_>,
@@ -20,38 +28,39 @@ pub fn handle_feed(
 ) -> Result<(), DecodeError> {
     let version = scope.network.get_wire_version(scope.port.main);
     scope.port.report.acknowledged_bytes += measure_batch::<FeedBatch>(version, &batch.0) as u64;
-    let mut items = batch.iter();
-    let mut group = ArrayVec::<_, PREFETCH_GROUP_SIZE>::new();
-    loop {
-        for item in items.by_ref().take(PREFETCH_GROUP_SIZE) {
-            group.push(item?);
+    let (mut remainder, mut group) =
+        (batch.0.as_slice(), ArrayVec::<_, PREFETCH_GROUP_SIZE>::new());
+    while !remainder.is_empty() {
+        while !remainder.is_empty() && !group.is_full() {
+            group.push(decode_prefix(&mut remainder)?);
         }
-        if group.is_empty() {
-            return Ok(());
-        }
-        prefetch_group(slots, &group);
+        prefetch_value(&remainder[..remainder.len().min(PREFETCHED_FEED_BYTES)]);
+        slots.prefetch_slots(group.iter().filter_map(|item| match item {
+            FeedItem::Input { workload, .. } | FeedItem::StepCommitted { workload, .. } => {
+                Some(*workload)
+            }
+            _ => None,
+        }));
+        let folded: ArrayVec<_, PREFETCH_GROUP_SIZE> =
+            group.iter().filter_map(get_input_workload).collect();
+        let mut upcoming = folded.into_iter();
+        upcoming
+            .by_ref()
+            .take(INSTANCE_PREFETCH_DISTANCE)
+            .for_each(|index| slots.prefetch_instance(index));
         for item in group.drain(..) {
+            if let Some(index) = get_input_workload(&item).and_then(|_| upcoming.next()) {
+                slots.prefetch_instance(index);
+            }
             handle_item(scope, slots, queues, item);
         }
     }
+    Ok(())
 }
 
-fn prefetch_group(slots: &mut Slots, group: &[FeedItem<'_>]) {
-    let mut workloads = ArrayVec::<_, PREFETCH_GROUP_SIZE>::new();
-    for item in group {
-        if let FeedItem::Input { workload, .. } | FeedItem::StepCommitted { workload, .. } = item
-            && let entry = (*workload, matches!(item, FeedItem::Input { .. }))
-            && workloads.last() != Some(&entry)
-        {
-            workloads.push(entry);
-        }
-    }
-    slots.prefetch_slots(workloads.iter().map(|(workload, _)| *workload));
-    for (workload, _) in workloads.iter().filter(|(_, is_input)| *is_input) {
-        if let Some(instance) = slots.find_slot(*workload).and_then(|slot| slot.get_instance()) {
-            instance.workload.prefetch_instance();
-        }
-    }
+fn get_input_workload(item: &FeedItem<'_>) -> Option<WorkloadIndex> {
+    let FeedItem::Input { workload, .. } = item else { return None };
+    Some(*workload)
 }
 
 #[inline]

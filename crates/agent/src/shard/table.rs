@@ -41,6 +41,14 @@ impl Slots {
         });
     }
 
+    /// Starts loading what a guest call reads. Call it after [`Self::prefetch_slots`].
+    #[inline]
+    pub fn prefetch_instance(&mut self, index: WorkloadIndex) {
+        if let Some(instance) = self.find_slot(index).and_then(Slot::get_instance) {
+            instance.workload.prefetch_instance();
+        }
+    }
+
     pub fn find_or_add_slot(&mut self, assignment: &Assignment) -> &mut Slot {
         let index = assignment.workload.0 as usize;
         self.pages.resize_with(self.pages.len().max(index / PAGE_LENGTH + 1), || None);

@@ -151,10 +151,19 @@ impl WorkloadTable {
         self.find_by_hash(self.hash_key(app, key), |index| self[index].has_key(app, key))
     }
 
-    /// Like [`Self::find_index`], but reads no workload, so a hash collision yields another key's index.
+    /// Visits each record of a batch encoding, with the index of its workload if that exists.
     #[inline]
-    pub(super) fn find_probable_index(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
-        self.find_by_hash(self.hash_key(app, key), |_| true)
+    pub(super) fn visit_records(
+        &self,
+        mut records: &[u8],
+        mut visit: impl FnMut(&AppendRecord<'_>, Option<WorkloadIndex>),
+    ) -> Result<(), DecodeError> {
+        let mut group = RecordGroup::new();
+        while !records.is_empty() {
+            self.look_up_group(&mut records, &mut group, |_| ())?;
+            group.iter().for_each(|(record, index)| visit(record, *index));
+        }
+        Ok(())
     }
 
     /// Replaces `group` with the records at the start of the batch encoding `records`, which it
@@ -167,14 +176,19 @@ impl WorkloadTable {
         prefetch: impl Fn(WorkloadIndex),
     ) -> Result<(), DecodeError> {
         group.clear();
+        let mut hashes = [0; LOOKUP_GROUP_SIZE];
         while !records.is_empty() && !group.is_full() {
             let record: AppendRecord<'_> = decode_prefix(records)?;
-            let index = self.find_probable_index(record.app, record.key).inspect(|&index| {
-                self.prefetch_workload(index);
-                prefetch(index);
-            });
-            group.push((record, index));
+            hashes[group.len()] = self.hash_key(record.app, record.key);
+            group.push((record, None));
         }
+        // Each loop is short, so that the processor overlaps the misses of its iterations.
+        for ((_, index), hash) in group.iter_mut().zip(hashes) {
+            *index = self.find_by_hash(hash, |_| true);
+        }
+        let indexes = group.iter().filter_map(|(_, index)| *index);
+        indexes.clone().for_each(|index| self.prefetch_workload(index));
+        indexes.for_each(prefetch);
         for (AppendRecord { app, key, .. }, index) in group {
             if index.is_some_and(|index| !self[index].has_key(*app, key)) {
                 *index = self.find_index(*app, key);

@@ -66,19 +66,26 @@ impl QueuedAppend {
     ) -> Self {
         let (mut app, mut record_count, mut key_fingerprints) = (None, 0, Vec::new());
         let (mut new_workloads, mut lookup_count) = (HashSet::new(), 0);
-        for record in list_records(&command) {
-            match state.workloads.find_probable_index(record.app, record.key) {
-                None => drop(new_workloads.insert(fingerprint_workload(record.app, record.key))),
-                Some(_) if record.idempotency_key.is_empty() => {}
-                Some(index) => {
-                    let earliest_use = state.find_earliest_key_use(index, record.idempotency_key);
-                    lookup_count += u64::from(earliest_use.is_some());
+        let records = command.get_records().map_or(&[][..], |records| &records.0);
+        state
+            .workloads
+            .visit_records(records, |record, index| {
+                match index {
+                    None => {
+                        drop(new_workloads.insert(fingerprint_workload(record.app, record.key)))
+                    }
+                    Some(_) if record.idempotency_key.is_empty() => {}
+                    Some(index) => {
+                        let earliest_use =
+                            state.find_earliest_key_use(index, record.idempotency_key);
+                        lookup_count += u64::from(earliest_use.is_some());
+                    }
                 }
-            }
-            app.get_or_insert(record.app);
-            record_count += 1;
-            key_fingerprints.extend(fingerprint_key(&record));
-        }
+                app.get_or_insert(record.app);
+                record_count += 1;
+                key_fingerprints.extend(fingerprint_key(record));
+            })
+            .expect("the leader validated the records");
         let mut size = WorkSize::new(command.estimate_size_bytes(), record_count);
         size.cost += new_workloads.len() as u64 * WorkSize::NEW_WORKLOAD_COST
             + lookup_count * WorkSize::KEY_LOOKUP_COST;
