@@ -72,7 +72,7 @@ impl QueuedAppend {
             .visit_records(records, |record, index| {
                 match index {
                     None => {
-                        drop(new_workloads.insert(fingerprint_workload(record.app, record.key)))
+                        new_workloads.insert(fingerprint_workload(record.app, record.key));
                     }
                     Some(_) if record.idempotency_key.is_empty() => {}
                     Some(index) => {
