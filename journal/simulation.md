@@ -159,3 +159,6 @@ Each of these first looked like a product fault.
 | From 72,000,000: 10,240 `restore` | Commit 52849df | No violation |
 | From 72,000,000: 20,480 `restored-transfers` | Commit 52849df | In 4, the latest restore moved back or failed (72005261, 72012772, 72014488, 72015417). In 72014488, a trim deleted a segment between the first checkpoint and the first index. In the others, the planner skipped a run whose first checkpoint only a later run named. Both are fixed in d1ccf80; see [promise-check.md](promise-check.md#simulation-and-review) |
 | From 73,000,000: 49,575 `plain`, 9,890 `restore` and 19,640 `restored-transfers` | Commit d1ccf80 | No violation. Another 1,535 seeds had no result at the sweep's timeout |
+| From 73,000,000: about 800 `restore`, with a limit of 120 s each | Commit df2e82f | 73000804 exceeded the limit on busy cores, and passed alone in 21 s. Its 2,401 restores started threads for every plan. Without those it takes 5 s, and 60 other seeds take 11 s instead of 75 s |
+| 74,000,000 to 74,014,999 | Commit e1f63c8, before a rebase | No violation. 72031148 now draws other faults, so `replication_tests/damage.rs` scripts its stall |
+| From 73,000,000: 10,080 `restore`. From 74,000,000: 1,500 `restore`, 1,800 `restored-transfers`, and 600 each of `upgrade` and `transfers`. From 74,015,000: 3,000 `plain` | Commit d68edc6 | No violation and no hang; the slowest seed took 10.7 s |
