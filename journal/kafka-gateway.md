@@ -37,3 +37,10 @@ runs, while librdkafka's broker thread used a whole core. The build of librdkafk
 
 More input partitions would let one producer keep more batches in flight. That is unmeasured, and a
 round-robin partitioner would then reorder a key's records.
+
+## A consumer that never caught up
+
+In one run at 500,000 inputs/s, the librdkafka consumer fell behind and stayed at about 200,000 outputs/s. The gateway's reads
+of history were the suspect, wrongly. librdkafka pauses its fetches for `fetch.queue.backoff.ms` whenever 100,000 messages wait in
+its own queue. A Python consumer read 2 million stored outputs at 148,000 to 151,000 per second with the default of 1 s, with a
+gap of 0.7 s in every second. With 10 ms it read 388,000 to 401,000 without a gap (three alternating runs each).
