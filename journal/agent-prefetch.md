@@ -34,4 +34,4 @@ The three passes were added together and not timed separately, and no other grou
   the frame. With cold instances, the misses cost several times the whole hot path.
 - The extents of Wasmtime's store and context are estimates, because its API reveals one address
   in each. A new Wasmtime version can make them less useful, never incorrect.
-- The lookup of the memory in each host call still misses (4.5% of the profile afterward).
+- [cache-misses.md](cache-misses.md) has the later changes.

@@ -25,7 +25,7 @@ use tailfold_protocol::{
 const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;
 
 /// The range of a journal's size limit. A workload can fold only one journal in each commit's round
-/// trip, so small results have the higher limit.
+/// trip, so small results have the higher limit; see journal/hot-key-windows.md.
 const SIZE_LIMITS_BYTES: (usize, usize) = (1 << 20, 4 << 20);
 const SMALL_RESULT_BYTES: usize = 512;
 
