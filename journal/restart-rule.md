@@ -94,3 +94,10 @@ tail, and the inputs waiting for agents. Keeping the leader for longer without a
 not built: a follower confirms a fork after twice that timeout, and a real reboot outlasts any such timeout.
 
 One earlier stall of 12.7 s did not recur in these 19 restarts.
+
+## A next id with the previous id's generation
+
+`upgrade` seed 76050055 elected no leader, with three of five voters reachable. A replica that awaited its stop token's verdict
+answered a pre-vote under its next id, but with the generation that its current id had from a version 1 comparison. The candidate
+recorded that pair. The replica then took the next id with generation 0, was fenced, and retired the id that had just become a voter.
+A message now has the generation of the id that it is sent under. `version_1_comparison.txt` has the scenario.

@@ -166,7 +166,7 @@ impl RaftNode {
         } else {
             &mut self.outbox.messages
         };
-        queue
-            .extend(self.generations.wrap_message(message).map(|message| (to.get_node(), message)));
+        let messages = self.generations.wrap_message(self.voting.replica, message);
+        queue.extend(messages.map(|message| (to.get_node(), message)));
     }
 }

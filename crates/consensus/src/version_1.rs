@@ -117,10 +117,17 @@ impl Generations {
         (self.comparison, self.floor, self.waiting_ticks) = (None, None, 0);
     }
 
-    /// Returns `message` with this replica's generation. The recorded generations precede a
+    /// Returns `message` with its sender's generation. The recorded generations precede a
     /// membership, so that a later voter knows them, and a vote, so that a candidate outside a
     /// comparison discards the vote that the comparing replica has forgotten.
-    pub fn wrap_message(&self, message: RaftMessage) -> impl Iterator<Item = GroupMessage> {
+    pub fn wrap_message(
+        &self,
+        own_id: ReplicaId,
+        message: RaftMessage,
+    ) -> impl Iterator<Item = GroupMessage> {
+        // A replica with a stop token sends under its next id, whose generation `switch_id` will take.
+        let generation =
+            if message.from == own_id { self.own } else { self.peers.get_record(message.from).0 };
         let needs_records = !self.peers.0.is_empty()
             && match &message.body {
                 RaftBody::Append { entries, .. } => {
@@ -132,7 +139,7 @@ impl Generations {
             (if needs_records { &self.peers.0[..] } else { &[] }, message.to);
         (records.iter().filter(move |(peer, ..)| peer.node_index != recipient.node_index))
             .map(|&(replica, generation, _)| GroupMessage::Fenced { replica, generation })
-            .chain([GroupMessage::Raft { generation: self.own, message }])
+            .chain([GroupMessage::Raft { generation, message }])
     }
 }
 
