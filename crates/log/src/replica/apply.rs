@@ -233,10 +233,7 @@ impl Replica {
     }
 
     fn should_defer_entries(&self, lane: &LaneState) -> bool {
-        static OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("XOFF").is_ok());
-        !*OFF
-            && self.apply_tick == self.tick_count
+        self.apply_tick == self.tick_count
             && self.group != GroupId::METADATA
             && !self.raft.is_leader()
             && !lane.has_election
