@@ -1,6 +1,6 @@
 //! The recorder's Kafka clients.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
 
@@ -46,8 +46,11 @@ pub async fn produce_batches(mut session: Session, gateways: KafkaGateways) {
 }
 
 /// Runs until it is cancelled.
-pub async fn follow_outputs(session: Session, gateways: KafkaGateways, shard_count: usize) {
-    let offsets = (0..shard_count as i32).map(|partition| (partition, 0)).collect();
+pub async fn follow_outputs(
+    session: Session,
+    gateways: KafkaGateways,
+    offsets: BTreeMap<i32, i64>,
+) {
     let mut consumer = KafkaConsumer::new(gateways, &session.shared.app_name, offsets);
     loop {
         if let Ok(outputs) = consumer.fetch_outputs().await {

@@ -15,7 +15,7 @@ use std::{
 use anyhow::Context;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_client::Client;
+use tailfold_client::{Client, Start, SubscribeOptions};
 use tailfold_protocol::{
     AppId, Role, Timestamp, deployment::GuestLimits, records::KeyedOutputBatch,
     text::parse_duration, version::FormatVersion,
@@ -36,7 +36,7 @@ use crate::{
     clock::RunClock,
     cluster::{CLIENT_TIMEOUT, ClusterAccess, deploy_module},
     guests::digest::{Operation, build_module, encode_input},
-    kafka_client::KafkaGateways,
+    kafka_client::{KafkaGateways, list_partition_offsets},
 };
 
 pub(super) const KEY_PREFIX: &str = "key-";
@@ -201,6 +201,10 @@ impl Recorder {
             stop_signal: SetOnce::new(),
             record: Mutex::default(),
         });
+        // Offset 0 is out of range once a shard has trimmed.
+        let from_tail = SubscribeOptions { start: Start::Latest, ..SubscribeOptions::default() };
+        let kafka_offsets =
+            list_partition_offsets(&client, &client.subscribe(shared.app, from_tail).await?);
         let start_time = Timestamp(jiff::Timestamp::now().as_microsecond());
         let (mut clients, mut subscriptions) = (JoinSet::new(), JoinSet::new());
         let open = |name: &str| shared.create_session(name);
@@ -261,7 +265,7 @@ impl Recorder {
         {
             subscribers.push(kafka_clients::SUBSCRIBER.to_owned());
             let session = open(kafka_clients::SUBSCRIBER);
-            subscriptions.spawn(kafka_clients::follow_outputs(session, consumer, map.shards.len()));
+            subscriptions.spawn(kafka_clients::follow_outputs(session, consumer, kafka_offsets));
             clients.spawn(kafka_clients::produce_batches(open("kafka-producer"), producer));
         }
         Ok(Self { client, shared, start_time, subscribers, clients, copier, subscriptions })

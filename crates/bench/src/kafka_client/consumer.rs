@@ -7,6 +7,7 @@ use kafka_protocol::messages::{
     FetchRequest, TopicName,
     fetch_request::{FetchPartition, FetchTopic},
 };
+use tailfold_client::{Client, Subscription};
 use tailfold_kafka::{
     OUTPUT_TOPIC_SUFFIX,
     records::{Batch, INPUT_OFFSET_HEADER, OUTPUT_OFFSET_HEADER, REJECTED_HEADER},
@@ -18,6 +19,14 @@ use tailfold_protocol::{
 };
 
 use super::connection::{KafkaGateways, check_error_code};
+
+/// Returns the offset of the next output in each partition of `subscription`.
+pub fn list_partition_offsets(client: &Client, subscription: &Subscription) -> BTreeMap<i32, i64> {
+    let cursor = subscription.get_cursor();
+    (client.get_cluster_map().list_shards())
+        .filter_map(|shard| Some((shard.0 as i32, cursor.get_position(shard)?.sequence.0 as i64)))
+        .collect()
+}
 
 /// Has the default limits of Kafka's consumers. `offsets` is by partition.
 pub fn build_fetch_request(topic: &str, offsets: &BTreeMap<i32, i64>) -> FetchRequest {

@@ -5,6 +5,6 @@ mod consumer;
 mod producer;
 
 pub use connection::{KafkaConnection, KafkaGateways};
-pub(crate) use consumer::convert_record;
 pub use consumer::{KafkaConsumer, build_fetch_request};
+pub(crate) use consumer::{convert_record, list_partition_offsets};
 pub use producer::{KafkaProducer, build_produce_request};

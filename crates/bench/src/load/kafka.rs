@@ -1,6 +1,6 @@
 //! The producers and consumers of `--protocol kafka` and `--protocol librdkafka`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::Context;
 use futures_util::future::BoxFuture;
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     clock::RunClock,
     cluster::{CLIENT_TIMEOUT, ClusterAccess},
-    kafka_client::{KafkaConsumer, KafkaGateways, KafkaProducer},
+    kafka_client::{KafkaConsumer, KafkaGateways, KafkaProducer, list_partition_offsets},
     librdkafka::{Librdkafka, LibrdkafkaConsumer, LibrdkafkaProducer},
 };
 
@@ -96,14 +96,7 @@ impl<'a> KafkaClients<'a> {
                 as usize
         ];
         for subscription in readers.open_subscriptions(starts).await? {
-            let offsets: BTreeMap<_, _> = (readers.client.get_cluster_map().list_shards())
-                .filter_map(|shard| {
-                    Some((
-                        shard.0 as i32,
-                        subscription.get_cursor().get_position(shard)?.sequence.0 as i64,
-                    ))
-                })
-                .collect();
+            let offsets = list_partition_offsets(&readers.client, &subscription);
             let (sender, receiver) = mpsc::channel(MAX_UNCHECKED_BATCHES);
             tasks.spawn(verify_batches(readers.clone(), receiver));
             if let Some(library) = self.library {
