@@ -224,6 +224,29 @@ async fn verification_reports_damage_and_repairs_what_the_leaders_have() {
 }
 
 #[tokio::test]
+async fn verification_combines_the_results_of_leaders_on_several_nodes() {
+    let (fixture, archive) = start_fixture().await;
+    fixture.run_command("backup verify", "").await.get_text();
+    let names = [0, 1, 2].map(|shard| format!("shard-{shard}/batches/"));
+    let batches = names.each_ref().map(|name| find_objects(archive.path(), name).pop().unwrap());
+    let indexes = [0, 1, 2].map(|shard| batches[shard].parent().unwrap().with_file_name("index-0"));
+    batches.iter().chain(&indexes).for_each(|path| fs::write(path, "damaged").unwrap());
+
+    fixture.run_command("backup verify", "").await.assert_command_failure("missing or damaged");
+    assert!(indexes.iter().all(|path| fs::read(path).unwrap() != b"damaged"));
+    let has_all_names = |reply: &Reply| names.iter().all(|name| reply.text.contains(name));
+    // After an election, `status` names an object only once the new leader has read it.
+    let is_reported = async || {
+        let reply = fixture.run_command("backup verify", "").await;
+        reply.assert_command_failure("found 3 missing or damaged objects");
+        assert!(has_all_names(&reply), "{reply:?}");
+        let status = fixture.run_command("status --check", "").await;
+        status.status == 1 && has_all_names(&status)
+    };
+    wait_until("`status` names every damaged batch", is_reported).await.unwrap();
+}
+
+#[tokio::test]
 async fn an_outage_of_the_archive_delays_only_the_backup() {
     let (mut fixture, archive) = start_fixture().await;
     wait_for_backup(&fixture).await;
