@@ -101,3 +101,10 @@ One earlier stall of 12.7 s did not recur in these 19 restarts.
 answered a pre-vote under its next id, but with the generation that its current id had from a version 1 comparison. The candidate
 recorded that pair. The replica then took the next id with generation 0, was fenced, and retired the id that had just become a voter.
 A message now has the generation of the id that it is sent under. `version_1_comparison.txt` has the scenario.
+
+## Records that evicted each other
+
+`upgrade` seed 77240758 elected no leader with every node running. The peers' records named 17 ids, and a replica kept 16. An
+unconfirmed candidate therefore learned some record anew with each round of votes, and each new record discards a vote. Only a
+confirmed replica evicts now. A larger limit would only have made this rarer, and discarding fewer votes would have changed the
+safety argument.

@@ -198,7 +198,7 @@ impl RaftNode {
     }
 
     pub(crate) fn assume_id(&mut self, id: ReplicaId) {
-        self.generations.switch_id(self.voting.replica, id, self.log.get_committed_membership());
+        self.generations.switch_id(self.voting.replica, id);
         (self.voting.replica, self.restart.id_status) = (id, IdStatus::Verified);
         (self.role, self.timer) = (Role::Follower { leader: None }, Default::default());
         self.clean_stop = CleanStop::default();

@@ -36,16 +36,19 @@ impl PeerGenerations {
         record.map_or((0, None), |&(_, generation, nonce)| (generation, nonce))
     }
 
-    /// Evicts the oldest record of an id outside `membership` if the list is full.
-    fn insert_record(&mut self, record: (ReplicaId, u64, Option<u64>), membership: &Membership) {
+    fn insert_record(&mut self, record: (ReplicaId, u64, Option<u64>)) {
+        self.0.retain(|(peer, ..)| *peer != record.0);
+        self.0.push(record);
+    }
+
+    /// Evicts the records above the limit, first the oldest ones of ids outside `membership`.
+    fn evict_records(&mut self, membership: &Membership) {
         let records = &mut self.0;
-        records.retain(|(peer, ..)| *peer != record.0);
-        if records.len() == MAX_RECORDED_PEERS {
+        while records.len() > MAX_RECORDED_PEERS {
             records.remove(
                 records.iter().position(|(peer, ..)| !membership.has_member(*peer)).unwrap_or(0),
             );
         }
-        records.push(record);
     }
 }
 
@@ -109,9 +112,9 @@ impl Generations {
     ///
     /// A new id has generation 0, which no peer records. Otherwise the ids of many restarts would
     /// evict each other's records, and each repeated record would discard a vote of a recovery.
-    pub fn switch_id(&mut self, previous: ReplicaId, next: ReplicaId, membership: &Membership) {
+    pub fn switch_id(&mut self, previous: ReplicaId, next: ReplicaId) {
         if self.own > self.peers.get_record(previous).0 {
-            self.peers.insert_record((previous, self.own, None), membership);
+            self.peers.insert_record((previous, self.own, None));
         }
         self.own = self.peers.get_record(next).0;
         (self.comparison, self.floor, self.waiting_ticks) = (None, None, 0);
@@ -166,8 +169,12 @@ impl RaftNode {
     }
 
     fn record_generation(&mut self, replica: ReplicaId, generation: u64, nonce: Option<u64>) {
-        let membership = self.log.get_committed_membership();
-        self.generations.peers.insert_record((replica, generation, nonce), membership);
+        self.generations.peers.insert_record((replica, generation, nonce));
+        // An unconfirmed replica receives all of its peers' records with each vote. One that it had
+        // evicted would be new again, and would discard a vote in every election.
+        if self.find_unconfirmed_reason().is_none() {
+            self.generations.peers.evict_records(self.log.get_committed_membership());
+        }
         self.outbox.request_write();
         // The replica can have forgotten its acknowledgements and its vote, and a recovery must not
         // take its id for retired.

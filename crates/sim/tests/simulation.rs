@@ -8,6 +8,11 @@ fn elects_a_leader_after_a_clean_stop_that_follows_a_comparison() {
 }
 
 #[test]
+fn elects_a_leader_although_the_peers_record_more_generations_than_one_replica_keeps() {
+    run_variant(77_240_758, Variant::Upgrade).unwrap();
+}
+
+#[test]
 fn keeps_every_promise_under_random_faults() {
     // The last seed damages several files of one replica.
     for seed in (0..200).chain([72_031_148]) {
