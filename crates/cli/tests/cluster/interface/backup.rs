@@ -230,10 +230,15 @@ async fn verification_combines_the_results_of_leaders_on_several_nodes() {
     let names = [0, 1, 2].map(|shard| format!("shard-{shard}/batches/"));
     let batches = names.each_ref().map(|name| find_objects(archive.path(), name).pop().unwrap());
     let indexes = [0, 1, 2].map(|shard| batches[shard].parent().unwrap().with_file_name("index-0"));
+    let contents = batches.each_ref().map(|path| fs::read(path).unwrap());
     batches.iter().chain(&indexes).for_each(|path| fs::write(path, "damaged").unwrap());
+    let removed =
+        ["metadata/files/", "clusters/"].map(|name| find_objects(archive.path(), name).pop());
+    removed.iter().flatten().for_each(|path| fs::remove_file(path).unwrap());
 
     fixture.run_command("backup verify", "").await.assert_command_failure("missing or damaged");
     assert!(indexes.iter().all(|path| fs::read(path).unwrap() != b"damaged"));
+    assert!(removed.iter().flatten().all(|path| path.exists()), "{removed:?}");
     let has_all_names = |reply: &Reply| names.iter().all(|name| reply.text.contains(name));
     // After an election, `status` names an object only once the new leader has read it.
     let is_reported = async || {
@@ -244,6 +249,8 @@ async fn verification_combines_the_results_of_leaders_on_several_nodes() {
         status.status == 1 && has_all_names(&status)
     };
     wait_until("`status` names every damaged batch", is_reported).await.unwrap();
+    batches.iter().zip(contents).for_each(|(path, content)| fs::write(path, content).unwrap());
+    fixture.run_command("backup verify", "").await.get_text();
 }
 
 #[tokio::test]
