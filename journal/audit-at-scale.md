@@ -92,3 +92,21 @@ A query at such a time used the deployment of the first input, or the latest one
 answer. Always using deployment 1 is stable, but differs from the state that was live. The metadata group's
 creation time is not final either, because a shard can answer for a later time before it installs the
 deployment. The shard's leader therefore writes its entry's time into the deployment, which changes no format.
+
+## State queries in release 0.1
+
+Three runs on a busy machine, with the method of [audit.md](../docs/audit.md#state-queries) and MinIO on loopback.
+
+| History | Merchant | Local disk, p50 / p99 in ms | MinIO, p50 / p99 in ms |
+|---|---|---|---|
+| 513 million inputs, 40,000 ledgers | Uniform choice | 13–14 / 31–32 | 17–51 / 54–170 |
+| | Zipf choice | 11–15 / 52–56 | 23–43 / 51–92 |
+| | The largest, with 46 million inputs | 20–25 / 51–68 | 22–32 / 54–73 |
+| 51 million inputs, 40,000 ledgers | Uniform choice | 9–15 / 21–35 | |
+| | Zipf choice | 11–16 / 45–65 | |
+| | The largest, with 4.4 million inputs | 22–32 / 56–73 | |
+| 20 million inputs, 20 states of 1 MB | Uniform choice | 24–26 / 56–73 | 25–30 / 63–77 |
+| | The largest, with 5.6 million inputs | 29–35 / 52–63 | 44–49 / 72–106 |
+
+The slowest query took 128 ms from local disk and 302 ms from MinIO. A run has 200 or 300 queries for each row. The
+archive held 97% of the ledgers' bytes and about 70% of those of the 1 MB states; the newest segments were still local.

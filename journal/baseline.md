@@ -108,3 +108,18 @@ A second series followed the [change to merging lanes](elastic-threads.md#mergin
 | 25,000, 12 | 4.5–10.7; 320–324 | 5.2–5.8; 147–166 |
 | 250,000, 12 | 14.7–16.3; 30–33 | 7.9–14.3; 28–30 |
 | 250,000, 300 | 12.0–18.2; 52–71 | 9.9–11.4; 35–39 |
+
+A third series followed the work on [cache misses](cache-misses.md) and [windows](hot-key-windows.md). Its first row is of f900be4.
+Later commits change only elections after an upgrade from 0.1.
+
+| Inputs/s, agents | 4e334ba | eaa3e7c | 970f574 |
+|---|---|---|---|
+| 25,000, 12 | 5.7–5.9; 352–354 | 10.2–11.1; 315–325 | 5.7–6.1; 153–162 |
+| 250,000, 12 | 15.2–19.3; 51–53 | 14.2–16.6; 31–35 | 7.4–10.7; 28–30 |
+| 250,000, 300 | 27.8–30.3; 73–76 | 20.4–23.8; 71–73 | 9.2–11.0; 37–43 |
+| 1,250,000, 12 | | 32–44; 9.9–11.1 | 38–101; 11.2–12.0 |
+
+Offered 2,500,000 inputs/s, twelve lanes carried 2,320,000 at a p99 of 4.8 s.
+
+With 1,000 processes, one run of eaa3e7c had a p99 of 60 ms and took 18 GB, against 71 to 104 ms and 31 GB. An idle agent grew from
+2.4 to 8.3 MiB. The cause is not established.

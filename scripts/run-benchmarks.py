@@ -27,6 +27,7 @@ FLEET = "--rate 250000 --agents 100"
 LOAD_RATES = [1, 25, 250, 500, 750, 1000, 1250, 1500, 2000, 2500]
 HTTP = "--agents 12 --distribution uniform"
 KAFKA = "--rate 500000 --agents 12 --protocol librdkafka"
+KAFKA_BACKOFF = "--librdkafka-setting fetch.queue.backoff.ms=10"
 # The filters of 12 s of keys at 250,000 inputs/s take seven times this limit.
 SMALL_FILTERS = "--tuning store.key_filter_size_bytes=1000000"
 FAULTS = [
@@ -95,8 +96,8 @@ CASES = {
     "http/call-idle": f"{HTTP} --protocol http-call --rate 200",
     "http/call": f"{HTTP} --protocol http-call --rate 100000 --connections 8000",
     "http/query": f"{PEAK} --query-rate 50000 --connections 512",
-    "kafka/1-producer": f"{KAFKA} --connections 1",
-    "kafka/4-producers": f"{KAFKA} --connections 4",
+    "kafka/1-producer": f"{KAFKA} {KAFKA_BACKOFF} --connections 1",
+    "kafka/4-producers": f"{KAFKA} {KAFKA_BACKOFF} --connections 4",
     "keys/ordered": f"{PEAK} --idempotency-keys ordered --duration 12s {SMALL_FILTERS}",
     "keys/random": f"{PEAK} --idempotency-keys random",
     "keys/random-neighbor": f"{PEAK} --neighbor random-keys --fault-duration 10s"
