@@ -414,6 +414,37 @@ No test was weakened. The limits below come from reading the code; no run showed
 The omissions of the previous check on separate machines apply here too. The `upgrade`, `transfers` and `keeps-*` variants were not
 swept again.
 
+## The checks of commits 970f574 and f900be4
+
+Each was made by another model, which wrote none of the code. Both repeated the [method](#method) with three and five replicas.
+
+| | 970f574 | f900be4 |
+|---|---|---|
+| Recorded inputs | 3,704,476 | 2,359,605 |
+| Benchmark inputs, and those through librdkafka | 18,386,320 and 2,758,233 | 5,160,881 and 1,545,798 |
+| Calls and live queries | 25,021 and 32,175 | 19,946 and 25,290 |
+| Timers, and as many messages | 97,395 | 73,884 |
+| Pauses, rollbacks and restores | 113, 111 and 4 | 76, 76 and 2 |
+| Violations in the combined runs | 0 | 0 |
+| Their longest stall | 3.5 s | 4.1 s |
+| Failed simulator seeds | 1 of 110,658 | 1 of 43,150 |
+
+Both seeds were of the `upgrade` variant and elected no leader. [restart-rule.md](restart-rule.md) describes the two fixes.
+
+| Further result | Explanation |
+|---|---|
+| A corrupt leader, a lagging peer and a dead one stalled for 14.2 s | The CPUs were saturated, and 2 s had no majority |
+| **Five replicas stalled for 18.8 s**, which the recorder reported as 96 violations | Beside a frozen node, two stopped cleanly 0.2 s apart and restarted without `/dev/shm`. Neither had a proof, so two of five could vote |
+| After one restore, a workload resumed 20 s late | Not explained |
+| Three queries after a restore differed | They raced pending timers, and the final states matched |
+| One recording and two replays after a restore had no verdict | The recorder's Kafka consumer started at a trimmed offset, which is fixed. The replays exceeded the checker's 80 s |
+
+A later sweep of 16,000 `upgrade` seeds had one failure, **78013697, which is not fixed**. A shard was growing from three voters
+to five, and two of the three voters of a pending version 1 membership lost their disks. The recovery refuses that, as
+[the limits](../docs/guarantees.md#limits-of-the-promises) say it must, but the simulator expects it to resume.
+
+Only the first check had corrupt files on separate machines. Neither had full disks, redrives, canaries or an upgrade from 0.1 there.
+
 ## What this check does not show
 
 - The reference fold of the ledger is the ledger's own source code. The digest guest's reference is
