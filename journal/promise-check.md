@@ -443,7 +443,12 @@ A later sweep of 16,000 `upgrade` seeds had one failure, **78013697, which is no
 to five, and two of the three voters of a pending version 1 membership lost their disks. The recovery refuses that, as
 [the limits](../docs/guarantees.md#limits-of-the-promises) say it must, but the simulator expects it to resume.
 
-Only the first check had corrupt files on separate machines. Neither had full disks, redrives, canaries or an upgrade from 0.1 there.
+After the last fix, a third model ran 100 s of freezes, partitions, power losses, emptied disks and a slow node against 3d0f0b3, with
+three and with five replicas. Its 130,488 appends, 1,836 calls, 2,504 live queries, 19,240 timers and as many messages, 18 pauses and
+18 rollbacks had no violation, and the longest stall was 7.4 s. It made no restore. On its saturated one-core machines, `status`
+reported four nodes as degraded 40 s after the fifth had recovered.
+
+Only the first check had corrupt files on separate machines. None had full disks, redrives, canaries or an upgrade from 0.1 there.
 
 ## What this check does not show
 

@@ -234,6 +234,7 @@ async fn verification_combines_the_results_of_leaders_on_several_nodes() {
     batches.iter().chain(&indexes).for_each(|path| fs::write(path, "damaged").unwrap());
     let removed =
         ["metadata/files/", "clusters/"].map(|name| find_objects(archive.path(), name).pop());
+    assert!(removed[1].is_some(), "the archive has no catalog");
     removed.iter().flatten().for_each(|path| fs::remove_file(path).unwrap());
 
     fixture.run_command("backup verify", "").await.assert_command_failure("missing or damaged");
