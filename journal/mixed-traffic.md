@@ -45,3 +45,6 @@ A later run of four minutes, on a contended host, explained both in part. Memory
 three nodes and a `file:` archive wrote 806 bytes for each input and replica, or 600 MB/s to one disk, and the p99 was 58 ms.
 Without an archive, data on tmpfs lowered the p50 from 10.1 to 6.0 ms and the p99 from 43 to 18 ms.
 [heap-reserve.md](heap-reserve.md) describes the faults that the first reserve still had.
+
+The [run of 30 minutes](../docs/performance.md#mixed-traffic) kept its archive on tmpfs, and the nodes still wrote 742 bytes for each
+input and replica, or 560 MB/s to one disk. A horizon of two minutes makes every replica merge, archive and trim each segment.
