@@ -69,7 +69,9 @@ impl<W: Write> FrameWriter<W> {
     /// Flushes after `Frame::End`.
     pub fn write_frames(&mut self, frames: &[Frame]) -> io::Result<()> {
         if self.hasher.count() == 0 {
-            let versions = frames.iter().map(|frame| encode_oldest_into(frame, &mut Vec::new()));
+            let versions = frames
+                .iter()
+                .map(|frame| encode_oldest_into(FormatVersion::V1, frame, &mut Vec::new()));
             self.write_bytes(MAGIC)?;
             self.write_bytes(&[versions.max().unwrap_or_default().into()])?;
         }

@@ -349,7 +349,7 @@ impl ClusterOptions {
         settings.retention.audit_horizon =
             self.audit_horizon.unwrap_or(settings.retention.audit_horizon);
         if self.upgrade_from.is_some() {
-            settings.format_version = FormatVersion::V1;
+            settings.format_version = FormatVersion::V2;
         }
         settings.archive = self.archive_url.clone().map(|url| ArchiveConfig {
             url,

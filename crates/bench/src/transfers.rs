@@ -35,8 +35,7 @@ impl TransferClient {
         account_count: usize,
         version: u32,
     ) -> anyhow::Result<Self> {
-        let limits =
-            GuestLimits { sandbox_version: FormatVersion::LATEST, ..GuestLimits::default() };
+        let limits = GuestLimits { sandbox_version: FormatVersion::V2, ..GuestLimits::default() };
         let module = Runtime::new(RuntimeConfig::default())?
             .prepare_module(build_source(version).as_bytes(), &limits)?;
         let (app, _) =

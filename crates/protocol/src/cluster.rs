@@ -36,7 +36,7 @@ pub struct ClusterMap {
     /// By token hash.
     pub tokens: BTreeMap<Digest, Grant>,
     /// The version in which groups store, and whose features they accept. Every node supports it.
-    #[serde(default, with = "since_v2")]
+    #[serde(default, with = "crate::version::reported")]
     pub active_version: FormatVersion,
     /// When `active_version` rose above version 1. `None` if the cluster never had that version.
     #[serde(default, with = "since_v2")]

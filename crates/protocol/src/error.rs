@@ -93,7 +93,14 @@ pub enum Error {
 
 impl Serialize for Error {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let is_v1 = Scope::get_current().version == FormatVersion::V1;
+        let scope = Scope::get_current();
+        if scope.version < FormatVersion::V3
+            && !scope.is_lossless
+            && let Some(substitute) = self.find_v2_substitute()
+        {
+            return Serialize::serialize(&substitute, serializer);
+        }
+        let is_v1 = scope.version == FormatVersion::V1;
         let substitute = is_v1.then(|| self.find_v1_substitute()).flatten();
         Self::serialize(substitute.as_ref().unwrap_or(self), serializer)
     }
@@ -106,10 +113,13 @@ impl<'a> Deserialize<'a> for Error {
 }
 
 impl Error {
-    /// Returns what a version 1 peer receives instead of a variant that it lacks: the same text, in
+    /// Returns what a version 2 peer receives instead of a variant that it lacks: the same text, in
     /// `Unavailable` or `Overloaded` if a client retries the error and in `InvalidRequest` if not.
-    fn find_v1_substitute(&self) -> Option<Self> {
+    fn find_v2_substitute(&self) -> Option<Self> {
         match self {
+            Self::VersionNotActive { required, .. } if *required > FormatVersion::V2 => {
+                Some(Self::InvalidRequest(self.to_string()))
+            }
             Self::NotLeader { .. }
             | Self::OutcomeUnknown(_)
             | Self::Unavailable(_)
@@ -126,7 +136,20 @@ impl Error {
             | Self::SequenceReused { .. }
             | Self::Trimmed { .. }
             | Self::BeforeHorizon { .. }
-            | Self::InFuture { .. } => None,
+            | Self::InFuture { .. }
+            | Self::VersionNotActive { .. }
+            | Self::QuotaExceeded(_)
+            | Self::PositionLost { .. }
+            | Self::HistoryLost { .. }
+            | Self::OutputLost { .. }
+            | Self::InputLost { .. }
+            | Self::ProducerRewound
+            | Self::WorkloadPaused { .. } => None,
+        }
+    }
+
+    fn find_v1_substitute(&self) -> Option<Self> {
+        match self {
             Self::WorkloadPaused { .. } => Some(Self::InvalidRequest(self.to_string())),
             Self::QuotaExceeded(_) => Some(Self::InvalidRequest(self.to_string())),
             Self::ProducerRewound => Some(Self::ProducerExpired),
@@ -135,6 +158,7 @@ impl Error {
             | Self::OutputLost { .. }
             | Self::InputLost { .. }
             | Self::VersionNotActive { .. } => Some(Self::InvalidRequest(self.to_string())),
+            _ => None,
         }
     }
 

@@ -5,37 +5,41 @@
 //!
 //! # Changing a format
 //!
-//! - A new field takes `#[serde(default, with = "since_v2")]`. Its default must mean version 1's
+//! - A new field takes `#[serde(default, with = "since_v3")]`. Its default must mean version 2's
 //!   behavior.
-//! - A new enum variant goes last. The codec refuses to encode it in version 1.
+//! - A new enum variant goes last. The codec refuses to encode it in an older version.
+//! - A new error names its substitute in `Error::find_v2_substitute`.
 //! - A change in how entries apply needs an active version that has it: see
 //!   [`FormatVersion::require`].
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser};
 
-use crate::{Error, NodeId, codec::DecodeError};
+use crate::{
+    Error, NodeId,
+    codec::{DecodeError, scope::Scope},
+};
 
 /// A version of the wire protocol and of the stored formats. The default is the version of data
 /// that states none.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[serde(into = "u8", try_from = "u8")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(try_from = "u8")]
 pub enum FormatVersion {
     /// Release 0.1.
     #[default]
     V1 = 1,
     /// Release 0.2.
     V2 = 2,
+    /// Release 0.3.
+    V3 = 3,
 }
 
 impl FormatVersion {
     /// The version of new clusters, and of every encoding that stays in memory.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
     /// The versions that this release reads and writes, oldest first.
-    pub const SUPPORTED: [Self; 2] = [Self::V1, Self::V2];
+    pub const SUPPORTED: [Self; 3] = [Self::V1, Self::V2, Self::V3];
 
     /// Refuses `feature` with [`Error::VersionNotActive`] unless `self`, the active version, is at
     /// least `required`. `feature` starts the error's sentence, as in "pausing a workload".
@@ -44,6 +48,15 @@ impl FormatVersion {
             return Ok(());
         }
         Err(Error::VersionNotActive { feature: feature.to_owned(), required, active: self })
+    }
+}
+
+impl Serialize for FormatVersion {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if *self > Scope::get_current().version {
+            return Err(ser::Error::custom(format_args!("a value of format version {self}")));
+        }
+        serializer.serialize_u8((*self).into())
     }
 }
 
@@ -72,6 +85,7 @@ impl fmt::Display for FormatVersion {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VersionStatus {
     /// The latest version that the log node supports.
+    #[serde(default, with = "reported")]
     pub supported_version: FormatVersion,
     /// While `supported_version` is not active: the nodes that have no connection in it. Only the
     /// metadata group's lane lists them.
@@ -80,34 +94,60 @@ pub struct VersionStatus {
     pub refused_nodes: Vec<NodeId>,
 }
 
-/// A serde `with` module for a field that version 2 added. Version 1 omits the field and decodes
-/// it as its default. Human-readable formats always carry it.
-pub mod since_v2 {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
+/// Defines a serde `with` module for a field that `$version` added. Older versions omit the field
+/// and decode it as its default. Human-readable formats always carry it.
+macro_rules! define_field_module {
+    ($name:ident, $version:ident) => {
+        #[doc = concat!("For a field that [`FormatVersion::", stringify!($version), "`] added.")]
+        pub mod $name {
+            use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
-    use super::FormatVersion;
-    use crate::codec::scope::Scope;
+            use super::{FormatVersion, Scope};
 
-    #[inline]
-    pub fn serialize<T: Serialize + Default, S: Serializer>(
-        value: &T,
+            #[inline]
+            pub fn serialize<T: Serialize + Default, S: Serializer>(
+                value: &T,
+                serializer: S,
+            ) -> Result<S::Ok, S::Error> {
+                let scope = Scope::get_current();
+                if scope.version >= FormatVersion::$version || serializer.is_human_readable() {
+                    return value.serialize(serializer);
+                }
+                scope.check_omission(value).map_err(S::Error::custom)?;
+                serializer.serialize_unit()
+            }
+
+            #[inline]
+            pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
+                deserializer: D,
+            ) -> Result<T, D::Error> {
+                let version = Scope::get_current().version;
+                if version >= FormatVersion::$version || deserializer.is_human_readable() {
+                    return T::deserialize(deserializer);
+                }
+                Ok(T::default())
+            }
+        }
+    };
+}
+
+define_field_module!(since_v2, V2);
+define_field_module!(since_v3, V3);
+
+/// For a field that reports a version. A peer receives at most the version of its connection,
+/// since it cannot decode a later one.
+pub(crate) mod reported {
+    use serde::Serializer;
+
+    pub use super::since_v2::deserialize;
+    use super::{FormatVersion, Scope, since_v2};
+
+    pub fn serialize<S: Serializer>(
+        version: &FormatVersion,
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
         let scope = Scope::get_current();
-        if scope.version >= FormatVersion::V2 || serializer.is_human_readable() {
-            return value.serialize(serializer);
-        }
-        scope.check_omission(value).map_err(S::Error::custom)?;
-        serializer.serialize_unit()
-    }
-
-    #[inline]
-    pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
-        deserializer: D,
-    ) -> Result<T, D::Error> {
-        if Scope::get_current().version >= FormatVersion::V2 || deserializer.is_human_readable() {
-            return T::deserialize(deserializer);
-        }
-        Ok(T::default())
+        let limit = if scope.is_lossless { FormatVersion::LATEST } else { scope.version };
+        since_v2::serialize(&limit.min(*version), serializer)
     }
 }

@@ -17,7 +17,7 @@ use crate::{
 pub fn compute_max_memory_bytes(limits: &GuestLimits) -> u64 {
     match limits.sandbox_version {
         FormatVersion::V1 => limits.memory_bytes,
-        FormatVersion::V2 => MAX_ADDRESSABLE_BYTES,
+        FormatVersion::V2 | FormatVersion::V3 => MAX_ADDRESSABLE_BYTES,
     }
 }
 

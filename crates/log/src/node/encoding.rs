@@ -21,7 +21,7 @@ use super::NodeError;
 pub fn encode_versioned<T: Serialize>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
     bytes.push(0);
-    bytes[0] = encode_oldest_into(value, &mut bytes).into();
+    bytes[0] = encode_oldest_into(FormatVersion::V1, value, &mut bytes).into();
     bytes
 }
 

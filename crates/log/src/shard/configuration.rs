@@ -105,7 +105,7 @@ impl ConfigurationSync {
                 FormatVersion::V1 => {
                     MetadataRequest::GetDeployment { app, deployment: deployment + 1 }
                 }
-                FormatVersion::V2 => {
+                FormatVersion::V2 | FormatVersion::V3 => {
                     MetadataRequest::GetApplicationUpdate { app, deployment, directive }
                 }
             };

@@ -10,9 +10,10 @@
 //! | Storage or a hash | [`encode_stored`], [`encode_stored_in`], [`decode_stored`] |
 
 pub mod batch;
+mod older_serializer;
 pub(crate) mod scope;
 mod stored;
-mod v1_serializer;
+mod variant_counts;
 
 use serde::{Deserialize, Serialize};
 

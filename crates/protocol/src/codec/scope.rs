@@ -7,7 +7,7 @@ use std::{any::type_name, cell::Cell};
 
 use serde::Serialize;
 
-use super::{EncodeError, encode_into, encode_value, v1_serializer::encode_v1_into};
+use super::{EncodeError, encode_into, encode_value, older_serializer::encode_older_into};
 use crate::version::FormatVersion;
 
 #[derive(Clone, Copy)]
@@ -52,11 +52,11 @@ impl Scope {
     ) -> Result<(), EncodeError> {
         let start = buffer.len();
         let result = self.enter(|| match self.version {
-            FormatVersion::V1 => encode_v1_into(value, buffer),
-            FormatVersion::V2 => {
+            FormatVersion::LATEST => {
                 encode_into(value, buffer);
                 Ok(())
             }
+            older => encode_older_into(older, value, buffer),
         });
         result.inspect_err(|_| buffer.truncate(start))
     }

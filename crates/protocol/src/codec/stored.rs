@@ -42,10 +42,14 @@ pub fn encode_stored_in<T: Serialize + ?Sized>(
     Scope { version, is_lossless: true }.encode_into(value, &mut buffer).map(|()| buffer)
 }
 
-/// Appends `value` to `buffer` without a marker, in the oldest version that loses none of it.
-/// Returns that version.
-pub fn encode_oldest_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) -> FormatVersion {
-    (FormatVersion::SUPPORTED.into_iter())
+/// Appends `value` to `buffer` without a marker, in the oldest version from `minimum` on that loses
+/// none of it. Returns that version.
+pub fn encode_oldest_into<T: Serialize + ?Sized>(
+    minimum: FormatVersion,
+    value: &T,
+    buffer: &mut Vec<u8>,
+) -> FormatVersion {
+    (FormatVersion::SUPPORTED.into_iter().filter(|version| *version >= minimum))
         .find(|&version| Scope { version, is_lossless: true }.encode_into(value, buffer).is_ok())
         .expect("the latest version encodes every value")
 }

@@ -11,7 +11,7 @@ use std::{io, ops::Range};
 use bytes::{Buf, Bytes};
 use serde::{Serialize, de::DeserializeOwned};
 use tailfold_protocol::{
-    codec::{decode_value_in, encode_into},
+    codec::{decode_value_in, encode_oldest_into},
     version::FormatVersion,
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,9 +30,8 @@ pub(super) const READ_SIZE_BYTES: u64 = 8 << 20;
 pub(super) fn append_frame(value: &impl Serialize, object: &mut Vec<u8>) {
     let start = object.len();
     object.extend_from_slice(MAGIC);
-    object.resize(start + LENGTH_RANGE.end, 0);
-    object.push(FormatVersion::LATEST.into());
-    encode_into(value, object);
+    object.resize(start + HEADER_BYTES, 0);
+    object[start + LENGTH_RANGE.end] = encode_oldest_into(FormatVersion::V2, value, object).into();
     let frame = &mut object[start..];
     let length = u32::try_from(frame.len() - HEADER_BYTES).expect("a frame is below 4 GiB");
     frame[LENGTH_RANGE].copy_from_slice(&length.to_le_bytes());

@@ -100,7 +100,7 @@ async fn both_spellings_match_a_key_that_version_0_1_0_stored() {
         fixture.send("POST /v1/apps/echo/inputs", line.to_string()).await.parse_json();
     }
     let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
-    let is_upgraded = async || client.get_cluster_map().active_version == FormatVersion::V2;
+    let is_upgraded = async || client.get_cluster_map().active_version >= FormatVersion::V2;
     wait_until("version 2 is active", is_upgraded).await.unwrap();
     for (key, data, expected_offset) in [
         ("p0", "a", 0),

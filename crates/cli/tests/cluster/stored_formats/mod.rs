@@ -202,7 +202,7 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
     let status = format!("status --cluster {}", directory.path().display());
     wait_until("the latest format version is active", async || {
         let report = run_json_command(&status).await;
-        report.is_ok_and(|report| report["format_version"]["active"] == 2)
+        report.is_ok_and(|report| report["format_version"]["active"] == 3)
     })
     .await?;
     // A cursor names the cluster id, which `unpack_cluster` replaced. `check_backup` covers it.

@@ -190,7 +190,9 @@ impl Channel {
     pub fn convert_acknowledged_bytes(&self, version: FormatVersion, size_bytes: u64) -> u64 {
         match version {
             FormatVersion::V1 => size_bytes,
-            FormatVersion::V2 => size_bytes.saturating_sub(self.uncounted_bytes),
+            FormatVersion::V2 | FormatVersion::V3 => {
+                size_bytes.saturating_sub(self.uncounted_bytes)
+            }
         }
     }
 

@@ -301,7 +301,7 @@ impl Proposals {
                 self.appends.record_proposed_entry();
                 context.consensus.propose_entry(match self.version {
                     FormatVersion::V1 => entry.into(),
-                    FormatVersion::V2 => compress_entry(entry),
+                    FormatVersion::V2 | FormatVersion::V3 => compress_entry(entry),
                 });
             }
             if content.is_full {

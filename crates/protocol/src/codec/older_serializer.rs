@@ -1,46 +1,31 @@
-//! A postcard serializer that refuses the enum variants which version 1 lacks.
+//! A postcard serializer that refuses the enum variants which an older version lacks.
 //!
-//! Every version 1 encoding passes through it, so neither a peer nor a replica of release 0.1
-//! receives a variant that it cannot decode.
+//! Every encoding in an older version passes through it, so neither a peer nor a replica of an
+//! older release receives a variant that it cannot decode.
 
 use serde::{Serialize, Serializer, ser};
 
-use super::{BufferWriter, EncodeError};
+use super::{BufferWriter, EncodeError, variant_counts::count_variants};
+use crate::version::FormatVersion;
 
-/// Returns the number of variants in version 1 of the enum whose serde name is `name`. This table
-/// never changes: an enum that is renamed keeps its name here with `#[serde(rename)]`.
-fn count_v1_variants(name: &str) -> u32 {
-    match name {
-        "KeyStatus" | "MetadataCommand" | "MigrationVerdict" | "OutputBody"
-        | "ReplicationMessage" | "Result" | "SnapshotPart" | "StoredGroup" | "WorkloadRef" => 2,
-        "AppendOutcome" | "EntryKind" | "StepVerdict" | "SubscriptionStart" | "VoteKind" => 3,
-        "MetadataRequest" | "MetadataResponse" | "Notice" | "Response" | "Role" | "TokenRole" => 4,
-        "FileKind" | "Stage" => 4,
-        "Frame" | "Request" => 5,
-        "TransferMessage" => 6,
-        "AgentMessage" => 7,
-        "Command" | "GroupMessage" | "Message" | "RaftBody" | "WorkloadQuery" => 8,
-        "Change" | "FeedItem" => 9,
-        "ShardRequest" => 11,
-        "ShardResponse" => 13,
-        "Error" => 17,
-        _ => 0,
-    }
-}
-
-pub(super) fn encode_v1_into<T: Serialize + ?Sized>(
+pub(super) fn encode_older_into<T: Serialize + ?Sized>(
+    version: FormatVersion,
     value: &T,
     buffer: &mut Vec<u8>,
 ) -> Result<(), EncodeError> {
-    value.serialize(&mut V1Serializer(postcard::Serializer { output: BufferWriter(buffer) }))
+    let inner = postcard::Serializer { output: BufferWriter(buffer) };
+    value.serialize(&mut OlderSerializer { version, inner })
 }
 
-struct V1Serializer<'a>(postcard::Serializer<BufferWriter<'a>>);
+struct OlderSerializer<'a> {
+    version: FormatVersion,
+    inner: postcard::Serializer<BufferWriter<'a>>,
+}
 
-impl V1Serializer<'_> {
+impl OlderSerializer<'_> {
     #[inline]
     fn write_variant(&mut self, name: &str, index: u32, variant: &str) -> Result<(), EncodeError> {
-        if index >= count_v1_variants(name) {
+        if index >= count_variants(self.version, name) {
             return Err(EncodeError(format!("{name}::{variant}")));
         }
         self.serialize_u32(index)
@@ -51,12 +36,12 @@ macro_rules! forward_primitives {
     ($($method:ident($type:ty)),*) => {$(
         #[inline]
         fn $method(self, value: $type) -> Result<(), EncodeError> {
-            self.0.$method(value).map_err(ser::Error::custom)
+            self.inner.$method(value).map_err(ser::Error::custom)
         }
     )*};
 }
 
-impl Serializer for &mut V1Serializer<'_> {
+impl Serializer for &mut OlderSerializer<'_> {
     type Ok = ();
     type Error = EncodeError;
     type SerializeSeq = Self;
@@ -100,7 +85,7 @@ impl Serializer for &mut V1Serializer<'_> {
     }
 
     fn serialize_seq(self, length: Option<usize>) -> Result<Self, EncodeError> {
-        self.0.serialize_seq(length).map_err(<EncodeError as ser::Error>::custom)?;
+        self.inner.serialize_seq(length).map_err(<EncodeError as ser::Error>::custom)?;
         Ok(self)
     }
 
@@ -164,7 +149,7 @@ impl Serializer for &mut V1Serializer<'_> {
 /// Postcard concatenates the elements of every compound type.
 macro_rules! implement_compound {
     ($trait:ident: $($method:ident($($key:ty)?)),*) => {
-        impl ser::$trait for &mut V1Serializer<'_> {
+        impl ser::$trait for &mut OlderSerializer<'_> {
             type Ok = ();
             type Error = EncodeError;
 

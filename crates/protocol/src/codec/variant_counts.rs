@@ -1,0 +1,83 @@
+//! The enum variants of the released versions.
+
+use crate::version::FormatVersion;
+
+/// Returns the number of variants that the enum with the serde name `name` has in `version`.
+///
+/// A released version's column never changes. An enum that is renamed keeps its name here with
+/// `#[serde(rename)]`.
+#[inline]
+pub(super) fn count_variants(version: FormatVersion, name: &str) -> u32 {
+    let [in_v1, in_v2] = match name {
+        "AgentMessage" => [7, 8],
+        "AppendOutcome" => [3, 5],
+        "BackupRequest" => [0, 3],
+        "Change" => [9, 17],
+        "Command" => [8, 24],
+        "DataLoss" => [0, 2],
+        "DegradationKind" => [0, 5],
+        "Destination" => [0, 2],
+        "DirectiveAction" => [0, 3],
+        "DiskState" => [0, 5],
+        "Effect" => [0, 3],
+        "EntryKind" => [3, 3],
+        "Error" => [17, 25],
+        "FaultAction" => [0, 2],
+        "FaultKind" => [0, 4],
+        "FeedItem" => [9, 11],
+        "FileKind" => [4, 5],
+        "Frame" => [5, 5],
+        "GroupMessage" => [8, 9],
+        "Incident" => [0, 3],
+        "InputCause" => [0, 2],
+        "InputDigests" => [0, 2],
+        "InputOrigin" => [0, 1],
+        "KafkaCommand" => [0, 6],
+        "KafkaQuery" => [0, 2],
+        "KafkaResponse" => [0, 8],
+        "KeyStatus" => [2, 2],
+        "LogKind" => [0, 2],
+        "LoggedPosition" => [0, 2],
+        "Message" => [8, 8],
+        "MetadataCommand" => [2, 4],
+        "MetadataRequest" => [4, 5],
+        "MetadataResponse" => [4, 5],
+        "MigrationVerdict" => [2, 2],
+        "Notice" => [4, 8],
+        "OutputBody" => [2, 2],
+        "OutputTarget" => [0, 4],
+        "PauseCause" => [0, 4],
+        "Permission" => [0, 3],
+        "QueryOutcome" => [0, 4],
+        "RaftBody" => [8, 8],
+        "Record" => [0, 4],
+        "ReplicationMessage" => [2, 2],
+        "Request" => [5, 6],
+        "Response" => [4, 5],
+        "RestartMessage" => [0, 5],
+        "Result" => [2, 2],
+        "Role" => [4, 4],
+        "ShardRequest" => [11, 20],
+        "ShardResponse" => [13, 20],
+        "SnapshotPart" => [2, 2],
+        "Spread" => [0, 4],
+        "Stage" => [4, 4],
+        "StepVerdict" => [3, 6],
+        "StoredGroup" => [2, 2],
+        "Stream" => [0, 4],
+        "SubscriptionStart" => [3, 4],
+        "ThrottledResource" => [0, 11],
+        "TokenRole" => [4, 4],
+        "TransferMessage" => [6, 6],
+        "VoteKind" => [3, 3],
+        "WorkloadQuery" => [8, 12],
+        "WorkloadRef" => [2, 2],
+        "WorkloadRefusal" => [0, 2],
+        _ => [0, 0],
+    };
+    match version {
+        FormatVersion::V1 => in_v1,
+        FormatVersion::V2 => in_v2,
+        FormatVersion::V3 => u32::MAX,
+    }
+}
