@@ -8,7 +8,9 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
 
-use crate::{inputs::InputRun, journal::Journal, schedule::SnapshotSchedule};
+use crate::{
+    inputs::InputRun, schedule::SnapshotSchedule, uncommitted_results::UncommittedResults,
+};
 
 /// The cost of a trap and its rollback, which gas does not include.
 const REJECTION_NS: u64 = 20_000;
@@ -22,7 +24,7 @@ pub fn estimate_gas_ns(gas: u64) -> u64 {
 
 pub struct WorkloadInstance {
     pub workload: Workload,
-    pub journal: Journal,
+    pub results: UncommittedResults,
     pub schedule: SnapshotSchedule,
     pub is_capturing: bool,
     /// Carries the answer of a query from its job to the event loop.
@@ -57,7 +59,7 @@ impl WorkloadInstance {
         let schedule = SnapshotSchedule::new(position.next_input_offset);
         Self {
             workload,
-            journal: Journal::new(position),
+            results: UncommittedResults::new(position),
             schedule,
             is_capturing: false,
             query_result: None,
@@ -67,7 +69,7 @@ impl WorkloadInstance {
     /// Returns the offset of the next input.
     #[inline]
     pub fn get_offset(&self) -> InputOffset {
-        self.journal.get_end()
+        self.results.get_end()
     }
 
     /// Folds the next input within `gas_allowance`. After an error the instance must be discarded.
@@ -77,7 +79,7 @@ impl WorkloadInstance {
         input: &InputRecord<'_>,
         gas_allowance: u64,
     ) -> Result<FoldCost, RuntimeError> {
-        let outputs = self.journal.get_output_buffer();
+        let outputs = self.results.get_output_buffer();
         let previous_bytes = outputs.len();
         let Some(outcome) = self.workload.try_apply_input(input, 0, outputs, gas_allowance)? else {
             let wasted_ns = estimate_gas_ns(gas_allowance) + REJECTION_NS;
@@ -87,8 +89,8 @@ impl WorkloadInstance {
         // An output is hashed and copied as an input is.
         let input_bytes =
             (input.data.len() + effects.len() + outputs.len() - previous_bytes) as u64;
-        self.journal.record_effects(effects);
-        self.journal.record_input(self.workload.get_position(), InputDigest::from_input(input));
+        self.results.record_effects(effects);
+        self.results.record_input(self.workload.get_position(), InputDigest::from_input(input));
         let cost = ReplayCost { input_count: 1, input_bytes, gas: outcome.gas_used };
         let fold_ns = cost.estimate_duration().as_nanos() as u64
             + u64::from(outcome.is_rejected) * REJECTION_NS;
@@ -102,7 +104,7 @@ impl WorkloadInstance {
         let mut cost = FoldCost::default();
         for program in &task.migrations {
             cost.total_ns += self.workload.estimate_snapshot_duration().as_nanos() as u64;
-            self.journal.record_migration(self.workload.migrate_to(program)?);
+            self.results.record_migration(self.workload.migrate_to(program)?);
         }
         let mut gas_allowance =
             if task.migrations.is_empty() { task.gas_allowance } else { u64::MAX };
@@ -116,7 +118,7 @@ impl WorkloadInstance {
             if self.get_offset() >= task.limit
                 || cost.total_ns >= task.budget_ns
                 || cost.wasted_ns > 0
-                || self.journal.is_full()
+                || self.results.is_full()
             {
                 break;
             }

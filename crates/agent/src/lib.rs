@@ -11,7 +11,6 @@ mod guest_pool;
 mod host;
 mod inputs;
 mod instance;
-mod journal;
 mod loop_time;
 mod machine;
 mod memory;
@@ -21,6 +20,7 @@ mod schedule;
 mod shard;
 mod slot;
 mod sweeper;
+mod uncommitted_results;
 mod uploader;
 mod utilization;
 

@@ -2,16 +2,35 @@
 //!
 //! The chain hash covers the encodings of [`Effect`] and [`InputCause`], so both are stored formats.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     InputOffset, Timestamp,
-    codec::{DecodeError, decode_value},
+    codec::{DecodeError, decode_prefix, decode_value, encode_into},
 };
 
 /// Identifies a timer within its workload. The guest chooses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TimerId(pub i64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TimerId(pub u64);
+
+/// The binary encoding is that of a signed integer, as in format version 2.
+impl Serialize for TimerId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => serializer.serialize_u64(self.0),
+            false => serializer.serialize_i64(self.0.cast_signed()),
+        }
+    }
+}
+
+impl<'a> Deserialize<'a> for TimerId {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        match deserializer.is_human_readable() {
+            true => u64::deserialize(deserializer).map(Self),
+            false => i64::deserialize(deserializer).map(|id| Self(id.cast_unsigned())),
+        }
+    }
+}
 
 /// One call of `set_timer`, `cancel_timer` or `send` by an accepted input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,16 +60,73 @@ pub enum InputCause<'a> {
     Message { app: &'a str, key: &'a str, sent_by: InputOffset, message_index: u32 },
 }
 
-/// The encoding of an [`InputCause`]. Empty for an input from a producer.
+/// Starts a cause that has a restored time. No variant of [`InputCause`] has this index.
+const RESTORE_MARK: u8 = 0x7f;
+
+/// The encoding of an [`InputCause`], which is empty for an input from a producer. If a restored
+/// cluster saved the input during its pause, a mark with the restored time precedes that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedCause<'a>(#[serde(with = "serde_bytes")] pub &'a [u8]);
 
 impl<'a> EncodedCause<'a> {
-    /// Exceeds the size with the longest application name and key.
+    /// Exceeds the size with a mark and the longest application name and key.
     pub const MAX_BYTES: usize = 512;
 
     #[inline]
     pub fn decode(self) -> Result<Option<InputCause<'a>>, DecodeError> {
-        if self.0.is_empty() { Ok(None) } else { decode_value(self.0).map(Some) }
+        let Self(cause) = self.remove_mark();
+        if cause.is_empty() { Ok(None) } else { decode_value(cause).map(Some) }
+    }
+
+    /// Returns the cause with a mark that makes its input precede the timers that became due after
+    /// `restored_time`. Replaces an earlier mark and the content of `buffer`.
+    pub fn mark_restored(self, restored_time: Timestamp, buffer: &mut Vec<u8>) -> EncodedCause<'_> {
+        buffer.clear();
+        encode_into(&(RESTORE_MARK, restored_time), buffer);
+        buffer.extend_from_slice(self.remove_mark().0);
+        EncodedCause(buffer)
+    }
+
+    #[inline]
+    pub fn find_restored_time(self) -> Option<Timestamp> {
+        self.split_mark().map(|(restored_time, _)| restored_time)
+    }
+
+    #[inline]
+    pub fn remove_mark(self) -> Self {
+        self.split_mark().map_or(self, |(_, cause)| cause)
+    }
+
+    #[inline]
+    fn split_mark(self) -> Option<(Timestamp, Self)> {
+        let mut remainder = self.0.strip_prefix(&[RESTORE_MARK])?;
+        Some((decode_prefix(&mut remainder).ok()?, Self(remainder)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::encode_value;
+
+    #[test]
+    fn a_restore_mark_keeps_the_cause_and_replaces_an_earlier_mark() {
+        let message =
+            InputCause::Message { app: "a", key: "k", sent_by: InputOffset(3), message_index: 1 };
+        for (expected, encoded) in [(None, Vec::new()), (Some(message), encode_value(&message))] {
+            let (cause, mut first, mut second) = (EncodedCause(&encoded), Vec::new(), Vec::new());
+            assert_eq!(cause.find_restored_time(), None);
+            let marked = cause.mark_restored(Timestamp(5), &mut first);
+            let marked = marked.mark_restored(Timestamp(900), &mut second);
+            assert_eq!(marked.find_restored_time(), Some(Timestamp(900)));
+            assert_eq!((marked.decode().unwrap(), marked.remove_mark()), (expected, cause));
+        }
+    }
+
+    #[test]
+    fn a_large_timer_id_sorts_last_and_keeps_its_signed_encoding() {
+        assert!(TimerId(u64::MAX) > TimerId(0));
+        assert_eq!(encode_value(&TimerId(u64::MAX)), encode_value(&-1i64));
+        assert_eq!(decode_value::<TimerId>(&[1]).unwrap(), TimerId(u64::MAX));
     }
 }

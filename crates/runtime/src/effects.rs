@@ -22,7 +22,7 @@ pub struct EffectContext {
     /// `None` in a start function, whose result all workloads share.
     key: Option<WorkloadKey>,
     sender: Vec<u8>,
-    timer_id: i64,
+    timer_id: u64,
     /// Concatenated [`Effect`] encodings.
     pub encoded: Vec<u8>,
     /// What the effects count toward the output limits.
@@ -89,14 +89,14 @@ fn record_effect(
 
 fn set_timer(
     mut caller: Caller<'_, HostState>,
-    timer_id: i64,
+    timer_id: u64,
     deadline_us: i64,
 ) -> wasmtime::Result<()> {
     let effect = Effect::SetTimer { timer_id: TimerId(timer_id), deadline: Timestamp(deadline_us) };
     record_effect(split_caller(&mut caller)?.1, effect, 0)
 }
 
-fn cancel_timer(mut caller: Caller<'_, HostState>, timer_id: i64) -> wasmtime::Result<()> {
+fn cancel_timer(mut caller: Caller<'_, HostState>, timer_id: u64) -> wasmtime::Result<()> {
     record_effect(
         split_caller(&mut caller)?.1,
         Effect::CancelTimer { timer_id: TimerId(timer_id) },
@@ -168,7 +168,7 @@ fn read_sender(
     write_text(memory, &mut context.undo_log, &context.effects.sender, (pointer, cursor))
 }
 
-fn get_timer_id(mut caller: Caller<'_, HostState>) -> wasmtime::Result<i64> {
+fn get_timer_id(mut caller: Caller<'_, HostState>) -> wasmtime::Result<u64> {
     Ok(split_caller(&mut caller)?.1.effects.timer_id)
 }
 

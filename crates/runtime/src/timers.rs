@@ -36,9 +36,12 @@ impl PendingTimers {
         self.0.as_ref().map_or(0, |deadlines| deadlines.len())
     }
 
-    /// Returns the timers in the order of their ids.
+    /// Returns the timers in the order of their ids as signed integers, which the state digest fixes.
     pub fn list_timers(&self) -> impl Iterator<Item = (TimerId, Timestamp)> {
-        self.0.iter().flat_map(|deadlines| deadlines.iter()).map(|(id, deadline)| (*id, *deadline))
+        let first_negative = TimerId(1 << 63);
+        (self.0.iter())
+            .flat_map(move |map| map.range(first_negative..).chain(map.range(..first_negative)))
+            .map(|(id, deadline)| (*id, *deadline))
     }
 
     pub(crate) fn set_deadline(&mut self, timer_id: TimerId, deadline: Option<Timestamp>) {

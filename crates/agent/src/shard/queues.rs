@@ -57,7 +57,7 @@ impl ApplicationQueues {
             && match condition {
                 WakeCondition::OwnerFetch => scope.fetcher.has_capacity(app, true),
                 WakeCondition::StandbyFetch => scope.fetcher.has_capacity(app, false),
-                WakeCondition::JournalSpace => scope.usage.get(app).has_journal_space(false),
+                WakeCondition::ResultSpace => scope.usage.get(app).has_result_space(false),
                 WakeCondition::Memory => scope.host.memory.can_create_instance(app),
                 WakeCondition::Retry => self.due_retry_count > 0,
                 WakeCondition::Run | WakeCondition::Event => true,
@@ -187,7 +187,7 @@ impl Queues {
     /// Lists the applications whose slots wait for their share of a resource.
     pub fn list_throttles(&self) -> impl Iterator<Item = (AppId, ThrottledResource)> {
         let resources = [
-            (WakeCondition::JournalSpace, ThrottledResource::Steps),
+            (WakeCondition::ResultSpace, ThrottledResource::Steps),
             (WakeCondition::Memory, ThrottledResource::Memory),
         ];
         self.by_application.iter().flat_map(move |(app, queues)| {

@@ -20,20 +20,20 @@ use crate::{
 pub type Catalog = BTreeMap<(AppId, DeploymentId), (Deployment, Digest)>;
 
 /// An application's workloads stop folding while their uncommitted results in a shard are larger.
-const MAX_JOURNAL_SHARE_BYTES: usize = 2 << 20;
+const MAX_RESULT_SHARE_BYTES: usize = 2 << 20;
 
 /// The sums over an application's slots in a shard.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub input_bytes: usize,
-    pub journal_bytes: usize,
+    pub result_bytes: usize,
 }
 
 impl Usage {
     /// Workloads with cheap inputs have four times the limit, so that they do not wait for large outputs.
     #[inline]
-    pub fn has_journal_space(&self, has_cheap_inputs: bool) -> bool {
-        self.journal_bytes < MAX_JOURNAL_SHARE_BYTES * if has_cheap_inputs { 4 } else { 1 }
+    pub fn has_result_space(&self, has_cheap_inputs: bool) -> bool {
+        self.result_bytes < MAX_RESULT_SHARE_BYTES * if has_cheap_inputs { 4 } else { 1 }
     }
 }
 

@@ -26,7 +26,7 @@ impl Slots {
         self.pages.get_mut(index / PAGE_LENGTH)?.as_mut()?[index % PAGE_LENGTH].as_deref_mut()
     }
 
-    /// Starts loading slots and their journals. Each pass follows the pointers that the previous one loaded.
+    /// Starts loading slots and their results. Each pass follows the pointers that the previous one loaded.
     #[inline]
     pub fn prefetch_slots(&mut self, indexes: impl Iterator<Item = WorkloadIndex> + Clone) {
         let mut run_pass = |prefetch: fn(&mut Slot)| {
@@ -37,7 +37,7 @@ impl Slots {
             slot.get_instance().into_iter().for_each(|instance| prefetch_value(instance))
         });
         run_pass(|slot| {
-            slot.get_instance().into_iter().for_each(|instance| instance.journal.prefetch_buffers())
+            slot.get_instance().into_iter().for_each(|instance| instance.results.prefetch_buffers())
         });
     }
 

@@ -13,7 +13,7 @@ use crate::{
 
 /// An unassigned instance stays this long, in case its workload returns.
 const RELEASED_TIMEOUT: Duration = Duration::from_secs(30);
-/// The engine's structures and the journal of one instance.
+/// The engine's structures and the uncommitted results of one instance.
 const INSTANCE_OVERHEAD_BYTES: usize = 4 << 10;
 
 /// A memory of this size is mostly stack, shared constants and unused heap.
@@ -55,19 +55,19 @@ impl Slot {
     /// Updates the application's totals in the shard and in the agent.
     #[inline]
     pub(super) fn account_bytes(&mut self, scope: &mut Scope<'_>) {
-        let (instance_bytes, journal_bytes) = match &self.instance {
+        let (instance_bytes, result_bytes) = match &self.instance {
             InstanceState::Present(instance) => (
                 estimate_resident_bytes(instance.workload.get_memory_bytes()),
-                instance.journal.get_size_bytes() * usize::from(self.is_owner()),
+                instance.results.get_size_bytes() * usize::from(self.is_owner()),
             ),
-            // A job cannot trim the journal, whose committed part must not hold back other slots.
+            // A job cannot trim the results, whose committed part must not hold back other slots.
             InstanceState::InJob { .. } => (self.footprint.instance_bytes, 0),
             InstanceState::Restoring(restore) => (restore.estimate_size_bytes(), 0),
             InstanceState::Absent => (0, 0),
         };
         let (usage, input_bytes) = (scope.usage.get_mut(self.app), self.inputs.get_size_bytes());
-        usage.journal_bytes = usage.journal_bytes + journal_bytes - self.accounted_journal_bytes;
-        self.accounted_journal_bytes = journal_bytes;
+        usage.result_bytes = usage.result_bytes + result_bytes - self.accounted_result_bytes;
+        self.accounted_result_bytes = result_bytes;
         let footprint = Footprint { slot_bytes: SLOT_BYTES, instance_bytes, input_bytes };
         if footprint != self.footprint {
             usage.input_bytes = usage.input_bytes + input_bytes - self.footprint.input_bytes;
@@ -111,7 +111,7 @@ impl Slot {
         } else if is_evicted {
             self.evict(scope);
         } else if let Some(instance) = self.get_instance().filter(|_| !is_unused) {
-            instance.journal.shrink_buffers();
+            instance.results.shrink_buffers();
         }
         !is_removed
     }

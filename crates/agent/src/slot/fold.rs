@@ -43,8 +43,8 @@ impl Slot {
             && self.inline_ns < INLINE_QUANTUM_NS
             && scope.host.loop_time.has_budget(self.app)
             && self.heavy_until <= scope.now
-            && !instance.journal.is_full()
-            && scope.usage.get(self.app).has_journal_space(self.has_cheap_inputs)
+            && !instance.results.is_full()
+            && scope.usage.get(self.app).has_result_space(self.has_cheap_inputs)
         {
             let result = instance.try_input(input, gas_allowance);
             let is_folded = result.as_ref().is_ok_and(|cost| cost.input_count > 0);
@@ -129,10 +129,10 @@ impl Slot {
         let Some(run) = self.inputs.take_run(offset) else { return WakeCondition::Event };
         let (due, later) =
             upcoming.split_at(upcoming.partition_point(|boundary| boundary.input_offset == offset));
-        if offset >= limit || instance.journal.is_full() {
+        if offset >= limit || instance.results.is_full() {
             self.inputs.insert_run(run);
-            // The journal may be full only of results that `flush_results` is about to trim.
-            let can_trim = offset < limit && instance.journal.get_start() < self.committed_offset;
+            // The limit may be reached only by results that `flush_results` is about to trim.
+            let can_trim = offset < limit && instance.results.get_start() < self.committed_offset;
             return if can_trim { WakeCondition::Run } else { WakeCondition::Event };
         }
         let migrations: Vec<_> =
@@ -142,9 +142,9 @@ impl Slot {
             let deployments: Vec<_> = due.iter().map(|next| next.deployment).collect();
             return self.wait_for_modules(scope, &deployments);
         }
-        if self.is_owner() && !scope.usage.get(self.app).has_journal_space(self.has_cheap_inputs) {
+        if self.is_owner() && !scope.usage.get(self.app).has_result_space(self.has_cheap_inputs) {
             self.inputs.insert_run(run);
-            return WakeCondition::JournalSpace;
+            return WakeCondition::ResultSpace;
         }
         let limit = later.first().map_or(limit, |next| next.input_offset.min(limit));
         let (budget_ns, gas_allowance) = (INLINE_QUANTUM_NS, self.get_inline_gas(scope));

@@ -7,7 +7,7 @@
 //! # Invariants
 //!
 //! - A step is sent only from a position that this instance computed itself.
-//! - The journal is trimmed to a position of another agent only after the two were compared.
+//! - The results are trimmed to a position of another agent only after the two were compared.
 //! - An instance is discarded when its position differs from the committed one at the same
 //!   offset. A refusal alone never discards it.
 //! - Nothing that depends on an uncommitted input outlives the connection that delivered it.
@@ -64,7 +64,7 @@ pub enum WakeCondition {
     OwnerFetch,
     StandbyFetch,
     /// The commit of its application's results in the shard.
-    JournalSpace,
+    ResultSpace,
     /// Memory for an instance.
     Memory,
     /// A module, buffer space or the end of a delay.
@@ -78,7 +78,7 @@ impl WakeCondition {
         Self::Run,
         Self::OwnerFetch,
         Self::StandbyFetch,
-        Self::JournalSpace,
+        Self::ResultSpace,
         Self::Memory,
         Self::Retry,
     ];
@@ -124,7 +124,7 @@ pub struct Slot {
     inline_ns: u64,
     /// Inputs are folded in jobs until this time.
     heavy_until: MonotonicTime,
-    accounted_journal_bytes: usize,
+    accounted_result_bytes: usize,
     footprint: Footprint,
     /// Whether the last folded inputs were within the event loop's allowance.
     has_cheap_inputs: bool,
@@ -166,7 +166,7 @@ impl Slot {
             next_boundary_offset: InputOffset(0),
             inline_ns: 0,
             heavy_until: MonotonicTime(0),
-            accounted_journal_bytes: 0,
+            accounted_result_bytes: 0,
             footprint: Footprint::default(),
             has_cheap_inputs: false,
             is_next_input_long: false,
@@ -246,7 +246,7 @@ impl Slot {
         }
     }
 
-    /// Returns whether the slot has more to do than trimming its journal.
+    /// Returns whether the slot has more to do than trimming its results.
     #[inline]
     pub fn handle_commit(&mut self, scope: &mut Scope<'_>, next_input_offset: InputOffset) -> bool {
         self.committed_offset = self.committed_offset.max(next_input_offset);
@@ -258,7 +258,7 @@ impl Slot {
             && self.snapshot.captured.is_none()
             && instance.get_offset() >= self.input_tail
         {
-            instance.journal.trim(self.committed_offset);
+            instance.results.trim(self.committed_offset);
             self.account_bytes(scope);
             return false;
         }
@@ -330,15 +330,15 @@ impl Slot {
         }
         let is_owner = self.is_owner();
         if let InstanceState::Present(instance) = &mut self.instance {
-            instance.journal.trim(self.committed_offset);
-            let (journal, port) = (&instance.journal, &mut *scope.port);
-            let start = self.committed_offset.max(journal.get_start());
+            instance.results.trim(self.committed_offset);
+            let (results, port) = (&instance.results, &mut *scope.port);
+            let start = self.committed_offset.max(results.get_start());
             if self.sent_offset <= start {
                 (self.sent_offset, self.is_awaiting_verdicts) = (start, false);
             }
-            while is_owner && !self.is_awaiting_verdicts && self.sent_offset < journal.get_end() {
+            while is_owner && !self.is_awaiting_verdicts && self.sent_offset < results.get_end() {
                 let steps = &mut port.report.steps;
-                self.sent_offset = journal.encode_step(
+                self.sent_offset = results.encode_step(
                     (self.index, self.revision),
                     self.sent_offset,
                     &mut port.scratch,
@@ -362,7 +362,7 @@ impl Slot {
         else {
             return;
         };
-        if let Some(own) = instance.journal.find_position(committed.next_input_offset)
+        if let Some(own) = instance.results.find_position(committed.next_input_offset)
             && own != *committed
         {
             scope.host.metrics.divergences.increment(1);

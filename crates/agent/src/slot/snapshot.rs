@@ -85,7 +85,7 @@ impl Slot {
             instance.workload.begin_snapshot();
             instance.is_capturing = true;
         }
-        instance.journal.mark_snapshot_point();
+        instance.results.mark_snapshot_point();
         (instance.schedule, state.is_requested) = (SnapshotSchedule::new(offset), false);
     }
 

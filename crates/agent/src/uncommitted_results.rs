@@ -1,6 +1,6 @@
 //! The results of a workload's inputs that are not yet known to be committed.
 //!
-//! The journal has the position after every input, so an agent can check its chain hash against
+//! They include the position after every input, so an agent can check its chain hash against
 //! any committed position and resend from it, also when another agent cut its steps differently.
 //!
 //! # Invariants
@@ -24,7 +24,7 @@ use tailfold_protocol::{
 /// A step ends with the input whose outputs reach this size.
 const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;
 
-/// The range of a journal's size limit. A workload can fold only one journal in each commit's round
+/// The range of the size limit. A workload can fold only that much in each commit's round
 /// trip, so small results have the higher limit; see journal/hot-key-windows.md.
 const SIZE_LIMITS_BYTES: (usize, usize) = (1 << 20, 4 << 20);
 const SMALL_RESULT_BYTES: usize = 512;
@@ -35,12 +35,12 @@ const MAX_UNUSED_OUTPUT_BYTES: usize = 128 << 10;
 struct Entry {
     position: Position,
     input_digest: InputDigest,
-    /// The size of all outputs that the journal has held, up to and including this input's.
+    /// The size of all outputs that were recorded, up to and including this input's.
     outputs_end: u64,
     is_snapshot_point: bool,
 }
 
-pub struct Journal {
+pub struct UncommittedResults {
     base: Position,
     /// The size of the outputs that were trimmed.
     outputs_start: u64,
@@ -54,7 +54,7 @@ pub struct Journal {
     effect_bytes: usize,
 }
 
-impl Journal {
+impl UncommittedResults {
     pub fn new(base: Position) -> Self {
         let (entries, outputs, migrations, effects) = Default::default();
         Self { base, outputs_start: 0, entries, outputs, migrations, effects, effect_bytes: 0 }
@@ -89,7 +89,7 @@ impl Journal {
         &mut self.outputs
     }
 
-    /// Starts loading the first results. Most journals are empty or hold one input.
+    /// Starts loading the first results. Most workloads have none, or those of one input.
     #[inline]
     pub fn prefetch_buffers(&self) {
         for start in [self.entries.as_ptr().addr(), self.outputs.as_ptr().addr()] {
@@ -175,7 +175,7 @@ impl Journal {
         scratch: &mut Vec<u8>,
         steps: &mut StepBatch,
     ) -> InputOffset {
-        let (expected, step_start) = self.find_cursor(from).expect("the journal contains `from`");
+        let (expected, step_start) = self.find_cursor(from).expect("the results contains `from`");
         let entries = &self.entries[(from.0 - self.get_start().0) as usize..];
         let (mut last, mut input_count, mut cursor) = (&entries[0], 0, step_start);
         scratch.clear();
@@ -254,26 +254,26 @@ mod tests {
     }
 
     /// Six inputs with one output each, a snapshot point at 2 and a migration at 4.
-    fn create_journal() -> Journal {
-        let mut journal = Journal::new(create_position(0, 1));
+    fn create_results() -> UncommittedResults {
+        let mut results = UncommittedResults::new(create_position(0, 1));
         for offset in 0..6 {
             match offset {
-                2 => journal.mark_snapshot_point(),
-                4 => journal.record_migration(MigrationVerdict::Migrated),
+                2 => results.mark_snapshot_point(),
+                4 => results.record_migration(MigrationVerdict::Migrated),
                 _ => {}
             }
             let output = StepOutput { input_index: 0, body: OutputBody::Data(&[offset]) };
-            encode_into(&output, journal.get_output_buffer());
+            encode_into(&output, results.get_output_buffer());
             let position = create_position(u64::from(offset) + 1, 1 + u32::from(offset >= 4));
-            journal.record_input(position, InputDigest::default());
+            results.record_input(position, InputDigest::default());
         }
-        journal
+        results
     }
 
-    fn encode_steps(journal: &Journal, mut from: InputOffset) -> StepBatch {
+    fn encode_steps(results: &UncommittedResults, mut from: InputOffset) -> StepBatch {
         let mut steps = StepBatch::default();
-        while from < journal.get_end() {
-            from = journal.encode_step(Default::default(), from, &mut Vec::new(), &mut steps);
+        while from < results.get_end() {
+            from = results.encode_step(Default::default(), from, &mut Vec::new(), &mut steps);
         }
         steps
     }
@@ -281,21 +281,21 @@ mod tests {
     #[test]
     fn holds_more_bytes_of_small_results_than_of_large_ones() {
         for (output_bytes, expected_mib) in [(64, 4), (16 << 10, 1)] {
-            let mut journal = Journal::new(create_position(0, 1));
-            while !journal.is_full() {
-                journal.get_output_buffer().extend(vec![0; output_bytes]);
-                journal.record_input(
-                    create_position(journal.get_end().0 + 1, 1),
+            let mut results = UncommittedResults::new(create_position(0, 1));
+            while !results.is_full() {
+                results.get_output_buffer().extend(vec![0; output_bytes]);
+                results.record_input(
+                    create_position(results.get_end().0 + 1, 1),
                     InputDigest::default(),
                 );
             }
-            assert_eq!(journal.get_size_bytes() >> 20, expected_mib);
+            assert_eq!(results.get_size_bytes() >> 20, expected_mib);
         }
     }
 
     #[test]
     fn ends_steps_at_snapshot_points_and_deployment_boundaries() {
-        let steps = encode_steps(&create_journal(), InputOffset(0));
+        let steps = encode_steps(&create_results(), InputOffset(0));
         let summaries: Vec<_> = (steps.iter().map(Result::unwrap))
             .map(|step| (step.expected, step.is_snapshot_point, step.migrations.len()))
             .collect();
@@ -306,10 +306,10 @@ mod tests {
 
     #[test]
     fn resends_from_the_middle_of_a_step_after_a_trim() {
-        let mut journal = create_journal();
-        journal.trim(InputOffset(3));
-        assert_eq!(journal.find_position(InputOffset(2)), None);
-        let steps = encode_steps(&journal, InputOffset(5));
+        let mut results = create_results();
+        results.trim(InputOffset(3));
+        assert_eq!(results.find_position(InputOffset(2)), None);
+        let steps = encode_steps(&results, InputOffset(5));
         let step = steps.iter().next().unwrap().unwrap();
         assert_eq!((step.expected, step.input_count), (create_position(5, 2), 1));
         assert_eq!(step.migrations, []);
