@@ -23,9 +23,9 @@ mod record_search;
 mod request_limit;
 mod routes;
 mod server;
-pub mod status;
 pub mod tokens;
 mod workers;
 
 pub use error::GatewayError;
 pub use node::run_node;
+pub use tailfold_status as status;

@@ -59,6 +59,7 @@ fn format_cluster(report: &ClusterReport) -> String {
     let applications: Vec<_> = report.applications.iter().map(|app| app.name.as_str()).collect();
     let available_count = report.shards.iter().filter(|shard| shard.counts.is_some()).count();
     let mut text = format_problems(&report.problems, "The cluster is healthy.");
+    text.extend(report.warnings.iter().map(|warning| format_problem("Warning", warning)));
     text.extend(report.throttles.iter().map(|throttle| format!("{}\n\n", throttle.description)));
     let format_total = |text: String| match report.shards.len() - available_count {
         0 => text,
@@ -230,10 +231,11 @@ pub fn format_problems(problems: &[Problem], summary_without_problems: &str) -> 
     if problems.is_empty() {
         return format!("{summary_without_problems}\n\n");
     }
-    let format_problem = |Problem { cause, action }: &Problem| {
-        format!("Problem: {}\nAction:  {}\n\n", escape_controls(cause), escape_controls(action))
-    };
-    problems.iter().map(format_problem).collect()
+    problems.iter().map(|problem| format_problem("Problem", problem)).collect()
+}
+
+fn format_problem(label: &str, Problem { cause, action }: &Problem) -> String {
+    format!("{label}: {}\nAction:  {}\n\n", escape_controls(cause), escape_controls(action))
 }
 
 fn format_fields<const N: usize>(fields: [(&str, String); N]) -> String {

@@ -77,7 +77,7 @@ impl Exposition {
     }
 }
 
-pub(crate) fn render_cluster_metrics(report: &ClusterReport) -> String {
+pub fn render_cluster_metrics(report: &ClusterReport) -> String {
     let mut exposition = Exposition::default();
     let shards: Vec<_> =
         report.shards.iter().map(|shard| (format!("shard=\"{}\"", shard.id), shard)).collect();

@@ -3,21 +3,21 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use serde::Serialize;
-use tailfold_client::{Client, ClusterStatus};
+use tailfold_client::ClusterStatus;
 use tailfold_protocol::{
-    Error, GroupId, NodeId, Role,
+    GroupId, NodeId, Role,
     cluster::NodeInfo,
     shard::{LATENCY_BUCKET_COUNT, ShardStatus, get_latency_bucket_bound},
 };
 use utoipa::ToSchema;
 
 use super::{
-    ApplicationReport, BackupReport, GatewayReport, Problem, VersionReport, WorkloadReport,
-    applications::{describe_applications, diagnose_application, fetch_paused_workloads},
-    backup::count_remote_files,
+    ApplicationReport, BackupReport, GatewayReport, Observations, Problem, VersionReport,
+    WorkloadReport,
+    applications::{describe_applications, diagnose_application},
+    backup::{count_remote_files, diagnose_absence, diagnose_unknown_age},
     degradation::{diagnose_degradation, find_degradations},
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
-    gateways::probe_gateways,
     throttles::{ThrottleReport, describe_throttles},
 };
 
@@ -33,6 +33,8 @@ pub struct ClusterReport {
     /// failed migrations.
     pub are_nodes_healthy: bool,
     pub problems: Vec<Problem>,
+    /// Risks that stop no work, and do not make the cluster unhealthy.
+    pub warnings: Vec<Problem>,
     /// Throttling protects other work, and does not make the cluster unhealthy.
     pub throttles: Vec<ThrottleReport>,
     pub format_version: VersionReport,
@@ -142,70 +144,73 @@ pub struct ShardReport {
     pub latency_counts: Vec<u64>,
 }
 
-/// Returns within about two seconds, also if no node answers. Fails if the token is refused.
-pub async fn fetch_cluster_report(client: &Client) -> Result<ClusterReport, Error> {
-    let time = tailfold_transport::Clock::from_environment().read_time().wall;
-    let status_client = client.with_status_timeout();
-    let (status, mut gateways, backup) = tokio::join!(
-        client.fetch_cluster_status(),
-        probe_gateways(client),
-        status_client.fetch_backup_status()
-    );
-    status.check_authorization()?;
-    let map = &status.cluster_map;
-    let answered_shards = || status.shards.iter().flatten();
-    let shards: Vec<_> = map.list_shards().map(|shard| describe_shard(&status, shard)).collect();
-    let mut log_nodes: Vec<_> = map
-        .list_nodes(Role::Log)
-        .map(|(id, info)| describe_log_node(&status, &shards, id, info))
-        .collect();
-    let mut lagging_workloads: Vec<_> = answered_shards()
-        .flat_map(|shard| &shard.lagging_workloads)
-        .map(|info| WorkloadReport::from_info(map, info))
-        .collect();
-    lagging_workloads.sort_by_key(|workload| Reverse(workload.stall_ms));
-    lagging_workloads.truncate(MAX_LAGGING_WORKLOAD_COUNT);
-    let totals = answered_shards().fold(Counts::default(), Counts::add_shard);
-    let mut agents = describe_agents(&status);
-    let mut problems = diagnose_cluster(&status, time, &lagging_workloads);
-    problems.extend(diagnose_agents(&status, &agents));
-    problems.extend(gateways.iter().filter_map(diagnose_gateway));
-    let applications = describe_applications(&status);
-    let paused_workloads = fetch_paused_workloads(client, &status).await;
-    let degradations = find_degradations(&status, &gateways);
-    problems.extend(degradations.values().map(diagnose_degradation));
-    (log_nodes.iter_mut().map(|node| (node.id, &mut node.state)))
-        .chain(agents.iter_mut().map(|node| (node.id, &mut node.state)))
-        .chain(gateways.iter_mut().map(|node| (node.id, &mut node.state)))
-        .filter(|(id, state)| **state == NodeState::Up && degradations.contains_key(id))
-        .for_each(|(_, state)| *state = NodeState::Degraded);
-    let format_version = VersionReport::new(&status);
-    problems.extend(format_version.diagnose_refusals());
-    let are_nodes_healthy = problems.is_empty();
-    // A group that does not answer is a problem already.
-    let backup = backup.ok().flatten().map(BackupReport::from);
-    problems.extend(backup.iter().flat_map(BackupReport::diagnose_problems));
-    problems.extend(applications.iter().flat_map(diagnose_application));
-    let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
-    Ok(ClusterReport {
-        time: time.to_string(),
-        is_healthy: problems.is_empty(),
-        are_nodes_healthy,
-        problems,
-        format_version,
-        backup,
-        remote_file_count: count_remote_files(&status),
-        throttles: describe_throttles(map, answered_shards().flat_map(|shard| &shard.throttles)),
-        totals,
-        applications,
-        paused_workloads,
-        log_nodes,
-        agents,
-        gateways,
-        shards,
-        lagging_workloads,
-        latency_bounds_ms: (0..LATENCY_BUCKET_COUNT).map(compute_bound_ms).collect(),
-    })
+impl ClusterReport {
+    pub fn new(observations: Observations) -> Self {
+        let Observations { time, status, mut gateways, backup, paused_workloads } = observations;
+        let map = &status.cluster_map;
+        let answered_shards = || status.shards.iter().flatten();
+        let shards: Vec<_> =
+            map.list_shards().map(|shard| describe_shard(&status, shard)).collect();
+        let mut log_nodes: Vec<_> = map
+            .list_nodes(Role::Log)
+            .map(|(id, info)| describe_log_node(&status, &shards, id, info))
+            .collect();
+        let mut lagging_workloads: Vec<_> = answered_shards()
+            .flat_map(|shard| &shard.lagging_workloads)
+            .map(|info| WorkloadReport::from_info(map, info))
+            .collect();
+        lagging_workloads.sort_by_key(|workload| Reverse(workload.stall_ms));
+        lagging_workloads.truncate(MAX_LAGGING_WORKLOAD_COUNT);
+        let totals = answered_shards().fold(Counts::default(), Counts::add_shard);
+        let mut agents = describe_agents(&status);
+        let mut problems = diagnose_cluster(&status, time, &lagging_workloads);
+        problems.extend(diagnose_agents(&status, &agents));
+        problems.extend(gateways.iter().filter_map(diagnose_gateway));
+        let applications = describe_applications(&status);
+        let paused_workloads =
+            paused_workloads.iter().map(|info| WorkloadReport::from_info(map, info)).collect();
+        let degradations = find_degradations(&status, &gateways);
+        problems.extend(degradations.values().map(diagnose_degradation));
+        (log_nodes.iter_mut().map(|node| (node.id, &mut node.state)))
+            .chain(agents.iter_mut().map(|node| (node.id, &mut node.state)))
+            .chain(gateways.iter_mut().map(|node| (node.id, &mut node.state)))
+            .filter(|(id, state)| **state == NodeState::Up && degradations.contains_key(id))
+            .for_each(|(_, state)| *state = NodeState::Degraded);
+        let format_version = VersionReport::new(&status);
+        problems.extend(format_version.diagnose_refusals());
+        let are_nodes_healthy = problems.is_empty();
+        let warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
+        if status.shards.iter().all(Result::is_ok) {
+            problems.extend(backup.as_ref().err().and_then(diagnose_unknown_age));
+        }
+        let backup = backup.ok().flatten().map(BackupReport::from);
+        problems.extend(backup.iter().flat_map(BackupReport::diagnose_problems));
+        problems.extend(applications.iter().flat_map(diagnose_application));
+        let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
+        Self {
+            time: time.to_string(),
+            is_healthy: problems.is_empty(),
+            are_nodes_healthy,
+            problems,
+            warnings,
+            format_version,
+            backup,
+            remote_file_count: count_remote_files(&status),
+            throttles: describe_throttles(
+                map,
+                answered_shards().flat_map(|shard| &shard.throttles),
+            ),
+            totals,
+            applications,
+            paused_workloads,
+            log_nodes,
+            agents,
+            gateways,
+            shards,
+            lagging_workloads,
+            latency_bounds_ms: (0..LATENCY_BUCKET_COUNT).map(compute_bound_ms).collect(),
+        }
+    }
 }
 
 fn describe_shard(status: &ClusterStatus, shard: GroupId) -> ShardReport {

@@ -51,7 +51,7 @@ pub struct WorkloadReport {
 }
 
 impl WorkloadReport {
-    pub(crate) fn from_info(map: &ClusterMap, info: &WorkloadInfo) -> Self {
+    pub fn from_info(map: &ClusterMap, info: &WorkloadInfo) -> Self {
         let stall = if info.input_tail > info.position.next_input_offset && info.pause.is_none() {
             info.shard_time.duration_since(info.last_progress_at)
         } else {

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tailfold_client::{ClusterBackup, ClusterStatus};
-use tailfold_protocol::backup::DamagedObject;
+use tailfold_protocol::{Error, backup::DamagedObject};
 use utoipa::ToSchema;
 
 use super::{Problem, diagnosis::list_replicas, format_list};
 
-/// Three times the target, so that an election is no problem.
-const MAX_HEALTHY_AGE: Duration = Duration::from_secs(30);
+/// A backup that is this far behind the clock is a problem, whatever the cause.
+pub const MAX_BACKUP_AGE: Duration = Duration::from_mins(1);
 /// The same for a backup whose last upload failed.
 const MAX_FAILING_AGE: Duration = Duration::from_secs(10);
 
@@ -77,7 +77,7 @@ impl BackupReport {
                     "Make the archive available to every log node. The backup then continues by itself.",
                 ));
             }
-            _ if age >= MAX_HEALTHY_AGE => problems.push(Problem::new(
+            _ if age >= MAX_BACKUP_AGE => problems.push(Problem::new(
                 format!("{state}."),
                 "Wait while the log nodes upload their files. If it persists, check their bandwidth to the archive.",
             )),
@@ -92,6 +92,24 @@ impl BackupReport {
         }
         problems
     }
+}
+
+pub(super) fn diagnose_absence() -> Problem {
+    Problem::new(
+        "The cluster has no backup, so the loss of a shard's replicas loses its history.",
+        "Configure an archive; see docs/backup.md.",
+    )
+}
+
+/// `error` is the result of the request for the backup's status. Format version 1 has no backup.
+pub(super) fn diagnose_unknown_age(error: &Error) -> Option<Problem> {
+    (!matches!(error, Error::VersionNotActive { .. })).then(|| {
+        Problem::new(
+            format!("The age of the backup is unknown: {error}."),
+            "Retry, because an election takes about a second. If it persists, check the log nodes \
+             of the group that does not answer.",
+        )
+    })
 }
 
 /// Returns the number of files that replicas still read from the source of a restore.

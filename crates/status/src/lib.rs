@@ -1,4 +1,6 @@
 //! Reports on the cluster and its workloads, with the cause of each problem and what to do.
+//!
+//! [`ClusterReport::new`] does no I/O, so the simulator checks the verdict that operators get.
 
 mod applications;
 mod backup;
@@ -6,6 +8,7 @@ mod cluster;
 mod degradation;
 mod diagnosis;
 mod gateways;
+mod observations;
 mod series;
 mod throttles;
 mod versions;
@@ -14,13 +17,12 @@ mod workload;
 pub use applications::{
     ApplicationHealth, ApplicationReport, PauseReport, list_application_reports,
 };
-pub use backup::{BackupReport, DamagedObjectReport};
-pub use cluster::{
-    AgentReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport, fetch_cluster_report,
-};
+pub use backup::{BackupReport, DamagedObjectReport, MAX_BACKUP_AGE};
+pub use cluster::{AgentReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport};
 pub use diagnosis::{Problem, format_list};
 pub use gateways::GatewayReport;
-pub(crate) use series::render_cluster_metrics;
+pub use observations::{Observations, fetch_cluster_report};
+pub use series::render_cluster_metrics;
 pub use throttles::ThrottleReport;
 pub use versions::VersionReport;
 pub use workload::{WorkloadReport, fetch_workload_report, list_workload_reports};

@@ -94,7 +94,8 @@ pub(super) fn diagnose_degradation(finding: &Degradation) -> Problem {
 mod tests {
     use tailfold_protocol::Role;
 
-    use super::{super::NodeState, *};
+    use super::*;
+    use crate::NodeState;
 
     fn list_slow_indexes(times_ms: &[u64]) -> Vec<u32> {
         let describe_gateway = |(index, time_ms): (u32, &u64)| GatewayReport {

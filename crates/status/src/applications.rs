@@ -1,24 +1,19 @@
 //! Reports each application's pauses, faults and failed migrations.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use futures_util::future::join_all;
 use serde::Serialize;
-use tailfold_client::{Client, ClusterStatus};
+use tailfold_client::ClusterStatus;
 use tailfold_protocol::{
-    AppId, WorkloadIndex,
     cluster::ClusterMap,
     fault::FaultKind,
-    pause::{ApplicationStatus, Incident, Pause, PauseCause},
+    pause::{ApplicationStatus, Pause, PauseCause},
     relay::UndeliveredMessage,
-    shard::{ShardRequest, ShardResponse, WorkloadInfo},
+    shard::WorkloadInfo,
 };
 use utoipa::ToSchema;
 
-use super::{Problem, WorkloadReport};
-
-const MAX_PAUSED_WORKLOAD_COUNT: usize = 10;
-const LIST_TIMEOUT: Duration = Duration::from_millis(500);
+use super::Problem;
 
 /// An application and its latest deployment.
 #[derive(Debug, Serialize, ToSchema)]
@@ -143,33 +138,6 @@ pub(super) fn describe_applications(status: &ClusterStatus) -> Vec<ApplicationRe
         report.health = Some(total.into());
     }
     reports
-}
-
-/// Returns a few of the paused workloads. The counts do not depend on these requests.
-pub(super) async fn fetch_paused_workloads(
-    client: &Client,
-    status: &ClusterStatus,
-) -> Vec<WorkloadReport> {
-    let (client, map) = (client.with_timeout(LIST_TIMEOUT), &status.cluster_map);
-    let mut responses = Vec::new();
-    for (shard, answer) in map.list_shards().zip(&status.shards) {
-        let applications = answer.iter().flat_map(|answer| &answer.applications);
-        for (app, application) in (0..).map(AppId).zip(applications) {
-            if application.paused_workload_count > 0 && responses.len() < MAX_PAUSED_WORKLOAD_COUNT
-            {
-                let (start, limit) = (WorkloadIndex(0), MAX_PAUSED_WORKLOAD_COUNT as u32);
-                let request =
-                    ShardRequest::ListIncidents { app, incident: Incident::Paused, start, limit };
-                responses.push(client.request_shard(shard, request));
-            }
-        }
-    }
-    let workloads = join_all(responses).await.into_iter().flat_map(|response| match response {
-        Ok(ShardResponse::Workloads(workloads)) => workloads,
-        _ => Vec::new(),
-    });
-    let paused = workloads.filter(|info| info.pause.is_some()).take(MAX_PAUSED_WORKLOAD_COUNT);
-    paused.map(|info| WorkloadReport::from_info(map, &info)).collect()
 }
 
 pub(super) fn diagnose_application(report: &ApplicationReport) -> Vec<Problem> {
