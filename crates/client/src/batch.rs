@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tailfold_protocol::{
-    Error, GroupId, InputOffset, Timestamp,
+    AppId, Error, GroupId, InputOffset, Timestamp,
     cluster::ClusterMap,
     records::{AppendBatch, AppendOutcome, AppendRecord},
 };
@@ -41,7 +41,7 @@ impl Receipt {
     }
 }
 
-/// Consecutive records of one shard.
+/// Consecutive records of one application in one shard.
 pub(crate) struct Part {
     pub(crate) shard: GroupId,
     pub(crate) records: AppendBatch,
@@ -53,16 +53,15 @@ pub(crate) struct Part {
 pub struct RecordBatch {
     layout: Arc<ClusterMap>,
     parts: Vec<Part>,
-    /// By shard: the index in `parts` of the part that takes its next record.
-    open_parts: Vec<Option<u32>>,
+    /// By application, then by shard: the index in `parts` of the part that takes the next record.
+    open_parts: Vec<(AppId, Vec<Option<u32>>)>,
     record_count: u32,
     size_bytes: usize,
 }
 
 impl RecordBatch {
     pub(crate) fn new(layout: Arc<ClusterMap>) -> Self {
-        let open_parts = vec![None; layout.shards.len()];
-        Self { layout, parts: Vec::new(), open_parts, record_count: 0, size_bytes: 0 }
+        Self { layout, parts: Vec::new(), open_parts: Vec::new(), record_count: 0, size_bytes: 0 }
     }
 
     /// Adds `record`, unless it exceeds a size limit.
@@ -70,7 +69,12 @@ impl RecordBatch {
     pub fn push(&mut self, record: &AppendRecord<'_>) -> Result<(), Error> {
         record.check_limits()?;
         let shard = self.layout.locate_shard(record.app, record.key);
-        let open_part = &mut self.open_parts[shard.0 as usize];
+        let app_index = (self.open_parts.binary_search_by_key(&record.app, |(app, _)| *app))
+            .unwrap_or_else(|index| {
+                self.open_parts.insert(index, (record.app, vec![None; self.layout.shards.len()]));
+                index
+            });
+        let open_part = &mut self.open_parts[app_index].1[shard.0 as usize];
         let index = *open_part.get_or_insert_with(|| {
             let records = AppendBatch(Vec::with_capacity(INITIAL_PART_BYTES));
             self.parts.push(Part { shard, records, indexes: Vec::with_capacity(16) });

@@ -101,7 +101,8 @@ impl Client {
             drop(permit);
             drop(sender.send(result));
         });
-        let append = ShardAppend { records, record_count, failure_flag, callback };
+        let app = records.get_first_application();
+        let append = ShardAppend { app, records, record_count, failure_flag, callback };
         self.get_driver(shard)
             .queue_command(move |core, now| core.submit_append(now, shard, append));
         PendingAppend(receiver)
@@ -137,14 +138,24 @@ impl Producer {
         PendingBatch::new(pending_parts, record_count)
     }
 
-    /// Submits `record_count` records that all belong to `shard` ([`Client::locate_shard`]), or
-    /// returns them if that shard's buffer is full. `records` must be at most 2 MiB.
+    /// Submits `record_count` records of one application that all belong to `shard`
+    /// ([`Client::locate_shard`]), or returns them if that shard's buffer is full. `records` must
+    /// be at most 2 MiB.
+    ///
+    /// # Panics
+    ///
+    /// If `records` has several applications, whose order no single session can keep.
     pub fn try_submit_to_shard(
         &mut self,
         shard: GroupId,
         records: AppendBatch,
         record_count: usize,
     ) -> Result<PendingAppend, AppendBatch> {
+        let app = records.get_first_application();
+        assert!(
+            records.iter().map_while(Result::ok).all(|record| record.app == app),
+            "records has other applications than id {app}; use submit_batch"
+        );
         let Some(permit) = self.try_acquire_budget(shard, &records) else { return Err(records) };
         let pending = self.queue_append(shard, records, record_count, permit);
         self.client.get_driver(shard).wake_thread();

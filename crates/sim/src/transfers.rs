@@ -80,7 +80,13 @@ impl Simulation {
             core.submit_append(
                 now,
                 shard,
-                ShardAppend { records, record_count, failure_flag: None, callback: Box::new(drop) },
+                ShardAppend {
+                    app: APP,
+                    records,
+                    record_count,
+                    failure_flag: None,
+                    callback: Box::new(drop),
+                },
             );
         }
     }

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -30,27 +30,22 @@ pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Se
 
 /// Shared by appends that must not overtake each other. The first failure sets it.
 #[derive(Clone, Debug, Default)]
-pub struct FailureFlag(Arc<AppendOrder>);
-
-#[derive(Debug, Default)]
-struct AppendOrder {
-    has_failed: AtomicBool,
-    /// The application of the first record. All the appends use its sessions, to keep their order.
-    app: OnceLock<AppId>,
-}
+pub struct FailureFlag(Arc<AtomicBool>);
 
 impl FailureFlag {
     pub fn is_set(&self) -> bool {
-        self.0.has_failed.load(Ordering::Acquire)
+        self.0.load(Ordering::Acquire)
     }
 
     fn set_flag(&self) {
-        self.0.has_failed.store(true, Ordering::Release);
+        self.0.store(true, Ordering::Release);
     }
 }
 
 /// Records of one shard that are saved together.
 pub struct ShardAppend {
+    /// Selects the session. Appends keep their order only within one session.
+    pub app: AppId,
     pub records: AppendBatch,
     /// The number of records in `records`.
     pub record_count: usize,
@@ -60,11 +55,6 @@ pub struct ShardAppend {
 }
 
 impl ShardAppend {
-    pub(super) fn select_application(&self) -> AppId {
-        let app = self.records.get_first_application();
-        self.failure_flag.as_ref().map_or(app, |flag| *flag.0.app.get_or_init(|| app))
-    }
-
     pub(super) fn fail_append(self, error: AppendError) {
         self.failure_flag.iter().for_each(FailureFlag::set_flag);
         (self.callback)(Err(error));
@@ -191,7 +181,8 @@ mod tests {
     fn small_records_take_a_quarter_of_their_size_from_the_window() {
         for (record_count, expected_bytes) in [(512, 16 << 10), (1, 64 << 10)] {
             let (records, callback) = (AppendBatch(vec![0; 64 << 10]), Box::new(drop));
-            let append = ShardAppend { records, record_count, failure_flag: None, callback };
+            let append =
+                ShardAppend { app: AppId(0), records, record_count, failure_flag: None, callback };
             let mut queue = AppendQueue::from([(append, MonotonicTime(0))]);
             let batch = Batch::from_queue(GroupId(0), &mut queue).unwrap();
             assert_eq!(batch.get_window_bytes(), expected_bytes);

@@ -39,7 +39,7 @@ impl Producers {
         shard: GroupId,
         append: ShardAppend,
     ) {
-        let (app, config) = (append.select_application(), &self.config);
+        let (app, config) = (append.app, &self.config);
         let producers = self.busy.entry(app).or_insert_with(|| {
             self.idle.remove(&app).unwrap_or_else(|| ApplicationProducers {
                 by_shard: BTreeMap::new(),

@@ -35,7 +35,13 @@ fn submit_record(model: &mut Model, data: &[u8], flag: Option<&FailureFlag>) -> 
             result.and_then(|result| Receipt::from_outcome(result.outcomes[0], result.timestamp));
         drop(sender.send(receipt.map(|receipt| receipt.offset.0)));
     });
-    let append = ShardAppend { records, record_count: 1, failure_flag: flag.cloned(), callback };
+    let append = ShardAppend {
+        app: AppId(0),
+        records,
+        record_count: 1,
+        failure_flag: flag.cloned(),
+        callback,
+    };
     model.core.submit_append(model.now, SHARD, append);
     receiver
 }

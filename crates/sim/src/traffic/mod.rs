@@ -222,7 +222,7 @@ impl Simulation {
         core.submit_append(
             now,
             shard,
-            ShardAppend { records, record_count, failure_flag: None, callback },
+            ShardAppend { app: APP, records, record_count, failure_flag: None, callback },
         );
     }
 

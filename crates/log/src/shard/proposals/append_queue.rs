@@ -1,6 +1,7 @@
 //! Holds clients' appends until their tenant's turn, and until their idempotency keys are looked up.
 //!
-//! A producer's appends keep their order. One that waits for a lookup delays no other producer.
+//! A producer's appends keep their order, whatever their applications. One that waits for a lookup
+//! delays no other producer.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -101,6 +102,13 @@ impl QueuedAppend {
         }
     }
 
+    fn get_producer(&self) -> Option<ProducerId> {
+        match &self.command {
+            Command::Append(append) => Some(append.producer),
+            _ => None,
+        }
+    }
+
     fn is_same_batch(&self, other: &Self) -> bool {
         matches!((&self.command, &other.command), (Command::Append(left), Command::Append(right))
             if (left.producer, left.sequence, &left.records) == (right.producer, right.sequence, &right.records))
@@ -117,9 +125,35 @@ impl QueuedAppend {
     }
 }
 
+/// The tenant under which each producer's appends are queued, and their count.
+#[derive(Default)]
+struct QueuedProducers(hashbrown::HashMap<ProducerId, (Tenant, usize)>);
+
+impl QueuedProducers {
+    fn find_tenant(&self, append: &QueuedAppend) -> Option<Tenant> {
+        Some(self.0.get(&append.get_producer()?)?.0)
+    }
+
+    fn add_append(&mut self, append: &QueuedAppend) {
+        if let Some(producer) = append.get_producer() {
+            self.0.entry(producer).or_insert((append.tenant, 0)).1 += 1;
+        }
+    }
+
+    fn remove_append(&mut self, append: &QueuedAppend) {
+        let Some(producer) = append.get_producer() else { return };
+        let (_, count) = self.0.get_mut(&producer).expect("the append was queued");
+        *count -= 1;
+        if *count == 0 {
+            self.0.remove(&producer);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct AppendQueue {
     queue: FairQueue<QueuedAppend>,
+    producers: QueuedProducers,
     /// The first of each waits for a file search, or for an entry that has one of its keys.
     held: BTreeMap<ProducerId, VecDeque<QueuedAppend>>,
     waiting_for_entry: Vec<ProducerId>,
@@ -150,8 +184,10 @@ impl AppendQueue {
         &mut self,
         now: MonotonicTime,
         isolation: &Isolation,
-        append: QueuedAppend,
+        mut append: QueuedAppend,
     ) -> Result<Option<Requester>, Error> {
+        // Another tenant's queue could let the append overtake its predecessor in the session.
+        append.tenant = self.producers.find_tenant(&append).unwrap_or(append.tenant);
         let (tenant, size) = (append.tenant, append.size);
         let is_delayed = self.queue.is_delayed(now, tenant);
         if is_delayed
@@ -171,6 +207,7 @@ impl AppendQueue {
         } else if size_bytes >= MIN_QUEUED_BYTES && isolation.is_memory_exhausted() {
             "the log node's memory budget is used up"
         } else {
+            self.producers.add_append(&append);
             self.queue.push(tenant, append, size);
             return Ok(None);
         };
@@ -194,7 +231,9 @@ impl AppendQueue {
         let is_admitted = |tenant: Tenant, _: &_| {
             self.held_bytes.get(&tenant) < Some(&MAX_HELD_BYTES) && is_admitted(tenant.app)
         };
-        self.queue.pop(now, shares, is_admitted).map(|(_, append, _)| append)
+        let (_, append, _) = self.queue.pop(now, shares, is_admitted)?;
+        self.producers.remove_append(&append);
+        Some(append)
     }
 
     /// Returns `append` if it can be part of the entry that is being built, and otherwise holds it.
@@ -283,13 +322,23 @@ impl AppendQueue {
         list_waiting(QUEUE_CHECK_INTERVAL)
             .for_each(|first| shares.record_throttle(now, first.tenant));
         let tenants: BTreeSet<_> = list_waiting(QUEUE_TIMEOUT).map(|first| first.tenant).collect();
-        self.queue.retain(|append| {
-            let is_overdue = tenants.contains(&append.tenant);
-            if is_overdue {
+        self.retain_queued(|append| {
+let is_overdue = tenants.contains(&append.tenant);
+if is_overdue {
                 let cause = format!("the application's appends waited {QUEUE_TIMEOUT:?} for its guests, the disks or its share of the log node");
                 refuse_append(append.requester, Error::Overloaded(cause));
             }
             !is_overdue
+        });
+    }
+
+    fn retain_queued(&mut self, mut should_keep: impl FnMut(&QueuedAppend) -> bool) {
+        self.queue.retain(|append| {
+            let is_kept = should_keep(append);
+            if !is_kept {
+                self.producers.remove_append(append);
+            }
+            is_kept
         });
     }
 
@@ -309,7 +358,7 @@ impl AppendQueue {
     }
 
     pub fn handle_disconnection(&mut self, connection: ConnectionId) {
-        self.queue.retain(|append| append.requester.connection != connection);
+        self.retain_queued(|append| append.requester.connection != connection);
     }
 
     pub fn into_requesters(self) -> impl Iterator<Item = Requester> {
