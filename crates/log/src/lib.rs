@@ -1,23 +1,22 @@
 //! The replicated log node.
 //!
 //! A node runs several [`Lane`]s. A lane hosts one replica of each of its groups; a replica pairs
-//! Raft with a [`service::Service`], which is a shard or the metadata group.
+//! Raft with a [`tailfold_service::Service`], which is a shard or the metadata group.
 //!
 //! Each module imports only later ones: `server`, `lane`, `replica` and `controller`, `lane_state`,
-//! `node`, the services.
+//! `node`.
 
 mod controller;
-pub mod isolation;
+
 mod lane;
 mod lane_state;
-pub mod metadata;
+
 mod node;
 mod node_versions;
 mod replica;
-mod request;
+
 mod server;
-pub mod service;
-pub mod shard;
+
 mod stored_inputs;
 
 pub use lane::Lane;

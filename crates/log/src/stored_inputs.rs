@@ -3,15 +3,13 @@
 use std::{path::Path, sync::Arc};
 
 use tailfold_protocol::{AppId, GroupId, Timestamp, WorkloadIndex, records::InputBatch};
+use tailfold_shard_state::{ShardState, WorkloadTable};
 use tailfold_storage::{
     GroupStore, ManualExecutor, Query, ReadResult, Storage, StorageError, StoreConfig,
     fs::OsFileSystem,
 };
 
-use crate::{
-    node::get_group_directory,
-    shard::{state::ShardState, workload_table::WorkloadTable},
-};
+use crate::node::get_group_directory;
 
 /// Passes the retained inputs of `app` in `shard` that are stamped after `time` to `visit`, by
 /// workload key and in offset order. Blocks.

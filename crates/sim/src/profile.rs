@@ -6,10 +6,8 @@ use std::{sync::Arc, time::Duration};
 use rand::RngExt;
 use tailfold_agent::AgentConfig;
 use tailfold_client::core::CoreConfig;
-use tailfold_log::{
-    ReplicationConfig,
-    shard::dispatch::{DispatchConfig, TakeoverPolicy},
-};
+use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
+use tailfold_log::ReplicationConfig;
 use tailfold_protocol::{
     NodeId, Role,
     agent::Spread,

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tailfold_agent::{Agent, AgentConfig};
-use tailfold_log::{shard::command::Command, shard::dispatch::DispatchConfig};
+use tailfold_dispatch::DispatchConfig;
 use tailfold_protocol::{
     AppId, ConnectionId, DeploymentId, Error, LaneId, MonotonicTime, NodeId, Now, OutputOffset,
     OutputSequence, ProducerId, RequestId, Role, Timestamp,
@@ -22,6 +22,7 @@ use tailfold_protocol::{
     },
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
+use tailfold_shard_state::Command;
 use tailfold_storage::ManualExecutor;
 
 use crate::{

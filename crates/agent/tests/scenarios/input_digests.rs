@@ -1,7 +1,8 @@
 //! The shard's check of the inputs that a step consumed.
 
 use tailfold_agent::{AgentConfig, SpeculationDefect};
-use tailfold_log::shard::{dispatch::DispatchConfig, input_digests::MAX_DIGEST_COUNT};
+use tailfold_dispatch::DispatchConfig;
+use tailfold_shard_state::MAX_DIGEST_COUNT;
 
 use crate::{
     cluster::{Cluster, to_agent, to_key},

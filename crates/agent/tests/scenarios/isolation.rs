@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailfold_agent::AgentConfig;
-use tailfold_log::shard::dispatch::DispatchConfig;
+use tailfold_dispatch::DispatchConfig;
 use tailfold_protocol::{agent::Spread, machine::JobClass, throttle::ThrottledResource};
 
 use crate::{

@@ -3,11 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
-use tailfold_log::{
-    service::{Consensus, Context, Service, Session},
-    shard::dispatch::DispatchConfig,
-    shard::{Shard, command::Command},
-};
+use tailfold_dispatch::DispatchConfig;
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Now, Role, Term, Timestamp,
     cluster::ClusterMap,
@@ -16,6 +12,9 @@ use tailfold_protocol::{
     replication::ReplicaId,
     version::FormatVersion,
 };
+use tailfold_service::{Consensus, Context, Service, Session};
+use tailfold_shard_leader::Shard;
+use tailfold_shard_state::Command;
 use tailfold_storage::{
     Checkpoint, GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem,
 };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailfold_agent::AgentConfig;
-use tailfold_log::shard::dispatch::{DispatchConfig, TakeoverPolicy};
+use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::NodeId;
 
 use crate::{

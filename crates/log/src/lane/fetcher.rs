@@ -11,12 +11,11 @@ use tailfold_protocol::{
     machine::{JobClass, Network},
     replication::TransferMessage,
 };
+use tailfold_shard_state::WorkloadTable;
 use tailfold_storage::{CheckpointImport, LoadedImport, PieceId, StorageError};
 
 use super::{exports::send_transfer_message, pending_job::PendingJob};
-use crate::{
-    lane_state::LaneState, node::NodeError, replica::Replica, shard::workload_table::WorkloadTable,
-};
+use crate::{lane_state::LaneState, node::NodeError, replica::Replica};
 
 /// Several, so that a short catch-up does not wait for the copy of a whole replica.
 const MAX_CONCURRENT_FETCHES: usize = 4;

@@ -26,6 +26,7 @@ mod tmpfs_file;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tailfold_health::{TICK, TICKS_PER_SECOND};
 use tailfold_protocol::{
     GroupId, MonotonicTime, Now,
     machine::{Event, Network, StateMachine},
@@ -39,10 +40,7 @@ use self::{
     exports::Exports, fetcher::Fetcher, hosting::Hosting, marks::MarkFile, node_duties::NodeDuties,
 };
 use crate::{
-    controller::Controller,
-    lane_state::{LaneState, TICK, TICKS_PER_SECOND},
-    node::NodeError,
-    node_versions::NodeVersions,
+    controller::Controller, lane_state::LaneState, node::NodeError, node_versions::NodeVersions,
     replica::Replica,
 };
 
@@ -180,7 +178,8 @@ impl Lane {
         // Heartbeats must not wait for agents.
         lane.replication_delay.end_delay(lane.now.monotonic);
         lane.writes.tick();
-        lane.proposal_interval.tick(&lane.node.config.replication);
+        let config = &lane.node.config.replication;
+        lane.proposal_interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
         let disconnected_peers = lane.peers.tick(network);
         for replica in self.replicas.values_mut() {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));

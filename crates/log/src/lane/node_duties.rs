@@ -2,6 +2,7 @@
 //! cluster map, forwards reports to the metadata group and runs the controller.
 
 use rand::RngExt;
+use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     ConnectionId, GroupId, RequestId, Role,
     machine::{JobClass, Network},
@@ -9,9 +10,10 @@ use tailfold_protocol::{
     metadata::MetadataRequest,
     replication::GroupMessage,
 };
+use tailfold_service::Session;
 
 use super::{Lane, pending_job::PendingJob};
-use crate::{lane_state::TICKS_PER_SECOND, node::NodeError, service::Session};
+use crate::node::NodeError;
 
 const DISK_CHECK_TICKS: u64 = 4;
 /// The controller's requests use a connection that does not exist, so responses are discarded. It

@@ -11,9 +11,10 @@ use tailfold_protocol::{
     message::{Message, Request, Response},
     replication::{GroupMessage, LaneStatus, ReplicationMessage},
 };
+use tailfold_service::Session;
 
 use super::Lane;
-use crate::{replica::Replica, service::Session};
+use crate::replica::Replica;
 
 /// A peer that sends requests and leaves this much of their responses unread is disconnected.
 const MAX_UNREAD_RESPONSE_BYTES: usize = 128 << 20;

@@ -1,33 +1,24 @@
 //! What the replicas of one lane share.
 
-mod monitor;
-mod packet_loss;
 mod peers;
-mod proposal_interval;
+
 mod replication_delay;
-mod round_trips;
+
 mod sessions;
-mod silence;
+
 mod write_queue;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
+use tailfold_health::ProposalInterval;
 use tailfold_protocol::{
     GroupId, LaneId, MonotonicTime, NodeId, Now, cluster::ClusterMap, machine::Executor,
 };
 
 use self::sessions::Sessions;
-pub use self::{
-    peers::Peers, proposal_interval::ProposalInterval, replication_delay::ReplicationDelay,
-    write_queue::WriteQueue,
-};
+pub use self::{peers::Peers, replication_delay::ReplicationDelay, write_queue::WriteQueue};
 use crate::node::{NodeState, ReplicationConfig};
-
-/// The heartbeat interval, and the unit of every replication timeout. Ticks that a stalled process
-/// missed are skipped, so its own pause does not count as its peers' silence.
-pub const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND);
-pub const TICKS_PER_SECOND: u64 = 20;
 
 pub struct LaneState {
     pub id: LaneId,

@@ -7,6 +7,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use tailfold_health::{Monitor, TICK, TICKS_PER_SECOND};
 use tailfold_protocol::{
     ConnectionId, GroupId, LaneId, MonotonicTime, NodeId, Now, Timestamp,
     cluster::ClusterMap,
@@ -16,8 +17,6 @@ use tailfold_protocol::{
     replication::{GroupMessage, LinkProbe, NodeHealth, RaftBody, ReplicationMessage},
     version::FormatVersion,
 };
-
-use super::{TICK, TICKS_PER_SECOND, monitor::Monitor};
 
 const KEEPALIVE_TICKS: u64 = TICKS_PER_SECOND / 2;
 /// A link is closed after this much silence, which also bounds what is queued for a frozen peer.

@@ -9,8 +9,7 @@ use tailfold_protocol::{
     message::Message,
     version::FormatVersion,
 };
-
-use crate::service::Session;
+use tailfold_service::Session;
 
 struct Connection {
     session: Session,

@@ -3,13 +3,13 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use serde::Deserialize;
+use tailfold_dispatch::DispatchConfig;
+use tailfold_flow_control::Isolation;
 use tailfold_protocol::{
     NodeId, cluster::ClusterMap, delay::TimeoutPolicy, machine::Executor,
     text::deserialize_duration,
 };
 use tailfold_storage::{Storage, fs::FileSystem, wal::WalConfig};
-
-use crate::{isolation::Isolation, shard::dispatch::DispatchConfig};
 
 /// What [`crate::open_lanes`] needs to know about a node.
 #[derive(Clone, Debug)]

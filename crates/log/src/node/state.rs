@@ -21,7 +21,7 @@ pub struct NodeState {
     pub mark_file_system: Arc<dyn FileSystem>,
     pub host: Arc<dyn HostMonitor>,
     pub storage: Storage,
-    pub isolation: Arc<crate::isolation::Isolation>,
+    pub isolation: Arc<tailfold_flow_control::Isolation>,
     pub wal: Wal,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,

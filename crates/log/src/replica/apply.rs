@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailfold_consensus::RaftNode;
+use tailfold_health::ProposalInterval;
 use tailfold_protocol::{
     ConnectionId, GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     codec::decode_stored,
@@ -12,6 +13,7 @@ use tailfold_protocol::{
     replication::{EntryKind, LogEntry, Membership, ReplicaId},
     time::select_earliest,
 };
+use tailfold_service::{Consensus, Context, Service, Session};
 use tailfold_storage::StorageError;
 
 use super::{
@@ -20,9 +22,8 @@ use super::{
     clock::{GroupClock, list_node_times},
 };
 use crate::{
-    lane_state::{LaneState, Peers, ProposalInterval, ReplicationDelay},
+    lane_state::{LaneState, Peers, ReplicationDelay},
     node::NodeError,
-    service::{Consensus, Context, Service, Session},
 };
 
 /// Bounds the time for which one replica keeps its lane from handling events.

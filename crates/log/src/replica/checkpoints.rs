@@ -7,12 +7,14 @@
 //! - Raft learns of a peer's checkpoint only once it is durable. Until then the old log stays.
 
 use bytes::Bytes;
+use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Term,
     codec::DecodeError,
     machine::Network,
     replication::{EntryKind, GroupMessage, LogPosition, Membership},
 };
+use tailfold_shard_state::WorkloadTable;
 use tailfold_storage::{Checkpoint, CheckpointExport, LoadedImport};
 
 use super::{
@@ -21,9 +23,8 @@ use super::{
     recovery::{decode_checkpoint, restore_service},
 };
 use crate::{
-    lane_state::{LaneState, TICKS_PER_SECOND},
+    lane_state::LaneState,
     node::{NodeError, encode_versioned},
-    shard::workload_table::WorkloadTable,
 };
 
 /// How long a replica pins the WAL without applying an entry before each rewrite of its entries.

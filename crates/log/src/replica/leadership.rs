@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     LogIndex, MonotonicTime, NodeId,
     replication::{GroupReport, ReplicaId},
 };
 
 use super::{Replica, transfer_attempts::TransferAttempts};
-use crate::lane_state::{LaneState, TICKS_PER_SECOND};
+use crate::lane_state::LaneState;
 
 /// A leader hands over after a follower would have committed much faster in this many more ticks than not.
 const SLOW_COMMIT_TICKS: u64 = 8;

@@ -12,6 +12,7 @@
 //! - A leader never removes itself. It transfers its leadership first.
 
 use tailfold_consensus::FollowerView;
+use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     Error, NodeId,
     replication::{GroupMessage, Membership, MembershipVersion, ReplicaId},
@@ -19,7 +20,7 @@ use tailfold_protocol::{
 };
 
 use super::Replica;
-use crate::lane_state::{LaneState, TICKS_PER_SECOND};
+use crate::lane_state::LaneState;
 
 const JOIN_INTERVAL_TICKS: u64 = 4;
 const JOIN_AFTER_LEADERLESS_TICKS: u32 = 12;

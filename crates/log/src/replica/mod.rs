@@ -20,10 +20,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tailfold_consensus::{Candidacy, RaftNode, Tick, Write, WriteReceipt};
+use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     GroupId, LogIndex, NodeId, Term,
     replication::{FollowerStatus, GroupMessage, RaftBody, VoteKind},
 };
+use tailfold_service::Service;
 use tailfold_storage::wal::{Entry, Record};
 
 use self::{checkpoints::CheckpointState, clock::GroupClock, leadership::LeadershipState};
@@ -32,10 +34,7 @@ pub use self::{
     hard_state::StoredGroup,
     recovery::{OpenedStore, build_initial_membership, open_store},
 };
-use crate::{
-    lane_state::{LaneState, TICKS_PER_SECOND},
-    service::Service,
-};
+use crate::lane_state::LaneState;
 
 const REDEMPTION_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// A follower with more unapplied bytes than this would stall clients if it became the leader.

@@ -7,11 +7,15 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tailfold_consensus::{HardState, LogTail, Mark, RaftNode, Startup};
+use tailfold_metadata::Metadata;
 use tailfold_protocol::{
     GroupId, LogIndex,
     machine::Executor,
     replication::{EntryKind, LogEntry, LogPosition, Membership, MembershipVersion, ReplicaId},
 };
+use tailfold_service::{RestoreError, Service};
+use tailfold_shard_leader::Shard;
+use tailfold_shard_state::WorkloadTable;
 use tailfold_storage::{Checkpoint, GroupStore, StorageError, wal::Entry};
 
 use super::{
@@ -21,10 +25,7 @@ use super::{
 };
 use crate::{
     lane_state::LaneState,
-    metadata::Metadata,
     node::{NodeError, NodeState, decode_versioned},
-    service::{RestoreError, Service},
-    shard::{Shard, workload_table::WorkloadTable},
 };
 
 pub struct OpenedStore {

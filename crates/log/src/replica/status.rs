@@ -1,13 +1,14 @@
 //! What a replica reports about itself and its group.
 
 use tailfold_consensus::{RaftNode, UnconfirmedReason};
+use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     LogIndex, NodeId,
     replication::{ReplicaId, ReplicaStatus},
 };
 
 use super::Replica;
-use crate::lane_state::{LaneState, TICKS_PER_SECOND};
+use crate::lane_state::LaneState;
 
 const FORCE_CONFIRM: &str = "`tailfold node force-confirm` trusts this disk, and loses acknowledged \
                              inputs if the disk is an old image";

@@ -12,13 +12,14 @@
 use std::time::Duration;
 
 use tailfold_consensus::Timeouts;
+use tailfold_health::TICK;
 use tailfold_protocol::{
     MonotonicTime, NodeId, Term,
     replication::{RaftBody, RaftMessage, VoteKind},
 };
 
 use super::Replica;
-use crate::lane_state::{LaneState, TICK};
+use crate::lane_state::LaneState;
 
 /// The least interval between pre-votes. Each follower starts two intervals after the previous one.
 const MIN_PRE_VOTE_INTERVAL: Duration = Duration::from_millis(5);

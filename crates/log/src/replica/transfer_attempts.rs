@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::NodeId;
-
-use crate::lane_state::TICKS_PER_SECOND;
 
 /// The backoff after a node's first failure, which outlasts the interval between two transfers. It
 /// doubles with each further failure.

@@ -2,6 +2,7 @@
 
 mod host;
 mod open;
+mod replay;
 mod restore;
 mod run;
 mod vm_generation;

@@ -5,6 +5,7 @@
 
 use std::{path::Path, sync::Arc};
 
+use tailfold_metadata::ReplicatedState;
 use tailfold_protocol::{
     GroupId, Timestamp,
     archive::ArchiveConfig,
@@ -12,17 +13,16 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     replication::{EntryKind, LogPosition, Membership, MembershipVersion},
 };
+use tailfold_shard_state::{ShardState, WorkloadTable};
 use tailfold_storage::{
     Checkpoint, GroupRestore, GroupStore, RestoreError, RestorePlan, Storage, StorageError,
     StoreConfig, fs::MemoryFileSystem, open_source_archives, select_source,
 };
 
 use crate::{
-    metadata::ReplicatedState,
     node::{NodeState, encode_versioned},
     replica::build_initial_membership,
-    service::ReplayedState,
-    shard::{state::ShardState, workload_table::WorkloadTable},
+    server::replay::ReplayedState,
 };
 
 /// Selects a backup and a time in it.

@@ -4,6 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tailfold_flow_control::Isolation;
 use tailfold_protocol::{
     Role,
     backup::RestoreSource,
@@ -26,7 +27,6 @@ use super::{
     open::open_node,
 };
 use crate::{
-    isolation::Isolation,
     lane::Lane,
     node::{
         LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY, write_bootstrap_marker,

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Serialize, de::DeserializeOwned};
 use tailfold_fuzz::fuzz_parser;
-use tailfold_log::shard::{command::Command, state::ShardState};
 use tailfold_protocol::{codec, message::Message, version::FormatVersion};
+use tailfold_shard_state::{Command, ShardState};
 
 use crate::list_samples;
 

@@ -10,7 +10,6 @@ use std::{path::Path, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tailfold_log::shard::{command::Command, state::ShardState};
 use tailfold_protocol::{
     Error, GroupId, InputOffset, RequestId, Timestamp, WorkloadIndex,
     agent::{AgentMessage, FeedBatch, FeedItem},
@@ -24,6 +23,7 @@ use tailfold_protocol::{
     step::{Step, StepBatch, StepOutput, StepVerdict},
     version::FormatVersion::{V1, V2},
 };
+use tailfold_shard_state::{Command, ShardState};
 use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
 
 fn list_samples() -> impl Iterator<Item = (&'static str, Vec<u8>, Value)> {

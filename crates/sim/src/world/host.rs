@@ -11,9 +11,9 @@ use std::{
 
 use tailfold_agent::{Agent, AgentConfig};
 use tailfold_client::core::{ClientCore, CoreConfig};
+use tailfold_dispatch::DispatchConfig;
 use tailfold_log::{
     HostMonitor, Lane, LogConfig, NodeError, ReplicationConfig, Resources, open_lanes,
-    shard::dispatch::DispatchConfig,
 };
 use tailfold_protocol::{
     MonotonicTime, NodeId, Now, Role, Timestamp,

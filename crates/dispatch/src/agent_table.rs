@@ -1,0 +1,173 @@
+//! The agents of one shard: their statuses, and the choice of owner and standby.
+//!
+//! # Invariants
+//!
+//! - `epoch` increases whenever the result of a selection can change.
+//! - A link is dialed, or its index reused, only while its status is `Down`. Its assignments end
+//!   then, and each route drops them at its next use.
+
+use std::collections::BTreeMap;
+
+use tailfold_protocol::{
+    AppId, GroupId, MonotonicTime, NodeId, WorkloadIndex,
+    agent::{Placement, Spread},
+};
+
+use crate::{
+    DispatchCounters, affinity::compute_score, config::DispatchConfig, health::Status, link::Link,
+};
+
+/// An index in [`AgentTable::links`].
+pub(crate) type LinkIndex = u16;
+
+pub(crate) struct AgentTable {
+    pub shard: GroupId,
+    pub config: DispatchConfig,
+    pub links: Vec<Link>,
+    pub overrides: BTreeMap<WorkloadIndex, NodeId>,
+    pub spreads: BTreeMap<AppId, Spread>,
+    pub epoch: u32,
+    pub counters: DispatchCounters,
+}
+
+impl AgentTable {
+    pub fn new(shard: GroupId, config: DispatchConfig, placement: &Placement) -> Self {
+        Self {
+            shard,
+            config,
+            links: Vec::new(),
+            overrides: placement.overrides.clone(),
+            spreads: placement.spreads.clone(),
+            epoch: 1,
+            counters: DispatchCounters::default(),
+        }
+    }
+
+    #[inline]
+    pub fn get_link(&self, index: LinkIndex) -> &Link {
+        &self.links[usize::from(index)]
+    }
+
+    #[inline]
+    pub fn get_link_mut(&mut self, index: LinkIndex) -> &mut Link {
+        &mut self.links[usize::from(index)]
+    }
+
+    pub fn find_link(&self, predicate: impl FnMut(&Link) -> bool) -> Option<LinkIndex> {
+        self.links.iter().position(predicate).map(|index| index as LinkIndex)
+    }
+
+    pub fn has_responsive_agent(&self) -> bool {
+        self.links.iter().any(|link| link.status.is_responsive())
+    }
+
+    pub fn list_lease_holders(&self) -> Vec<NodeId> {
+        let holders = self.links.iter().filter(|link| link.health.has_lease);
+        let mut nodes: Vec<_> = holders.map(|link| link.node).collect();
+        nodes.sort_unstable();
+        nodes
+    }
+
+    pub fn get_spread(&self, app: AppId) -> Spread {
+        self.spreads.get(&app).copied().unwrap_or_default().max(self.config.min_spread)
+    }
+
+    pub fn set_spread(&mut self, app: AppId, spread: Spread) {
+        self.epoch += u32::from(self.get_spread(app) != spread);
+        if spread == Spread::default() {
+            self.spreads.remove(&app);
+        } else {
+            self.spreads.insert(app, spread);
+        }
+    }
+
+    /// Derives each link's status, and returns whether one changed.
+    pub fn update_statuses(&mut self, now: MonotonicTime) -> bool {
+        let mut statuses: Vec<_> = self.links.iter().map(|link| derive_status(link, now)).collect();
+        // A substitute stays while the shard has too few agents, or too few zones, without it.
+        let is_member = |link: &&Link| link.is_home && derive_status(link, now).is_healthy();
+        let mut zones: Vec<_> =
+            self.links.iter().filter(is_member).map(|link| &link.zone).collect();
+        for (link, status) in self.links.iter().zip(&mut statuses) {
+            if *status == Status::Substitute {
+                let adds_zone = zones.iter().all(|zone| *zone == zones[0] && **zone != link.zone);
+                if zones.len() < self.config.min_agents_per_shard || adds_zone {
+                    zones.push(&link.zone);
+                } else {
+                    *status = Status::Leaving;
+                }
+            }
+        }
+        let mut is_changed = false;
+        for (link, status) in self.links.iter_mut().zip(statuses) {
+            if link.status == Status::Down {
+                link.lease_epoch = self.epoch + 1;
+            }
+            is_changed |= std::mem::replace(&mut link.status, status) != status;
+        }
+        self.epoch += u32::from(is_changed);
+        is_changed
+    }
+
+    /// Returns the responsive agent that should own `workload`.
+    ///
+    /// If the top-ranked agent of its spread is unfit, the result is the agent that
+    /// [`Self::select_successor`] returned for it, so that a standby becomes the owner.
+    pub fn select_owner(&self, workload: WorkloadIndex, app: AppId) -> Option<LinkIndex> {
+        let pinned = self
+            .overrides
+            .get(&workload)
+            .and_then(|node| self.find_link(|link| link.node == *node));
+        let first = pinned.or_else(|| {
+            let spread = self.get_spread(app);
+            let owners = self.enumerate_links().filter(|(_, link)| link.owns_at(spread));
+            let get_score = |link: &Link| compute_score(self.shard, workload, link.node);
+            owners.max_by_key(|(_, link)| get_score(link)).map(|(index, _)| index)
+        });
+        let status = first.map_or(Status::Down, |index| self.get_link(index).status);
+        if status.is_healthy() {
+            return first;
+        }
+        let successor = self.select_successor(workload, first);
+        let is_better = successor.is_some_and(|index| self.get_link(index).status > status);
+        if is_better { successor } else { first.filter(|_| status.is_responsive()) }
+    }
+
+    /// Returns the best responsive agent other than `owner`, in another zone if there is one.
+    pub fn select_successor(
+        &self,
+        workload: WorkloadIndex,
+        owner: Option<LinkIndex>,
+    ) -> Option<LinkIndex> {
+        let owner_zone = owner.map(|index| &self.get_link(index).zone);
+        let get_rank = |link: &Link| {
+            let is_other_zone = Some(&link.zone) != owner_zone;
+            let score = compute_score(self.shard, workload, link.node);
+            (link.status.min(Status::Substitute), is_other_zone, link.status, score)
+        };
+        (self.enumerate_links())
+            .filter(|(index, link)| Some(*index) != owner && link.status.is_responsive())
+            .max_by_key(|(_, link)| get_rank(link))
+            .map(|(index, _)| index)
+    }
+
+    pub fn enumerate_links(&self) -> impl Iterator<Item = (LinkIndex, &Link)> {
+        (0..).zip(&self.links)
+    }
+}
+
+fn derive_status(link: &Link, now: MonotonicTime) -> Status {
+    if !link.health.has_lease {
+        Status::Down
+    } else if link.health.is_suspected {
+        Status::Suspected
+    } else if link.is_draining || link.channel.is_stopping {
+        Status::Leaving
+    } else if link.health.is_on_probation(now) {
+        Status::OnProbation
+    } else if link.is_home {
+        Status::Home
+    } else {
+        Status::Substitute
+    }
+}

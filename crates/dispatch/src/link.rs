@@ -1,0 +1,278 @@
+//! The leader's connection to one agent: its outbox and its flow control.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailfold_protocol::{
+    AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
+    agent::{AgentMessage, FeedBatch, FeedItem, Load, Spread, Utilization},
+    codec::batch::measure_batch,
+    delay::{ConfirmedTimer, TimeoutPolicy},
+    deployment::Deployment,
+    message::Message,
+    version::FormatVersion,
+};
+use tailfold_service::Context;
+
+use crate::health::{Health, Status};
+
+/// The longest time for which verdicts wait for an input to share their frame.
+const MAX_PIGGYBACK_DELAY: Duration = Duration::from_millis(20);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+
+/// How soon an item must reach the agent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    #[default]
+    Piggyback,
+    NextFlush,
+    /// Like `NextFlush`, and the agent is suspected unless it answers.
+    NeedsAnswer,
+}
+
+/// The state that ends with the connection.
+#[derive(Default)]
+pub(crate) struct Channel {
+    pub connection: Option<ConnectionId>,
+    outbox: FeedBatch,
+    urgency: Urgency,
+    piggyback_deadline: Option<MonotonicTime>,
+    /// Counts each batch in the wire version at its sending, which is 1 during the handshake.
+    sent_bytes: u64,
+    /// What an agent of the latest version counts beyond `sent_bytes`.
+    uncounted_bytes: u64,
+    acknowledged_bytes: u64,
+    /// The value of `sent_bytes` and the time after each batch that needs an answer.
+    unanswered: VecDeque<(u64, MonotonicTime)>,
+    /// By application id.
+    sent_deployment_counts: Vec<usize>,
+    /// Workloads whose assignment must be sent again when the window has room.
+    pub stale_workloads: VecDeque<WorkloadIndex>,
+    /// Runs from the sending of the oldest unanswered batch.
+    pub hedge_timer: ConfirmedTimer,
+    /// Runs from the last report.
+    pub lease_timer: ConfirmedTimer,
+    /// The time from the dial to the first report.
+    pub handshake_time: Option<Duration>,
+    /// The total answer time and the number of answered batches in the current tick.
+    answer_times: (Duration, u32),
+    /// The answer times of the last two answered batches.
+    latest_answer_times: [Duration; 2],
+    pub slow_tick_count: u32,
+    pub is_saturated: bool,
+    pub saturated_apps: Vec<AppId>,
+    /// The tick of each application's latest `Notice::Busy`.
+    pub busy_ticks: std::collections::BTreeMap<AppId, u32>,
+    pub is_stopping: bool,
+    pub load: Load,
+    pub utilization: Utilization,
+}
+
+pub(crate) struct Link {
+    pub node: NodeId,
+    pub zone: String,
+    pub is_home: bool,
+    /// Whether the agent owns workloads of an application with each [`Spread`].
+    pub is_owner_by_spread: [bool; Spread::VALUES.len()],
+    /// Whether the cluster map marks the agent as draining or lacks it.
+    pub is_draining: bool,
+    /// Changes in `AgentTable::update_statuses` only.
+    pub status: Status,
+    /// The epoch at which `status` last left `Down`.
+    pub lease_epoch: u32,
+    pub health: Health,
+    pub channel: Channel,
+    pub redial_at: MonotonicTime,
+    redial_delay: Duration,
+}
+
+impl Link {
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            zone: String::new(),
+            is_home: false,
+            is_owner_by_spread: Default::default(),
+            is_draining: false,
+            status: Status::Down,
+            lease_epoch: 0,
+            health: Health::default(),
+            channel: Channel::default(),
+            redial_at: MonotonicTime(0),
+            redial_delay: MIN_REDIAL_DELAY,
+        }
+    }
+
+    #[inline]
+    pub fn owns_at(&self, spread: Spread) -> bool {
+        self.is_owner_by_spread[spread as usize]
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.channel.connection.is_some()
+    }
+
+    pub fn dial(&mut self, context: &mut Context<'_>, term: Term) {
+        let map = context.cluster_map;
+        let Some(target) = map.get_target(self.node, Default::default()) else { return };
+        let address = map.nodes.get(&context.node).map(|info| info.address.clone());
+        let (address, lane) = (address.unwrap_or_default(), map.get_lane(context.group));
+        let connection = Some(context.network.connect(&target));
+        self.channel = Channel { connection, ..Channel::default() };
+        self.health.renewed_at = context.now.monotonic;
+        let override_count = context.consensus.get_override_count();
+        self.channel
+            .send_message(context, AgentMessage::Hello { term, address, lane, override_count });
+    }
+
+    /// Records the timing of a report. Returns whether it ends a suspicion.
+    pub fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        acknowledged_bytes: u64,
+        policy: TimeoutPolicy,
+    ) -> bool {
+        let Self { channel, health, .. } = self;
+        let is_first = channel.handshake_time.is_none();
+        channel.handshake_time.get_or_insert(now.duration_since(health.renewed_at));
+        channel.lease_timer = ConfirmedTimer::default();
+        if let Some(answer_time) = channel.acknowledge_bytes(now, acknowledged_bytes) {
+            let was_overdue = std::mem::take(&mut channel.hedge_timer).is_overdue();
+            health.record_answer(now, answer_time, was_overdue && !is_first, policy);
+        }
+        let timeout = health.hedge_timeout.map_or(policy.initial, |timeout| timeout.get_timeout());
+        let is_current = channel.get_unanswered_since().is_none_or(|since| now < since + timeout);
+        let was_suspected = health.is_suspected;
+        health.renew_lease(now, is_current);
+        was_suspected && !health.is_suspected
+    }
+
+    /// Closes the connection and ends the lease.
+    pub fn disconnect(&mut self, context: &mut Context<'_>) {
+        let now = context.now.monotonic;
+        if let Some(connection) = std::mem::take(&mut self.channel).connection {
+            context.network.close(connection);
+        }
+        self.redial_delay = match self.health.has_lease {
+            true => MIN_REDIAL_DELAY,
+            false => MAX_REDIAL_DELAY.min(self.redial_delay * 2),
+        };
+        self.redial_at = now + self.redial_delay;
+        self.health.end_lease(now);
+    }
+}
+
+impl Channel {
+    #[inline]
+    pub fn push_item(&mut self, item: &FeedItem<'_>, urgency: Urgency) {
+        self.outbox.push(item);
+        self.urgency = self.urgency.max(urgency);
+    }
+
+    #[inline]
+    pub fn get_unacknowledged_bytes(&self) -> u64 {
+        self.sent_bytes - self.acknowledged_bytes + self.outbox.get_size_bytes() as u64
+    }
+
+    /// Returns when the oldest unanswered batch was sent.
+    pub fn get_unanswered_since(&self) -> Option<MonotonicTime> {
+        self.unanswered.front().map(|(_, sent_at)| *sent_at)
+    }
+
+    /// Returns whether a batch needs an answer, which is likely to take less than `limit`.
+    pub fn expects_answer(&self, now: MonotonicTime, limit: Duration) -> bool {
+        let queued_since = (self.urgency == Urgency::NeedsAnswer).then_some(now);
+        self.get_unanswered_since().or(queued_since).is_some_and(|since| now < since + limit)
+            && self.latest_answer_times.iter().any(|time| *time < limit)
+    }
+
+    /// Converts an agent's count of acknowledged bytes to the unit of `sent_bytes`.
+    pub fn convert_acknowledged_bytes(&self, version: FormatVersion, size_bytes: u64) -> u64 {
+        match version {
+            FormatVersion::V1 => size_bytes,
+            FormatVersion::V2 | FormatVersion::V3 => {
+                size_bytes.saturating_sub(self.uncounted_bytes)
+            }
+        }
+    }
+
+    /// Returns the longest answer time among the batches that `acknowledged_bytes` covers.
+    fn acknowledge_bytes(
+        &mut self,
+        now: MonotonicTime,
+        acknowledged_bytes: u64,
+    ) -> Option<Duration> {
+        self.acknowledged_bytes =
+            acknowledged_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
+        let mut max_answer_time = None;
+        while let Some((_, sent_at)) =
+            self.unanswered.pop_front_if(|(end, _)| *end <= acknowledged_bytes)
+        {
+            self.latest_answer_times = [now.duration_since(sent_at), self.latest_answer_times[0]];
+            let answer_time = now.duration_since(sent_at);
+            self.answer_times = (self.answer_times.0 + answer_time, self.answer_times.1 + 1);
+            max_answer_time.get_or_insert(answer_time);
+        }
+        max_answer_time
+    }
+
+    pub fn take_mean_answer_time(&mut self) -> Option<Duration> {
+        let (total, count) = std::mem::take(&mut self.answer_times);
+        total.checked_div(count)
+    }
+
+    /// Returns when the outbox should be sent.
+    pub fn schedule_flush(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
+        if self.outbox.is_empty() {
+            None
+        } else if self.urgency > Urgency::Piggyback {
+            Some(now)
+        } else {
+            Some(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY))
+        }
+    }
+
+    pub fn flush_outbox(&mut self, context: &mut Context<'_>, committed_time: Timestamp) {
+        self.outbox.push(&FeedItem::CommittedThrough(committed_time));
+        let version =
+            self.connection.map(|connection| context.network.get_wire_version(connection));
+        let size_bytes = measure_batch::<FeedBatch>(version.unwrap_or_default(), &self.outbox.0);
+        self.sent_bytes += size_bytes as u64;
+        self.uncounted_bytes += (self.outbox.get_size_bytes() - size_bytes) as u64;
+        if std::mem::take(&mut self.urgency) == Urgency::NeedsAnswer {
+            self.unanswered.push_back((self.sent_bytes, context.now.monotonic));
+        }
+        self.piggyback_deadline = None;
+        let batch = AgentMessage::Feed(std::mem::take(&mut self.outbox));
+        if let Message::Agent { message: AgentMessage::Feed(batch), .. } =
+            self.send_message(context, batch)
+        {
+            self.outbox = batch;
+            self.outbox.0.clear();
+        }
+    }
+
+    /// Sends the deployments that the agent has not received. `deployments` is by application id.
+    pub fn send_deployments(&mut self, context: &mut Context<'_>, deployments: &[Vec<Deployment>]) {
+        self.sent_deployment_counts.resize(deployments.len(), 0);
+        let mut unsent = Vec::new();
+        for ((app, history), sent_count) in
+            (0..).zip(deployments).zip(&mut self.sent_deployment_counts)
+        {
+            unsent.extend(history[*sent_count..].iter().map(|item| (AppId(app), item.clone())));
+            *sent_count = history.len();
+        }
+        if !unsent.is_empty() {
+            self.send_message(context, AgentMessage::Deployments(unsent));
+        }
+    }
+
+    /// Returns the sent message, so that the caller can reuse its buffers.
+    fn send_message(&self, context: &mut Context<'_>, message: AgentMessage) -> Message {
+        let message = Message::Agent { shard: context.group, message };
+        if let Some(connection) = self.connection {
+            context.network.send(connection, &message);
+        }
+        message
+    }
+}

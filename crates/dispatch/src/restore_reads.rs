@@ -1,0 +1,167 @@
+//! Answers agents' requests for a workload's snapshot and inputs from the shard's store.
+//!
+//! The store holds committed records only, and those never change, so no read barrier is needed.
+
+use tailfold_protocol::{
+    ConnectionId, Error, InputOffset, WorkloadIndex,
+    agent::{AgentMessage, History},
+    message::Message,
+};
+use tailfold_service::{Context, StoreReader};
+use tailfold_shard_state::{ShardState, Workload};
+use tailfold_storage::{GroupStore, Query, ReadResult};
+
+/// The chunks of a larger snapshot are read on the agent's bulk connection.
+const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
+/// The size of a snapshot that takes as long to restore as one input takes to replay.
+const SNAPSHOT_BYTES_PER_INPUT: u64 = 64;
+const MAX_HISTORY_BYTES: usize = 1 << 20;
+const MAX_PENDING_READS: usize = 4096;
+
+pub(crate) struct HistoryRequest {
+    pub connection: ConnectionId,
+    pub workload: WorkloadIndex,
+    pub from: Option<InputOffset>,
+    pub end: InputOffset,
+    pub limit_bytes: u32,
+}
+
+struct PendingRead {
+    request: HistoryRequest,
+    needs_snapshot: bool,
+    /// The offset of the latest snapshot. Earlier inputs can be in an unreachable archive.
+    snapshot_offset: InputOffset,
+    next_offset: InputOffset,
+    history: Box<History>,
+}
+
+#[derive(Default)]
+pub(crate) struct HistoryReader {
+    reader: StoreReader<PendingRead>,
+    /// Requests that start at an input which was sent before its commit and is not yet applied.
+    early_requests: Vec<HistoryRequest>,
+}
+
+impl HistoryReader {
+    pub fn start_read(
+        &mut self,
+        context: &mut Context<'_>,
+        store: &GroupStore,
+        workload: Option<&Workload>,
+        mut request: HistoryRequest,
+    ) {
+        let Some(workload) = workload else {
+            let error = Error::NotFound(format!("workload {}", request.workload));
+            return send_history(context, &request, Err(error));
+        };
+        if self.reader.get_running_count() + self.early_requests.len() >= MAX_PENDING_READS {
+            let error = Error::Overloaded(format!("{MAX_PENDING_READS} history reads are pending"));
+            return send_history(context, &request, Err(error));
+        }
+        if request.from.is_some_and(|from| (workload.input_tail..request.end).contains(&from)) {
+            return self.early_requests.push(request);
+        }
+        let snapshots = &workload.snapshots;
+        let needs_snapshot = match request.from {
+            None => snapshots.latest_offset.0 > 0,
+            Some(from) => {
+                let skipped_count = snapshots.latest_offset.0.saturating_sub(from.0);
+                skipped_count > snapshots.latest_size_bytes / SNAPSHOT_BYTES_PER_INPUT
+            }
+        };
+        let next_offset =
+            if needs_snapshot { snapshots.latest_offset } else { request.from.unwrap_or_default() };
+        request.end = request.end.min(workload.input_tail);
+        let read = PendingRead {
+            request,
+            needs_snapshot,
+            snapshot_offset: snapshots.latest_offset,
+            next_offset,
+            history: Box::default(),
+        };
+        self.continue_read(context, store, read);
+    }
+
+    pub fn collect_reads(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+    ) {
+        for request in std::mem::take(&mut self.early_requests) {
+            self.start_read(context, store, state.get_workload(request.workload), request);
+        }
+        while let Some((mut read, result)) = self.reader.take_result() {
+            match result.and_then(|result| read.record_result(result)) {
+                Ok(()) => self.continue_read(context, store, read),
+                Err(_) if !read.needs_snapshot && read.next_offset < read.snapshot_offset => {
+                    let (next_offset, history) = (read.snapshot_offset, Box::default());
+                    let read = PendingRead { needs_snapshot: true, next_offset, history, ..read };
+                    self.continue_read(context, store, read);
+                }
+                Err(error) => send_history(context, &read.request, Err(error)),
+            }
+        }
+    }
+
+    fn continue_read(&mut self, context: &mut Context<'_>, store: &GroupStore, read: PendingRead) {
+        match read.build_next_query() {
+            Some(query) => self.reader.start_query(context, store, query, read),
+            None => send_history(context, &read.request, Ok(read.history)),
+        }
+    }
+}
+
+impl PendingRead {
+    fn build_next_query(&self) -> Option<Query> {
+        let (workload, history) = (self.request.workload, &self.history);
+        match &history.snapshot {
+            None if self.needs_snapshot => {
+                return Some(Query::SnapshotAtOrBefore { workload, offset: self.next_offset });
+            }
+            Some(snapshot) if snapshot.size_bytes <= MAX_INLINE_SNAPSHOT_BYTES => {
+                if let Some(offset) = snapshot.chunk_offsets.get(history.chunks.len()) {
+                    return Some(Query::Chunk { workload, offset: *offset });
+                }
+            }
+            _ => {}
+        }
+        let limit_bytes = MAX_HISTORY_BYTES.min(self.request.limit_bytes as usize);
+        let missing_bytes = limit_bytes.saturating_sub(history.inputs.get_size_bytes());
+        let missing_count = self.request.end.0.saturating_sub(self.next_offset.0);
+        // The store limits reads by count. A typical record has at least 128 bytes.
+        let limit = missing_count.min(missing_bytes as u64 / 128) as u32;
+        let is_worthwhile = limit > 0 && missing_bytes > limit_bytes / 4;
+        is_worthwhile.then_some(Query::Inputs { workload, from: self.next_offset, limit })
+    }
+
+    fn record_result(&mut self, result: ReadResult) -> Result<(), Error> {
+        match result {
+            ReadResult::Snapshot(Some(snapshot)) => {
+                self.next_offset = snapshot.manifest.position.next_input_offset;
+                self.history.snapshot = Some(snapshot);
+            }
+            ReadResult::Bytes(Some(chunk)) => self.history.chunks.push(chunk),
+            ReadResult::Inputs(inputs) if !inputs.is_empty() => {
+                self.next_offset = self.next_offset + inputs.iter().count() as u64;
+                self.history.inputs.0.extend_from_slice(&inputs.0);
+            }
+            _ => {
+                let (workload, offset) = (self.request.workload, self.next_offset);
+                return Err(Error::NotFound(format!(
+                    "the history of workload {workload} at offset {offset}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn send_history(
+    context: &mut Context<'_>,
+    request: &HistoryRequest,
+    result: Result<Box<History>, Error>,
+) {
+    let message = AgentMessage::History { workload: request.workload, result };
+    context.network.send(request.connection, &Message::Agent { shard: context.group, message });
+}

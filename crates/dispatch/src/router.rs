@@ -1,0 +1,247 @@
+//! Delivers each workload's inputs and verdicts to its agents, and tracks its progress.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailfold_protocol::{
+    InputOffset, MonotonicTime, NodeId, WorkloadIndex,
+    agent::FeedItem,
+    records::InputRecord,
+    step::{Step, StepVerdict},
+};
+use tailfold_shard_state::{ShardState, Workload};
+
+use crate::{
+    WorkloadMap,
+    agent_table::{AgentTable, LinkIndex},
+    backlogs::Backlogs,
+    link::Urgency,
+    route::Route,
+};
+
+/// The resolution of progress times.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Limits what one workload adds to the backlog, so that it cannot throttle its neighbours.
+const MAX_BACKLOG_PER_WORKLOAD: u64 = 2048;
+
+pub(crate) fn to_tick(now: MonotonicTime) -> u32 {
+    (now.0 / TICK_INTERVAL.as_micros() as u64) as u32
+}
+
+pub(crate) struct Router {
+    pub agent_table: AgentTable,
+    pub routes: WorkloadMap<Route>,
+    /// The routes with `is_watched`, which include all that are needed.
+    pub watched: VecDeque<WorkloadIndex>,
+    pub backlogs: Backlogs,
+    pub tick: u32,
+}
+
+impl Router {
+    pub fn new(agent_table: AgentTable, now: MonotonicTime) -> Self {
+        let (routes, watched, backlogs, tick) = Default::default();
+        let mut router = Self { agent_table, routes, watched, backlogs, tick };
+        router.set_time(now);
+        router
+    }
+
+    pub fn set_time(&mut self, now: MonotonicTime) {
+        self.tick = to_tick(now);
+    }
+
+    #[inline]
+    pub fn route_input(
+        &mut self,
+        index: WorkloadIndex,
+        workload: &Workload,
+        input: &InputRecord<'_>,
+    ) {
+        self.backlogs.record_input(workload.app, input.data.len());
+        self.record_backlog(index, workload, input.offset == workload.position.next_input_offset);
+        self.push_input(index, workload, input);
+    }
+
+    /// Sends an input whose entry is not yet committed. An agent discards the instance if the
+    /// leadership ends before that commit, so a workload that is slow to restore waits for it.
+    #[inline]
+    pub fn route_proposed_input(
+        &mut self,
+        index: WorkloadIndex,
+        workload: &Workload,
+        input: &InputRecord<'_>,
+    ) {
+        let route = self.routes.get_or_default(index);
+        if !route.is_slow_to_restore && input.offset == route.routed_tail.max(workload.input_tail) {
+            self.push_input(index, workload, input);
+        }
+    }
+
+    /// Updates the workload's assignments, and sends `input` unless it was sent before its commit.
+    #[inline]
+    fn push_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+        if workload.is_paused() {
+            return;
+        }
+        let route = self.routes.get_route(&self.agent_table, index);
+        if route.boundary_count as usize != workload.boundaries.len() {
+            route.boundary_count = workload.boundaries.len() as u32;
+            for feed in &mut route.feeds {
+                feed.push_assignment(&mut self.agent_table, index, workload, route.routed_tail);
+            }
+        }
+        if route.epoch != self.agent_table.epoch {
+            route.reconcile(&mut self.agent_table, index, workload);
+        }
+        if input.offset < route.routed_tail {
+            return;
+        }
+        route.routed_tail = input.offset + 1;
+        let item = FeedItem::Input { workload: index, input: *input };
+        for feed in &mut route.feeds {
+            feed.push_item(&mut self.agent_table, index, &item, Urgency::NeedsAnswer);
+        }
+    }
+
+    /// Sends the workload's new revision to its agents.
+    pub fn route_revision(&mut self, index: WorkloadIndex, workload: &Workload) {
+        self.record_backlog(index, workload, true);
+        let route = self.routes.get_route(&self.agent_table, index);
+        self.backlogs.update_route(workload.app, route, |route| route.is_stalled = false);
+        route.boundary_count = workload.boundaries.len() as u32;
+        for feed in &mut route.feeds {
+            feed.push_assignment(&mut self.agent_table, index, workload, route.routed_tail);
+        }
+        if route.is_needed() || !route.feeds.is_empty() {
+            route.reconcile(&mut self.agent_table, index, workload);
+        }
+    }
+
+    #[inline]
+    pub fn route_verdict(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        verdict: StepVerdict,
+        workload: &Workload,
+    ) {
+        if verdict == StepVerdict::Superseded {
+            return;
+        }
+        let (index, position) = (step.workload, workload.position);
+        let is_committed = verdict == StepVerdict::Committed;
+        self.record_backlog(index, workload, is_committed);
+        let route = self.routes.get_route(&self.agent_table, index);
+        for feed in &mut route.feeds {
+            let is_author = self.agent_table.get_link(feed.link).node == agent;
+            let (item, urgency) = match (is_committed, is_author) {
+                (true, true) => {
+                    let next_input_offset = position.next_input_offset;
+                    (
+                        FeedItem::StepCommitted { workload: index, next_input_offset },
+                        Urgency::Piggyback,
+                    )
+                }
+                (true, false) => {
+                    let is_snapshot_point = step.is_snapshot_point;
+                    let item = FeedItem::Progress { workload: index, position, is_snapshot_point };
+                    (item, Urgency::Piggyback)
+                }
+                (false, true) => {
+                    let end = step.get_input_range().end;
+                    (
+                        FeedItem::StepRefused { workload: index, verdict, end, position },
+                        Urgency::NextFlush,
+                    )
+                }
+                (false, false) => continue,
+            };
+            // An agent stops at a limit of uncommitted outputs, so it waits for a large step.
+            let is_large = step.outputs.len() >= 64 << 10;
+            feed.push_item(
+                &mut self.agent_table,
+                index,
+                &item,
+                if is_large { Urgency::NextFlush } else { urgency },
+            );
+        }
+        if is_committed && route.is_stalled {
+            self.backlogs.update_route(workload.app, route, |route| route.is_stalled = false);
+            route.reconcile(&mut self.agent_table, index, workload);
+        }
+    }
+
+    #[inline]
+    pub fn record_backlog(&mut self, index: WorkloadIndex, workload: &Workload, is_progress: bool) {
+        let route = self.routes.get_route(&self.agent_table, index);
+        let waiting_count = workload.count_runnable_inputs();
+        let backlog_count = waiting_count.min(MAX_BACKLOG_PER_WORKLOAD);
+        self.backlogs
+            .update_route(workload.app, route, |route| route.backlog_count = backlog_count as u16);
+        route.watch_if_needed(index, &mut self.watched);
+        if is_progress || route.progress_tick == 0 {
+            route.progress_tick = self.tick;
+        }
+    }
+
+    /// Returns a workload's input tail, including the inputs that were sent before their commit.
+    pub fn get_input_tail(&self, state: &ShardState, index: WorkloadIndex) -> InputOffset {
+        let routed_tail = self.routes.get(index).map(|route| route.routed_tail);
+        let applied_tail = state.get_workload(index).map(|workload| workload.input_tail);
+        routed_tail.max(applied_tail).unwrap_or_default()
+    }
+
+    /// Assigns the workload if it is dormant, and returns a responsive owner, preferably a ready one.
+    pub fn assign_owner(&mut self, state: &ShardState, index: WorkloadIndex) -> Option<LinkIndex> {
+        let route = self.routes.get_route(&self.agent_table, index);
+        if route.epoch != self.agent_table.epoch {
+            route.reconcile(&mut self.agent_table, index, state.get_workload(index)?);
+        }
+        let owners = route.feeds.iter().filter(|feed| {
+            feed.role.is_owner
+                && !feed.is_stale
+                && self.agent_table.get_link(feed.link).status.is_responsive()
+        });
+        owners.max_by_key(|feed| feed.is_ready).map(|feed| feed.link)
+    }
+
+    /// Applies `update` to a workload's route, and reconciles the route if it has assignments.
+    pub fn update_route(
+        &mut self,
+        state: &ShardState,
+        index: WorkloadIndex,
+        update: impl FnOnce(&mut Route),
+    ) {
+        if self.routes.get(index).is_some()
+            && let route = self.routes.get_route(&self.agent_table, index)
+            && !route.feeds.is_empty()
+        {
+            update(route);
+            route.watch_if_needed(index, &mut self.watched);
+            route.reconcile(&mut self.agent_table, index, &state.workloads[index]);
+        }
+    }
+
+    /// Makes [`Self::refresh_stale_feeds`] repeat an assignment.
+    pub fn mark_feed_stale(&mut self, index: WorkloadIndex, link: LinkIndex) {
+        let feed = self.routes.get_route(&self.agent_table, index).find_feed(link);
+        if feed.is_some_and(|feed| !std::mem::replace(&mut feed.is_stale, true)) {
+            self.agent_table.get_link_mut(link).channel.stale_workloads.push_back(index);
+        }
+    }
+
+    /// Repeats the assignments of stale feeds while the agent's window is at most half full.
+    pub fn refresh_stale_feeds(&mut self, state: &ShardState, link: LinkIndex) {
+        let limit_bytes = self.agent_table.config.window_bytes / 2;
+        while let channel = &mut self.agent_table.get_link_mut(link).channel
+            && channel.get_unacknowledged_bytes() <= limit_bytes
+            && let Some(index) = channel.stale_workloads.pop_front()
+        {
+            let route = self.routes.get_route(&self.agent_table, index);
+            let routed_tail = route.routed_tail;
+            if let Some(feed) = route.find_feed(link) {
+                feed.is_stale = false;
+                let workload = &state.workloads[index];
+                feed.push_assignment(&mut self.agent_table, index, workload, routed_tail);
+            }
+        }
+    }
+}

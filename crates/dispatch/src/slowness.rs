@@ -1,0 +1,76 @@
+//! Detects agents that answer, but far more slowly than their peers.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    agent::FeedItem,
+    delay::{Degradation, DegradationKind},
+    version::FormatVersion,
+};
+use tailfold_service::Context;
+
+use crate::{
+    Dispatcher,
+    agent_table::AgentTable,
+    balancer::BUSY_LOAD,
+    health::Status,
+    link::{Link, Urgency},
+};
+
+/// An agent is slow if its mean answer time exceeds the minimum, and that of the fastest agent by
+/// the factor, in this many consecutive ticks.
+const SLOW_TICK_COUNT: u32 = 6;
+const MIN_SLOW_ANSWER_TIME: Duration = Duration::from_millis(10);
+const SLOW_ANSWER_FACTOR: u32 = 5;
+
+/// Puts slow agents on probation, and keeps them there while they stay slow. Runs once per tick.
+///
+/// An agent that is slow because of its own load is left to the balancer, because its workloads
+/// would make any other agent as slow.
+pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentTable) {
+    let now = context.now.monotonic;
+    let take_answer_time = |link: &mut Link| link.channel.take_mean_answer_time();
+    let answer_times: Vec<_> = agent_table.links.iter_mut().map(take_answer_time).collect();
+    if !agent_table.config.takeover_policy.is_hedging() {
+        return;
+    }
+    if answer_times.iter().any(|time| *time > Some(MIN_SLOW_ANSWER_TIME))
+        || agent_table.links.iter().any(|link| link.status == Status::OnProbation)
+    {
+        probe_agents(context, agent_table);
+    }
+    let Some(&reference) = answer_times.iter().flatten().min() else { return };
+    let limit = MIN_SLOW_ANSWER_TIME.max(reference * SLOW_ANSWER_FACTOR);
+    for (link, answer_time) in agent_table.links.iter_mut().zip(answer_times) {
+        let Some(delay) = answer_time else { continue };
+        let is_slow = delay > limit && link.channel.load.total < BUSY_LOAD;
+        link.channel.slow_tick_count = if is_slow { link.channel.slow_tick_count + 1 } else { 0 };
+        let degradation =
+            Degradation { node: link.node, kind: DegradationKind::Answers, delay, reference };
+        if is_slow && link.health.is_on_probation(now) {
+            link.health.record_slowness(now, degradation);
+        } else if link.channel.slow_tick_count >= SLOW_TICK_COUNT {
+            tracing::warn!(shard = %agent_table.shard, agent = %link.node, ?delay, "the agent is slow");
+            link.health.record_slowness(now, degradation);
+            agent_table.counters.record_move("slow");
+        }
+    }
+}
+
+/// Gives the next tick an answer time of every agent, also of those without inputs.
+fn probe_agents(context: &Context<'_>, agent_table: &mut AgentTable) {
+    for link in agent_table.links.iter_mut().filter(|link| link.status.is_responsive()) {
+        let version = link.channel.connection.map(|id| context.network.get_wire_version(id));
+        if version >= Some(FormatVersion::V2) {
+            link.channel.push_item(&FeedItem::Probe, Urgency::NeedsAnswer);
+        }
+    }
+}
+
+impl Dispatcher {
+    pub fn list_degradations(&self) -> Vec<Degradation> {
+        let links = self.router.agent_table.links.iter();
+        let on_probation = links.filter(|link| link.status == Status::OnProbation);
+        on_probation.filter_map(|link| link.health.degradation).collect()
+    }
+}

@@ -1,0 +1,122 @@
+//! The dispatcher's periodic check of its agents.
+
+use std::time::Duration;
+
+use tailfold_service::Context;
+
+use tailfold_protocol::{
+    AppId, MonotonicTime, Role,
+    agent::{Placement, Spread},
+    version::FormatVersion,
+};
+
+use crate::{
+    AgentProposals, Dispatcher, ShardAccess, health::Status, router::TICK_INTERVAL,
+    slowness::detect_slow_agents,
+};
+
+/// The interval of the check whether a leaving agent has handed over all its workloads.
+const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Dispatcher {
+    /// Detects failures, moves workloads, dials agents and schedules the next check.
+    pub(crate) fn check_agents(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) {
+        let (now, state) = (context.now.monotonic, shard.state);
+        let is_tick = self.next_tick_at <= now;
+        self.detector.set_commit_delay(shard.proposals.get_commit_delay(now));
+        self.detector.detect_silent_agents(context, &mut self.router.agent_table);
+        if is_tick {
+            detect_slow_agents(context, &mut self.router.agent_table);
+        }
+        self.router.set_time(now);
+        // Version 1 leaders use all home agents, and version 1 agents report no utilization.
+        let has_spreads = state.active_version >= FormatVersion::V2;
+        if !has_spreads {
+            let apps = (0..state.deployments.len() as u32).map(AppId);
+            apps.for_each(|app| self.router.agent_table.set_spread(app, Spread::All));
+        } else if is_tick {
+            self.spread_controller.tick(now, state.deployments.len(), &mut self.router.agent_table);
+        }
+        let is_changed = self.router.agent_table.update_statuses(now);
+        if is_changed {
+            self.detector.record_takeover(now);
+        }
+        let has_waiting_inputs = state.count_runnable_inputs() > 0;
+        let needs_agent = has_waiting_inputs || now < self.query_waits_until;
+        let is_handover =
+            self.router.agent_table.links.iter().any(|link| link.status == Status::Leaving);
+        if is_changed || (is_handover && self.sweeper.get_deadline().is_none()) {
+            self.sweeper.start_full_sweep(now, &self.router);
+        } else if is_tick && has_waiting_inputs {
+            self.sweeper.start_sweep(now, &self.router);
+        }
+        let is_throttled = |app| shard.proposals.has_delayed_steps(now, app);
+        if let Some(feed_counts) =
+            self.sweeper.sweep_slice(now, state, &mut self.router, is_throttled)
+        {
+            self.dismiss_agents(context, &feed_counts);
+            // A link must be down before it is dialed again.
+            if self.router.agent_table.update_statuses(now) {
+                self.sweeper.start_full_sweep(now, &self.router);
+            }
+        }
+        if is_tick {
+            // Aligned ticks let all shards of a lane share one wake-up.
+            let interval_us = TICK_INTERVAL.as_micros() as u64;
+            self.next_tick_at = MonotonicTime((now.0 + 1).next_multiple_of(interval_us));
+            self.dormancy_scanner.request_snapshots(now, state, &mut self.router);
+            let durable_index = shard.store.get_durable_index();
+            self.fragmentation_scanner.request_snapshots(state, durable_index, &mut self.router);
+            self.router.backlogs.tick();
+            self.balancer.balance_load(now, &mut self.router.agent_table);
+            self.replicate_placement(shard.proposals, has_spreads);
+        }
+        let agent_table = &mut self.router.agent_table;
+        let has_workloads = !state.workloads.is_empty();
+        let dial_deadline =
+            self.connector.dial_agents(context, agent_table, has_workloads, needs_agent);
+        for link in agent_table.links.iter_mut().filter(|link| link.is_connected()) {
+            link.channel.send_deployments(context, &state.deployments);
+        }
+        let is_outage = needs_agent
+            && !agent_table
+                .links
+                .iter()
+                .any(|link| link.status.is_responsive() && link.health.has_reported)
+            && context.cluster_map.list_nodes(Role::Agent).next().is_some();
+        self.outage_since = is_outage.then(|| self.outage_since.unwrap_or(now));
+        let failure_deadline = self.detector.get_deadline(now, agent_table);
+        let handover_deadline = is_handover.then(|| now + HANDOVER_CHECK_INTERVAL);
+        let deadlines =
+            [dial_deadline, failure_deadline, handover_deadline, self.sweeper.get_deadline()];
+        self.next_check_at = deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min);
+    }
+
+    /// Disconnects the leaving agents that have no assignments or cannot hand them over.
+    fn dismiss_agents(&mut self, context: &mut Context<'_>, feed_counts: &[u32]) {
+        let agent_table = &mut self.router.agent_table;
+        let has_substitute = agent_table.links.iter().any(|link| link.status > Status::Leaving);
+        for (link, feed_count) in agent_table.links.iter_mut().zip(feed_counts) {
+            let is_done = if has_substitute { *feed_count == 0 } else { link.channel.is_stopping };
+            if link.status == Status::Leaving && is_done {
+                if link.is_home {
+                    agent_table.counters.record_move("drain");
+                }
+                link.disconnect(context);
+            }
+        }
+    }
+
+    fn replicate_placement(&mut self, proposals: &mut dyn AgentProposals, has_spreads: bool) {
+        let agent_table = &self.router.agent_table;
+        let placement = Placement {
+            agents: agent_table.list_lease_holders(),
+            overrides: agent_table.overrides.clone(),
+            spreads: if has_spreads { agent_table.spreads.clone() } else { Default::default() },
+        };
+        if placement != self.proposed_placement {
+            self.proposed_placement = placement.clone();
+            proposals.set_placement(placement);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! Measures a log node's links and commits, and decides from them which replica should lead.
+//!
+//! Each signal has one owner here. Nothing in this crate can affect a result: consensus is safe
+//! under any choice of leader and any timing.
+
+mod monitor;
+mod packet_loss;
+mod proposal_interval;
+mod round_trips;
+mod silence;
+
+use std::time::Duration;
+
+pub use self::{monitor::Monitor, proposal_interval::ProposalInterval};
+
+/// The heartbeat interval, and the unit of every replication timeout. Ticks that a stalled process
+/// missed are skipped, so its own pause does not count as its peers' silence.
+pub const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND);
+pub const TICKS_PER_SECOND: u64 = 20;

@@ -1,0 +1,252 @@
+//! Judges the peers of one lane, and the lane itself, by their measured delays.
+//!
+//! A lane's *network delay* is the median delay of its links. Each link is compared with that, so a
+//! node that is itself slow finds no slow peer, and advertises a long delay of its own.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_protocol::{
+    MonotonicTime, NodeId,
+    delay::{Degradation, DegradationKind, TimeoutPolicy, is_much_slower},
+    machine::SegmentCounts,
+    replication::{LinkProbe, NodeHealth, NodeMask},
+};
+
+use crate::{TICKS_PER_SECOND, round_trips::RoundTrips, silence::SilenceDetector};
+
+/// How long a peer must be healthy before it receives a leadership that the placement prefers.
+const STABILITY_AFTER_OUTAGE: Duration = Duration::from_secs(2);
+const STABILITY_AFTER_DEGRADATION: Duration = Duration::from_secs(30);
+/// A longer silence is an outage, and says nothing about the round trips that follow it.
+const MIN_OUTAGE: Duration = Duration::from_secs(1);
+/// A slow period counts as an outage from this length. A busy disk has short ones all the time.
+const TRANSIENT_SLOW_TICKS: u64 = 3;
+/// About the length at which a leader with a slow disk hands over.
+const PERSISTENT_SLOW_TICKS: u64 = 7;
+const REPORTED_SLOW_TICKS: u64 = TICKS_PER_SECOND;
+
+struct PeerMonitor {
+    silence: SilenceDetector,
+    round_trips: RoundTrips,
+    is_watch_requested: bool,
+    received_at: MonotonicTime,
+    write_latency: Duration,
+    degradation: Option<Degradation>,
+    degraded_ticks: u64,
+    stable_at: MonotonicTime,
+}
+
+impl PeerMonitor {
+    fn is_responding(&self, now: MonotonicTime) -> bool {
+        now < self.received_at + MIN_OUTAGE
+    }
+}
+
+pub struct Monitor {
+    policy: TimeoutPolicy,
+    peers: BTreeMap<NodeId, PeerMonitor>,
+    network_delay: Duration,
+    slow_peers: NodeMask,
+}
+
+impl Monitor {
+    pub fn new(policy: TimeoutPolicy) -> Self {
+        let (peers, network_delay, slow_peers) = Default::default();
+        Self { policy, peers, network_delay, slow_peers }
+    }
+
+    /// `probe` is `None` for a peer of version 1, and for a frame that waited for a handshake.
+    pub fn record_frame(
+        &mut self,
+        now: MonotonicTime,
+        node: NodeId,
+        health: &NodeHealth,
+        probe: Option<LinkProbe>,
+    ) {
+        let peer = self.peers.entry(node).or_insert_with(|| PeerMonitor {
+            silence: SilenceDetector::new(self.policy, now),
+            round_trips: RoundTrips::default(),
+            is_watch_requested: false,
+            received_at: now,
+            write_latency: Duration::ZERO,
+            degradation: None,
+            degraded_ticks: 0,
+            stable_at: now + STABILITY_AFTER_OUTAGE,
+        });
+        if !peer.is_responding(now) {
+            peer.round_trips = RoundTrips::default();
+        }
+        let had_outage = !peer.is_responding(now) || peer.silence.is_suspected();
+        if had_outage || health.is_catching_up || health.is_stopping || health.is_disk_full {
+            peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
+        }
+        peer.silence.record_frame(now);
+        (peer.received_at, peer.write_latency) = (now, health.write_latency);
+        match probe {
+            Some(probe) => peer.round_trips.handle_probe(now, probe),
+            None => peer.round_trips.restart_probe(),
+        }
+    }
+
+    pub fn build_probe(&mut self, now: MonotonicTime, node: NodeId) -> Option<LinkProbe> {
+        Some(self.peers.get_mut(&node)?.round_trips.build_probe(now))
+    }
+
+    pub fn record_segment_counts(&mut self, node: NodeId, counts: SegmentCounts) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.round_trips.packet_loss.tick(counts);
+        }
+    }
+
+    pub fn record_disconnection(&mut self, now: MonotonicTime, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.round_trips.restart_probe();
+            peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
+        }
+    }
+
+    /// Keeps leaderships away from `node`, which can look healthy once it has lost its load.
+    pub fn record_slow_leader(&mut self, now: MonotonicTime, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.stable_at = now + STABILITY_AFTER_DEGRADATION;
+        }
+    }
+
+    /// Records that another node has started an election against `node`.
+    pub fn record_corroboration(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.silence.record_corroboration();
+        }
+    }
+
+    /// Expects heartbeats or their responses from `node` until the tick after the next.
+    pub fn watch_peer(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.is_watch_requested = true;
+        }
+    }
+
+    /// Advances the timeouts, and returns the time of the next call.
+    pub fn detect_silence(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
+        self.peers.values_mut().filter_map(|peer| peer.silence.poll(now)).min()
+    }
+
+    /// `queueing_delay` is the least network delay. A successor would have the same load, so a leader
+    /// that is only busy must not count as slow.
+    pub fn tick(
+        &mut self,
+        now: MonotonicTime,
+        own_write_latency: Duration,
+        queueing_delay: Duration,
+    ) {
+        let mut delays = Vec::new();
+        for peer in self.peers.values_mut() {
+            peer.silence.set_watched(now, std::mem::take(&mut peer.is_watch_requested));
+            peer.round_trips.tick(now, peer.silence.is_watched());
+            let delay = peer.round_trips.get_delay().filter(|_| peer.is_responding(now));
+            // The reference must not rise later than the delays that are compared with it.
+            delays.extend(delay.map(|delay| delay.max(peer.round_trips.get_latest_sample())));
+        }
+        delays.sort_unstable();
+        let median = delays.get(delays.len().saturating_sub(1) / 2).copied();
+        self.network_delay = queueing_delay.max(median.unwrap_or_default());
+        self.slow_peers = NodeMask::default();
+        for (&node, peer) in &mut self.peers {
+            let round_trip =
+                peer.round_trips.get_delay().filter(|_| peer.round_trips.is_significant());
+            let link_kind = match peer.round_trips.is_lossy() {
+                true => DegradationKind::Retransmissions,
+                false => DegradationKind::RoundTrips,
+            };
+            let measurements = [
+                (link_kind, round_trip.unwrap_or_default(), self.network_delay),
+                (DegradationKind::Writes, peer.write_latency, own_write_latency),
+            ];
+            peer.degradation = (measurements.into_iter())
+                .map(|(kind, delay, reference)| Degradation { node, kind, delay, reference })
+                .find(|slow| peer.is_responding(now) && is_much_slower(slow.delay, slow.reference));
+            let Some(Degradation { kind, .. }) = peer.degradation else {
+                peer.degraded_ticks = 0;
+                continue;
+            };
+            peer.degraded_ticks += 1;
+            if kind != DegradationKind::Writes {
+                self.slow_peers.insert(node);
+            } else if peer.degraded_ticks >= PERSISTENT_SLOW_TICKS {
+                peer.stable_at = now + STABILITY_AFTER_DEGRADATION;
+            }
+            if peer.degraded_ticks >= TRANSIENT_SLOW_TICKS {
+                peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
+            }
+        }
+    }
+
+    /// Returns whether a link is slow, so that the others need current samples for the comparison.
+    pub fn needs_samples(&self, now: MonotonicTime) -> bool {
+        self.peers.values().any(|peer| {
+            peer.is_responding(now)
+                && is_much_slower(peer.round_trips.get_latest_sample(), self.network_delay)
+        })
+    }
+
+    pub fn get_network_delay(&self) -> Duration {
+        self.network_delay
+    }
+
+    pub fn get_slow_peers(&self) -> NodeMask {
+        self.slow_peers
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.silence.is_suspected())
+    }
+
+    pub fn get_silence_timeout(&self, node: NodeId) -> Duration {
+        self.peers.get(&node).map_or(self.policy.initial, |peer| peer.silence.get_timeout())
+    }
+
+    pub fn is_stable(&self, now: MonotonicTime, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.stable_at <= now)
+    }
+
+    pub fn list_degradations(&self) -> Vec<Degradation> {
+        let peers = self.peers.values().filter(|peer| peer.degraded_ticks >= REPORTED_SLOW_TICKS);
+        peers.filter_map(|peer| peer.degradation).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use tailfold_protocol::Role;
+
+    use super::*;
+    use crate::{ProposalInterval, TICK};
+
+    /// The link to the other follower has a round trip of 1 ms.
+    fn is_leader_slow(inputs_per_second: u64, round_trip_ms: u64) -> bool {
+        let [follower, leader] = [0, 1].map(|index| NodeId::new(Role::Log, index));
+        let mut monitor = Monitor::new(TimeoutPolicy::from_fixed_timeout(MIN_OUTAGE));
+        let (mut load, mut now) = (ProposalInterval::default(), MonotonicTime(0));
+        for _ in 0..100 {
+            for (node, delay_ms) in [(follower, 1), (leader, round_trip_ms)] {
+                let probe = monitor.build_probe(now, node);
+                let reply = probe.map(|probe| LinkProbe { echo: Some((probe.id, 0)), ..probe });
+                let received_at = now + Duration::from_millis(delay_ms);
+                monitor.record_frame(received_at, node, &NodeHealth::default(), reply);
+            }
+            now = now + TICK.max(Duration::from_millis(round_trip_ms));
+            load.record_applied_inputs(inputs_per_second / TICKS_PER_SECOND);
+            load.tick(Duration::ZERO..=Duration::MAX);
+            monitor.tick(now, Duration::ZERO, load.estimate_queueing_delay());
+        }
+        monitor.get_slow_peers().contains(leader)
+    }
+
+    #[test]
+    fn a_leader_is_slow_only_if_its_load_does_not_explain_its_delay() {
+        assert!(is_leader_slow(60_000, 40));
+        assert!(!is_leader_slow(300_000, 40));
+        assert!(is_leader_slow(300_000, 120));
+    }
+}

@@ -1,0 +1,366 @@
+//! The metadata group: membership, placement, applications, tokens and the administration log.
+//!
+//! It is on neither the data path nor the takeover path. It has a lane of its own, so it reads
+//! modules and the administration log from its store synchronously.
+
+mod applications;
+mod recovery;
+mod replicated;
+mod state;
+mod tokens;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tailfold_protocol::{
+    ConnectionId, DeploymentId, Error, InputOffset, LogIndex, MonotonicTime, Role, Timestamp,
+    access::{Action, Scope},
+    cluster::ClusterMap,
+    codec::{decode_stored, decode_value, encode_stored, encode_stored_in},
+    limits::MAX_MODULE_BYTES,
+    message::{Message, Request, Response},
+    metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
+    records::InputRecord,
+};
+use tailfold_service::{Context, Requester, RestoreError, Service, Session};
+use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
+
+use self::replicated::{ADMIN_LOG, Command};
+pub use self::{applications::Applications, replicated::ReplicatedState};
+
+const MAX_PENDING_REQUESTS: usize = 4096;
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds the delay of an expiry after a jump of the clocks.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The [`Service`] of the metadata group.
+pub struct Metadata {
+    state: ReplicatedState,
+    store: GroupStore,
+    initial_map: Arc<ClusterMap>,
+    has_proposed_initialization: bool,
+    /// No expiry is proposed earlier, so that one proposal has time to commit.
+    next_expiry_proposal_at: MonotonicTime,
+    has_unapplied_recovery: bool,
+    is_time_advance_requested: bool,
+    leading_since: MonotonicTime,
+    proposed: VecDeque<(LogIndex, Session, Requester)>,
+    reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
+    last_barrier_id: u64,
+}
+
+impl Metadata {
+    pub fn restore(
+        store: GroupStore,
+        state: Option<&[u8]>,
+        initial_map: Arc<ClusterMap>,
+    ) -> Result<Self, RestoreError> {
+        let state = match state.map(decode_stored).transpose() {
+            Ok(state) => state.unwrap_or_default(),
+            Err(cause) => return Err(RestoreError { store: store.into(), cause }),
+        };
+        Ok(Self {
+            state,
+            store,
+            initial_map,
+            has_proposed_initialization: false,
+            next_expiry_proposal_at: MonotonicTime(0),
+            has_unapplied_recovery: false,
+            is_time_advance_requested: false,
+            leading_since: MonotonicTime(0),
+            proposed: VecDeque::new(),
+            reads: VecDeque::new(),
+            last_barrier_id: 0,
+        })
+    }
+
+    fn accept_request(
+        &mut self,
+        context: &mut Context<'_>,
+        session: Session,
+        requester: Requester,
+        request: Request,
+    ) -> Result<(), Error> {
+        let Request::Metadata(request) = request else {
+            return Err(Error::InvalidRequest("the metadata group is not a shard".into()));
+        };
+        let map = self.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
+        let map = map.ok_or_else(|| context.build_not_leader_error())?;
+        let actor = authorize_request(map, &session, &request)?;
+        let version = match request {
+            MetadataRequest::Change { change: Change::ActivateVersion { version, .. }, .. } => {
+                version
+            }
+            _ => map.active_version,
+        };
+        if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
+            return Err(Error::Overloaded(
+                "the metadata group has too many requests waiting".into(),
+            ));
+        }
+        let MetadataRequest::Change { change_id, change, .. } = request else {
+            self.last_barrier_id += 1;
+            self.reads.push_back((self.last_barrier_id, session, requester, request));
+            context.consensus.request_read_barrier(self.last_barrier_id);
+            return Ok(());
+        };
+        if let Change::Deploy { module, limits, .. } = &change {
+            Error::check_size("the instrumented module", module.len(), MAX_MODULE_BYTES)?;
+            tailfold_module::verify_deployment(module, limits)
+                .map_err(|error| Error::InvalidRequest(error.to_string()))?;
+        }
+        if self.propose_recovery(context) {
+            return Err(Error::Unavailable("the metadata group is recovering".into()));
+        }
+        let time = get_proposal_time(context)
+            .ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
+        let command = Command::Change { change_id, actor, time, change };
+        let entry =
+            encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
+        let index = context.consensus.propose_entry(entry.into());
+        self.proposed.push_back((index, session, requester));
+        Ok(())
+    }
+
+    /// Proposes the removal of expired tokens, and returns the time of the next check.
+    fn expire_tokens(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        let (expiry, now) =
+            (tokens::find_next_expiry(self.get_cluster_map()?)?, context.now.monotonic);
+        if let Some(time) = context.consensus.get_majority_time(context.now)
+            && time >= expiry
+            && now >= self.next_expiry_proposal_at
+            && context.consensus.can_propose()
+        {
+            // The ids of clients are random, so they do not collide with a time.
+            let (change_id, actor) = (time.0 as u128, context.node.to_string());
+            let command = Command::Change { change_id, actor, time, change: Change::ExpireTokens };
+            context.consensus.propose_entry(encode_stored(&command).into());
+            self.next_expiry_proposal_at = now + EXPIRY_CHECK_INTERVAL;
+        }
+        Some(now + EXPIRY_CHECK_INTERVAL)
+    }
+
+    fn answer_read(
+        &self,
+        session: &Session,
+        request: MetadataRequest,
+    ) -> Result<MetadataResponse, Error> {
+        let metadata = self.state.metadata.as_ref().expect("a read follows the initialization");
+        match request {
+            MetadataRequest::GetClusterMap => {
+                Ok(MetadataResponse::ClusterMap(session.filter_map(&metadata.map)))
+            }
+            MetadataRequest::GetDeployment { app, deployment: id } => {
+                let not_found =
+                    || Error::NotFound(format!("deployment {id} of application id {app}"));
+                let deployment =
+                    metadata.applications.get_deployment(app, id).ok_or_else(not_found)?.clone();
+                match self
+                    .store
+                    .plan_read(Query::Blob { digest: deployment.module_hash })
+                    .execute()?
+                {
+                    ReadResult::Bytes(Some(module)) => Ok(MetadataResponse::Deployment {
+                        app,
+                        deployment: deployment.into(),
+                        module,
+                    }),
+                    _ => Err(not_found()),
+                }
+            }
+            MetadataRequest::GetApplicationUpdate { app, deployment, directive: previous } => {
+                let due = metadata.applications.list_directives(app, deployment, previous);
+                let Some(last) = due.last() else {
+                    let deployment = DeploymentId(deployment.0.saturating_add(1));
+                    return self
+                        .answer_read(session, MetadataRequest::GetDeployment { app, deployment });
+                };
+                let directives = due.iter().map(|issued| issued.directive.clone()).collect();
+                Ok(MetadataResponse::Directives { app, previous, last: last.id, directives })
+            }
+            MetadataRequest::ReadAdminLog { from, limit } => {
+                let query = Query::Inputs { workload: ADMIN_LOG, from: InputOffset(from), limit };
+                let ReadResult::Inputs(inputs) = self.store.plan_read(query).execute()? else {
+                    unreachable!("Query::Inputs returns Inputs");
+                };
+                let records = inputs.iter().map(|input| {
+                    let InputRecord { offset, timestamp, data, .. } = input?;
+                    let (actor, description) = decode_value(data)?;
+                    Ok(AdminLogRecord { offset: offset.0, timestamp, actor, description })
+                });
+                records.collect::<Result<_, Error>>().map(MetadataResponse::AdminLog)
+            }
+            MetadataRequest::Change { .. } => unreachable!("a change is proposed, not read"),
+        }
+    }
+}
+
+/// Returns `None` while the leader cannot propose.
+fn get_proposal_time(context: &Context<'_>) -> Option<Timestamp> {
+    context.consensus.get_majority_time(context.now).filter(|_| context.consensus.can_propose())
+}
+
+/// Returns the name that the administration log records for the request.
+fn authorize_request(
+    map: &ClusterMap,
+    session: &Session,
+    request: &MetadataRequest,
+) -> Result<String, Error> {
+    let peer = session.peer;
+    let own_name =
+        session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
+    match request {
+        MetadataRequest::GetClusterMap => {}
+        MetadataRequest::GetDeployment { .. }
+        | MetadataRequest::GetApplicationUpdate { .. }
+        | MetadataRequest::ReadAdminLog { .. } => {
+            session.authorize_action(map, Action::Audit, Scope::Cluster)?;
+        }
+        MetadataRequest::Change { actor, change, .. } => {
+            match change {
+                Change::RemoveNode { node } if *node == peer && peer.is_joined_agent() => {}
+                Change::RegisterNode { node, .. } if *node == peer => {}
+                Change::SetPlacements(_) | Change::SetDraining { .. } if peer.role == Role::Log => {
+                }
+                Change::ExpireTokens => {
+                    return Err(Error::InvalidRequest("tokens expire without a request".into()));
+                }
+                Change::ActivateVersion { .. } if peer.role == Role::Log => {}
+                Change::ActivateVersion { .. } => {
+                    return Err(Error::PermissionDenied(
+                        "only log nodes activate a format version".into(),
+                    ));
+                }
+                Change::RecordRecovery { .. } | Change::RestoreDeployment { .. } => {
+                    if peer.role != Role::Log {
+                        return Err(Error::PermissionDenied(
+                            "only log nodes recover a group".into(),
+                        ));
+                    }
+                }
+                Change::Deploy { app, .. }
+                | Change::Promote { app }
+                | Change::Rollback { app }
+                | Change::IssueDirective { app, .. }
+                | Change::RecordRedrive { app, .. } => {
+                    session.authorize_action(map, Action::Administer, Scope::Application(app))?;
+                }
+                _ => session.authorize_action(map, Action::Administer, Scope::Cluster)?,
+            }
+            if let Change::Deploy { options, .. } = change {
+                for app in options.list_receivers() {
+                    session.authorize_action(
+                        map,
+                        Action::Append,
+                        Scope::Workloads { app, key_prefix: "" },
+                    )?;
+                }
+            }
+            return Ok(actor.clone().filter(|_| peer.role == Role::Gateway).unwrap_or(own_name));
+        }
+    }
+    Ok(own_name)
+}
+
+impl Service for Metadata {
+    fn apply_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        index: LogIndex,
+        data: &[u8],
+    ) -> Result<(), StorageError> {
+        let command = decode_stored(data).map_err(StorageError::Malformed)?;
+        self.has_unapplied_recovery &= !matches!(command, Command::Recover { .. });
+        let has_time = !matches!(command, Command::Initialize(_));
+        let result = self.state.apply_command(command, &mut self.store);
+        if has_time {
+            context.consensus.record_committed_time(context.now.monotonic, self.state.time);
+        }
+        let waiter = self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
+        if let Some(((_, session, requester), map)) = waiter.zip(self.get_cluster_map()) {
+            let response = result.map(|()| MetadataResponse::Changed(session.filter_map(map)));
+            requester.send_result(context, response.map(Response::Metadata));
+        }
+        Ok(())
+    }
+
+    fn into_store(self: Box<Self>) -> GroupStore {
+        self.store
+    }
+
+    fn get_store(&mut self) -> &mut GroupStore {
+        &mut self.store
+    }
+
+    fn get_cluster_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.state.get_cluster_map()
+    }
+
+    fn get_backup_time(&self) -> Option<Timestamp> {
+        self.state.has_unique_times().then_some(self.state.time)
+    }
+
+    fn request_time_advance(&mut self) {
+        self.is_time_advance_requested = true;
+    }
+
+    fn encode_state(&mut self) -> Vec<u8> {
+        encode_stored(&self.state)
+    }
+
+    fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {
+        if let Message::Request { id, request, .. } = message {
+            let requester = Requester { connection: session.connection, id };
+            if let Err(error) = self.accept_request(context, session, requester, request) {
+                requester.send_error(context, error);
+            }
+        }
+    }
+
+    fn handle_disconnection(&mut self, _context: &mut Context<'_>, connection: ConnectionId) {
+        self.reads.retain(|(_, session, ..)| session.connection != connection);
+    }
+
+    fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
+        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
+        (self.has_proposed_initialization, self.has_unapplied_recovery) = (false, false);
+        self.leading_since = context.now.monotonic;
+        for (.., requester) in self.proposed.drain(..) {
+            let error = context.build_lost_leadership_error();
+            requester.send_error(context, error);
+        }
+        for (_, _, requester, _) in self.reads.drain(..) {
+            let error = context.build_not_leader_error();
+            requester.send_error(context, error);
+        }
+    }
+
+    fn handle_read_barrier(&mut self, context: &mut Context<'_>, barrier_id: u64) {
+        while let Some((_, session, requester, request)) =
+            self.reads.pop_front_if(|read| read.0 <= barrier_id)
+        {
+            requester
+                .send_result(context, self.answer_read(&session, request).map(Response::Metadata));
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        context.consensus.get_leading_term()?;
+        if self.propose_recovery(context) {
+            return Some(context.now.monotonic + RETRY_INTERVAL);
+        }
+        if std::mem::take(&mut self.is_time_advance_requested)
+            && let Some(time) = get_proposal_time(context)
+        {
+            context.consensus.propose_entry(encode_stored(&Command::AdvanceTime { time }).into());
+        }
+        if self.state.metadata.is_some() || self.has_proposed_initialization {
+            return self.expire_tokens(context);
+        } else if !context.consensus.can_propose() {
+            return Some(context.now.monotonic + RETRY_INTERVAL);
+        }
+        let command = Command::Initialize(self.initial_map.clone());
+        context.consensus.propose_entry(encode_stored(&command).into());
+        self.has_proposed_initialization = true;
+        None
+    }
+}

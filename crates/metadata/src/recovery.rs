@@ -1,0 +1,114 @@
+//! Continues the metadata group after a rewind.
+//!
+//! Log nodes and gateways cache the map, so one of them can know changes that the group has lost.
+//! The leader adopts such a map, which keeps revocations in force and application ids unique. A map
+//! holds no modules; the shards return those with [`Change::RestoreDeployment`].
+//!
+//! [`Change::RestoreDeployment`]: tailfold_protocol::metadata::Change::RestoreDeployment
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, GroupId, Timestamp,
+    cluster::{Application, ClusterMap},
+    codec::encode_stored,
+    deployment::Deployment,
+    version::FormatVersion,
+};
+use tailfold_service::Context;
+
+use crate::{Command, Metadata, get_proposal_time, state::MetadataState};
+
+/// A recovery supersedes every cached map. An override can follow the node's start at once, so the
+/// leader first gives the other nodes this long to connect and to offer theirs.
+const MAP_COLLECTION_DELAY: Duration = Duration::from_secs(3);
+
+/// What a leader knows beyond the group's state.
+#[derive(Serialize, Deserialize)]
+pub struct Recovery {
+    pub override_count: u32,
+    /// The newest map of the leader's node.
+    pub map: Arc<ClusterMap>,
+}
+
+impl Metadata {
+    /// Proposes a recovery if the group was rewound. Returns whether it must be tried again,
+    /// before any change is proposed.
+    pub(crate) fn propose_recovery(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(metadata) = &self.state.metadata else { return false };
+        let (override_count, map) = (context.consensus.get_override_count(), context.cluster_map);
+        let is_rewound =
+            override_count != metadata.override_count || map.version > metadata.map.version;
+        if !is_rewound || self.has_unapplied_recovery || map.active_version < FormatVersion::V2 {
+            return false;
+        }
+        if override_count != metadata.override_count
+            && context.now.monotonic < self.leading_since + MAP_COLLECTION_DELAY
+        {
+            return true;
+        }
+        let Some(time) = get_proposal_time(context) else { return true };
+        let recovery = Recovery { override_count, map: map.clone() };
+        let command = Command::Recover { actor: context.node.to_string(), time, recovery };
+        context.consensus.propose_entry(encode_stored(&command).into());
+        self.has_unapplied_recovery = true;
+        false
+    }
+}
+
+impl MetadataState {
+    /// Returns the description of `recovery`, or `None` if it has no effect.
+    pub fn apply_recovery(&mut self, recovery: Recovery, time: Timestamp) -> Option<String> {
+        let Recovery { override_count, map: cached } = recovery;
+        let is_overridden =
+            std::mem::replace(&mut self.override_count, override_count) != override_count;
+        let has_lost_changes = cached.version > self.map.version;
+        if !is_overridden && !has_lost_changes {
+            return None;
+        }
+        let mut map = ClusterMap::clone(if has_lost_changes { &cached } else { &self.map });
+        self.applications.reconcile_map(&mut map);
+        map.recoveries.insert(GroupId::METADATA, time);
+        let source = if has_lost_changes { "a node's newer copy of the" } else { "its own" };
+        let description =
+            format!("recovered the metadata group from {source} map, version {}", map.version);
+        self.replace_map(map, time);
+        Some(description)
+    }
+
+    pub(crate) fn restore_deployment(
+        &mut self,
+        map: &mut ClusterMap,
+        app: AppId,
+        deployment: &Deployment,
+    ) -> String {
+        let index = app.0 as usize;
+        if index == map.applications.len() {
+            // No surviving map has the name, and no other application may take the id.
+            map.applications
+                .push(Application { name: format!("recovered-{app}"), ..Default::default() });
+            self.applications.reconcile_map(map);
+        }
+        let is_next =
+            |application: &&mut Application| application.latest_deployment + 1 == deployment.id;
+        let Some(application) = map.applications.get_mut(index).filter(is_next) else {
+            return String::new();
+        };
+        let name = application.name.clone();
+        self.applications.add_deployment(map, app, deployment.clone());
+        format!("restored deployment {} of {name} from a shard", deployment.id)
+    }
+}
+
+pub(crate) fn record_shard_recovery(
+    map: &mut ClusterMap,
+    shard: GroupId,
+    time: Timestamp,
+) -> String {
+    let latest = map.recoveries.entry(shard).or_default();
+    *latest = time.max(*latest);
+    format!(
+        "recovered shard {shard} at {time} by an override or a restore, which can have lost records"
+    )
+}

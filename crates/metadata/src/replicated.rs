@@ -1,0 +1,157 @@
+//! The entries of the metadata group, and how every replica applies them.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use tailfold_protocol::{
+    Digest, Error, InputOffset, Timestamp, WorkloadIndex,
+    cluster::ClusterMap,
+    codec::{decode_stored, encode_value},
+    metadata::Change,
+    records::InputRecord,
+    version::FormatVersion,
+};
+use tailfold_storage::{GroupStore, StorageError};
+
+use crate::{recovery::Recovery, state::MetadataState};
+
+/// The administration log is the input log of this workload in the group's store.
+pub(crate) const ADMIN_LOG: WorkloadIndex = WorkloadIndex(0);
+const REMEMBERED_CHANGE_COUNT: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "MetadataCommand")]
+pub(crate) enum Command {
+    /// Replicas can be configured with different maps, so the first one is taken from the log.
+    Initialize(Arc<ClusterMap>),
+    Change {
+        change_id: u128,
+        actor: String,
+        time: Timestamp,
+        change: Change,
+    },
+    Recover {
+        actor: String,
+        time: Timestamp,
+        recovery: Recovery,
+    },
+    /// Lets the backup of an idle group reach a later time.
+    AdvanceTime {
+        time: Timestamp,
+    },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReplicatedState {
+    pub(crate) metadata: Option<MetadataState>,
+    recent_results: VecDeque<(u128, Result<(), Error>)>,
+    admin_log_tail: InputOffset,
+    pub(crate) time: Timestamp,
+}
+
+impl ReplicatedState {
+    /// Returns `None` before the initialization.
+    pub fn get_cluster_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.metadata.as_ref().map(|metadata| &metadata.map)
+    }
+
+    /// Returns whether each entry is stamped later than the previous one.
+    pub(crate) fn has_unique_times(&self) -> bool {
+        self.get_cluster_map().is_some_and(|map| map.active_version >= FormatVersion::V2)
+    }
+
+    /// Returns the result for the client of a `Change`.
+    pub(crate) fn apply_command(
+        &mut self,
+        command: Command,
+        store: &mut GroupStore,
+    ) -> Result<(), Error> {
+        match command {
+            Command::Initialize(map) => {
+                self.metadata.get_or_insert_with(|| MetadataState::new(map));
+            }
+            Command::Change { change_id, actor, time, change } => {
+                self.advance_time(time, store);
+                return self.apply_change(change_id, &actor, change, store);
+            }
+            Command::Recover { actor, time, recovery } => {
+                self.advance_time(time, store);
+                let metadata = self.metadata.as_mut().expect("it follows the initialization");
+                if let Some(description) = metadata.apply_recovery(recovery, self.time) {
+                    self.append_admin_record(&actor, &description, store);
+                }
+            }
+            Command::AdvanceTime { time } => self.advance_time(time, store),
+        }
+        Ok(())
+    }
+
+    fn advance_time(&mut self, time: Timestamp, store: &mut GroupStore) {
+        self.time = time.max(Timestamp(self.time.0 + i64::from(self.has_unique_times())));
+        // The horizon stays at the start of time, so that nothing is trimmed.
+        store.set_times(self.time, Timestamp(0), Timestamp(0));
+    }
+
+    fn append_admin_record(&mut self, actor: &str, description: &str, store: &mut GroupStore) {
+        let (offset, data) = (self.admin_log_tail, encode_value(&(actor, description)));
+        store.append_input(
+            ADMIN_LOG,
+            &InputRecord { offset, timestamp: self.time, data: &data, cause: Default::default() },
+        );
+        self.admin_log_tail = offset + 1;
+    }
+
+    fn apply_change(
+        &mut self,
+        change_id: u128,
+        actor: &str,
+        change: Change,
+        store: &mut GroupStore,
+    ) -> Result<(), Error> {
+        if let Some((_, result)) = self.recent_results.iter().find(|(id, _)| *id == change_id) {
+            return result.clone();
+        }
+        let metadata = self.metadata.as_mut().expect("a change follows the initialization");
+        let result = metadata.apply_change(&change, self.time).map(|description| {
+            let Some(description) = description else { return };
+            if let Change::Deploy { module, .. } | Change::RestoreDeployment { module, .. } = change
+            {
+                store.put_blob(Digest::from_content(&module), module);
+            }
+            self.append_admin_record(actor, &description, store);
+        });
+        if self.recent_results.len() == REMEMBERED_CHANGE_COUNT {
+            self.recent_results.pop_front();
+        }
+        self.recent_results.push_back((change_id, result.clone()));
+        result
+    }
+
+    /// Applies an entry of a backup.
+    pub fn replay_entry(
+        &mut self,
+        data: &[u8],
+        store: &mut GroupStore,
+    ) -> Result<(), StorageError> {
+        // The source refused the same changes.
+        drop(self.apply_command(decode_stored(data).map_err(StorageError::Malformed)?, store));
+        Ok(())
+    }
+
+    /// Replaces the map by that of the cluster that is restored to `time`. Returns the override count.
+    pub fn adopt_cluster(
+        &mut self,
+        map: &Arc<ClusterMap>,
+        time: Timestamp,
+        store: &mut GroupStore,
+    ) -> u32 {
+        self.advance_time(Timestamp(time.0 + 1), store);
+        let description =
+            format!("restored the cluster from its backup as of {time}, and revoked every token");
+        self.append_admin_record("admin", &description, store);
+        let metadata = self.metadata.as_mut().expect("a backup starts after the initialization");
+        metadata.map = map.clone();
+        metadata.override_count
+    }
+}

@@ -1,0 +1,251 @@
+//! The checks that a leader makes before it accepts a request.
+
+use tailfold_protocol::{
+    AppId, DeploymentId, Error, Role, Timestamp,
+    access::{Action, Scope},
+    cluster::ClusterMap,
+    codec::encode_stored_in,
+    effect::EncodedCause,
+    kafka::KafkaCommand,
+    limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES, MAX_RECORD_BYTES},
+    origin::Redrive,
+    records::AppendBatch,
+    relay::Delivery,
+    shard::{LogKind, ShardRequest, WorkloadQuery, WorkloadRef},
+    version::FormatVersion,
+};
+use tailfold_service::{Context, Session, get_application_name};
+use tailfold_shard_state::ShardState;
+
+pub fn check_request(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    request: &ShardRequest,
+) -> Result<(), Error> {
+    let map = context.cluster_map;
+    let grant = session.find_grant(map)?;
+    if state.time == Timestamp(0) && state.active_version < map.active_version {
+        return Err(build_activation_error(context));
+    }
+    // The metadata group removes an expired token, but it can be unavailable.
+    if grant.is_some_and(|grant| grant.has_expired(state.time)) {
+        return Err(Error::Unauthenticated);
+    }
+    match request {
+        ShardRequest::OpenProducer | ShardRequest::OpenPortableProducer { .. } => {
+            // A session holds no records, so the token's own scope suffices.
+            let app = grant.and_then(|grant| grant.app.as_deref()).unwrap_or_default();
+            let key_prefix = grant.map_or("", |grant| &grant.key_prefix);
+            session.authorize_action(map, Action::Append, Scope::Workloads { app, key_prefix })
+        }
+        ShardRequest::Append(append) => check_records(context, state, session, &append.records),
+        ShardRequest::KafkaCommand(command) => {
+            check_kafka_access(state, session)?;
+            match &**command {
+                KafkaCommand::AppendPart(part) => {
+                    check_records(context, state, session, &part.records)
+                }
+                _ => Ok(()),
+            }
+        }
+        ShardRequest::KafkaQuery(_) => check_kafka_access(state, session),
+        ShardRequest::FindKeys(queries) => {
+            Error::check_size("the batch", queries.get_size_bytes(), MAX_KEY_QUERY_BATCH_BYTES)?;
+            queries.iter().try_for_each(|query| {
+                let query = query?;
+                session.authorize_workloads(map, Action::Append, query.app, query.key)?;
+                check_shard(context, query.app, query.key)
+            })
+        }
+        ShardRequest::Read { workload: WorkloadRef::Key { app, key }, query } => {
+            session.authorize_workloads(map, select_action(query), *app, key)?;
+            check_shard(context, *app, key)
+        }
+        ShardRequest::Read { workload: WorkloadRef::Index(_), .. } => match session.peer.role {
+            Role::Agent => Ok(()),
+            _ => Err(Error::PermissionDenied("only agents address workloads by index".into())),
+        },
+        ShardRequest::ListDeployments { app } => {
+            authorize_application(map, session, Action::Describe, *app)
+        }
+        ShardRequest::DescribeApplication { app } | ShardRequest::ListIncidents { app, .. } => {
+            session.authorize_workloads(map, Action::Describe, *app, "")
+        }
+        ShardRequest::DeliverMessages(delivery) => {
+            check_delivery(context, state, session, delivery)
+        }
+        ShardRequest::Redrive(redrive) => check_redrive(context, state, session, redrive),
+        ShardRequest::GetModule { app, deployment } => {
+            authorize_application(map, session, Action::Audit, *app)?;
+            check_replay_version(context, state, session, *app, *deployment)
+        }
+        ShardRequest::ListWorkloads { app, key_prefix, .. } => {
+            session.authorize_workloads(map, Action::Describe, *app, key_prefix)
+        }
+        ShardRequest::Subscribe { app, key_prefix, .. } => {
+            session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix)
+        }
+        ShardRequest::ReportThrottles(_) => match session.peer.role {
+            Role::Gateway => Ok(()),
+            _ => Err(Error::PermissionDenied("only gateways report throttles".into())),
+        },
+        ShardRequest::BeginEpoch => {
+            session.authorize_action(map, Action::Administer, Scope::Cluster)?;
+            state.active_version.require(FormatVersion::V2, "recording a recovery")
+        }
+        ShardRequest::GetStatus => session.authorize_action(map, Action::Describe, Scope::Cluster),
+        ShardRequest::AddCredit { .. } | ShardRequest::Unsubscribe { .. } => Ok(()),
+    }
+}
+
+/// Returns the retryable error of a shard that has yet to commit the cluster's active version.
+pub fn build_activation_error(context: &Context<'_>) -> Error {
+    let (shard, version) = (context.group, context.cluster_map.active_version);
+    Error::Unavailable(format!("shard {shard} is activating format version {version}"))
+}
+
+/// An agent's request does not consult the map, because a takeover must not depend on the
+/// metadata group.
+fn authorize_application(
+    map: &ClusterMap,
+    session: &Session,
+    action: Action,
+    app: AppId,
+) -> Result<(), Error> {
+    if session.peer.role == Role::Agent {
+        return Ok(());
+    }
+    session.authorize_action(map, action, Scope::Application(get_application_name(map, app)?))
+}
+
+/// Refuses a module to a peer whose wire version omits a part of its deployment. The peer would
+/// replay it under other rules.
+fn check_replay_version(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    app: AppId,
+    id: DeploymentId,
+) -> Result<(), Error> {
+    let version = context.network.get_wire_version(session.connection);
+    let deployment = state.get_deployment(app, id).map(|deployment| deployment.clone_for_replay());
+    encode_stored_in(version, &deployment).map(drop).map_err(|_| {
+        Error::InvalidRequest(format!(
+            "a later release made deployment {id}, and this client cannot replay it; upgrade the \
+             client, or use the HTTP API"
+        ))
+    })
+}
+
+fn select_action(query: &WorkloadQuery) -> Action {
+    match query {
+        WorkloadQuery::Describe => Action::Describe,
+        WorkloadQuery::LiveState { .. } => Action::Query,
+        WorkloadQuery::Outputs { .. }
+        | WorkloadQuery::FirstUnexpired { log: LogKind::Outputs, .. }
+        | WorkloadQuery::OutputsOfInputs { .. }
+        | WorkloadQuery::OutputsOfInput { .. } => Action::ReadOutputs,
+        WorkloadQuery::Inputs { .. }
+        | WorkloadQuery::Origins { .. }
+        | WorkloadQuery::FirstUnexpired { log: LogKind::Inputs, .. }
+        | WorkloadQuery::OffsetAtTime { .. }
+        | WorkloadQuery::SnapshotAtOrBefore { .. }
+        | WorkloadQuery::SnapshotAtOrAfter { .. }
+        | WorkloadQuery::Chunk { .. } => Action::Audit,
+    }
+}
+
+/// A gateway has authorized its Kafka client's token.
+fn check_kafka_access(state: &ShardState, session: &Session) -> Result<(), Error> {
+    if session.peer.role != Role::Gateway {
+        return Err(Error::PermissionDenied("only gateways send Kafka requests".into()));
+    }
+    state.active_version.require(FormatVersion::V2, "the Kafka protocol")
+}
+
+fn check_records(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    records: &AppendBatch,
+) -> Result<(), Error> {
+    Error::check_size("the batch", records.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
+    let map = context.cluster_map;
+    let has_key_prefix = session.find_grant(map)?.is_some_and(|grant| !grant.key_prefix.is_empty());
+    let mut checked_app = None;
+    for record in records.iter() {
+        let record = record?;
+        record.check_sizes()?;
+        check_shard(context, record.app, record.key)?;
+        if has_key_prefix || checked_app != Some(record.app) {
+            session.authorize_workloads(map, Action::Append, record.app, record.key)?;
+            check_installation(context, state, record.app)?;
+            checked_app = Some(record.app);
+        }
+    }
+    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+}
+
+fn check_installation(context: &Context<'_>, state: &ShardState, app: AppId) -> Result<(), Error> {
+    if state.list_deployments(app).is_empty() {
+        return Err(Error::Unavailable(format!(
+            "application id {app} is not yet installed in shard {}",
+            context.group
+        )));
+    }
+    Ok(())
+}
+
+fn check_caused_input(cause: EncodedCause<'_>, data: &[u8]) -> Result<(), Error> {
+    Error::check_size("the cause", cause.0.len(), EncodedCause::MAX_BYTES)?;
+    cause.decode()?;
+    Error::check_size("the record", data.len(), MAX_RECORD_BYTES)
+}
+
+fn check_delivery(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    delivery: &Delivery,
+) -> Result<(), Error> {
+    if session.peer.role != Role::Log {
+        return Err(Error::PermissionDenied("only log nodes deliver messages".into()));
+    }
+    state.active_version.require(FormatVersion::V2, "a message")?;
+    check_installation(context, state, delivery.channel.receiver)?;
+    for message in delivery.messages.iter() {
+        let message = message?;
+        check_shard(context, delivery.channel.receiver, message.key)?;
+        check_caused_input(message.cause, message.data)?;
+    }
+    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+}
+
+fn check_redrive(
+    context: &Context<'_>,
+    state: &ShardState,
+    session: &Session,
+    redrive: &Redrive,
+) -> Result<(), Error> {
+    let Redrive { app, key, inputs, .. } = redrive;
+    authorize_application(context.cluster_map, session, Action::Administer, *app)?;
+    state.active_version.require(FormatVersion::V2, "a redrive")?;
+    check_shard(context, *app, key)?;
+    Error::check_size("the batch", inputs.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
+    inputs.iter().try_for_each(|input| {
+        let input = input?;
+        check_caused_input(input.cause, input.data)
+    })?;
+    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+}
+
+#[inline]
+fn check_shard(context: &Context<'_>, app: AppId, key: &str) -> Result<(), Error> {
+    let shard = context.cluster_map.locate_shard(app, key);
+    if shard == context.group {
+        return Ok(());
+    }
+    let message = format!("key {key:?} belongs to shard {shard}, not to shard {}", context.group);
+    Err(Error::InvalidRequest(message))
+}

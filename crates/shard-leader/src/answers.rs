@@ -1,0 +1,275 @@
+//! Decides how to answer a read that has passed its barrier.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    kafka::{KafkaQuery, KafkaResponse},
+    key_search::KeySearch,
+    limits::MAX_KEY_BYTES,
+    live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
+    origin::MAX_ORIGINS_PER_READ,
+    records::{InputBatch, KeyQueryBatch, OutputBatch},
+    shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
+    version::FormatVersion,
+};
+use tailfold_shard_state::{ShardState, fingerprint_workload};
+use tailfold_storage::{Expiry, GroupStore, Query};
+
+use crate::{
+    reads::{PendingRead, WaitCondition},
+    scans::WorkloadSelection,
+    status::Describer,
+};
+
+const MAX_INCIDENT_COUNT: usize = 256;
+
+pub enum Answer {
+    Response(ShardResponse),
+    Query(Query),
+    FindKeys(KeyQueryBatch),
+    ListWorkloads(WorkloadSelection),
+    WaitForOutput(WaitCondition, Duration),
+    LiveQuery(WorkloadIndex, bytes::Bytes),
+    Subscribe { app: AppId, key_prefix: String, from: OutputSequence, credit_bytes: u32 },
+}
+
+pub fn select_answer(
+    describer: &Describer<'_, '_>,
+    store: &GroupStore,
+    read: &PendingRead,
+) -> Result<Answer, Error> {
+    let state = describer.state;
+    let response = match &read.request {
+        ShardRequest::Read { workload, query } => {
+            let index = match workload {
+                WorkloadRef::Key { app, key } => state.find_workload(*app, key),
+                WorkloadRef::Index(index) => state.get_workload(*index).map(|_| *index),
+            };
+            // Every replay starts with this query, and one of version 1 would run skipped inputs.
+            if matches!(query, WorkloadQuery::SnapshotAtOrBefore { .. })
+                && index.is_some_and(|index| !state.workloads[index].list_skips().is_empty())
+                && describer.context.network.get_wire_version(read.requester.connection)
+                    == FormatVersion::V1
+            {
+                return Err(Error::InvalidRequest(
+                    "this client cannot replay a workload with skipped inputs; upgrade the client"
+                        .into(),
+                ));
+            }
+            return select_workload_answer(describer, store, workload, index, query);
+        }
+        ShardRequest::FindKeys(queries) => return Ok(Answer::FindKeys(queries.clone())),
+        ShardRequest::ListDeployments { app } => {
+            ShardResponse::Deployments(state.list_deployments(*app).to_vec())
+        }
+        ShardRequest::GetModule { app, deployment } => {
+            let found = state.get_deployment(*app, *deployment).ok_or_else(|| {
+                Error::NotFound(format!("deployment {deployment} of application id {app}"))
+            })?;
+            return Ok(Answer::Query(Query::Blob { digest: found.module_hash }));
+        }
+        ShardRequest::ListWorkloads { app, key_prefix, start, limit, search } => {
+            Error::check_size("the search text", search.len(), MAX_KEY_BYTES)?;
+            let search = KeySearch::new(search);
+            let (app, key_prefix, start, limit) = (*app, key_prefix.clone(), *start, *limit);
+            return Ok(Answer::ListWorkloads(WorkloadSelection {
+                app,
+                key_prefix,
+                search,
+                start,
+                limit,
+            }));
+        }
+        ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
+        ShardRequest::DescribeApplication { app } => {
+            ShardResponse::Application(describer.describe_application(*app))
+        }
+        ShardRequest::ListIncidents { app, incident, start, limit } => {
+            let indexes = state.list_incidents(
+                *app,
+                *incident,
+                *start,
+                MAX_INCIDENT_COUNT.min(*limit as usize),
+            );
+            ShardResponse::Workloads(
+                indexes
+                    .into_iter()
+                    .filter_map(|index| describer.describe_workload(index))
+                    .collect(),
+            )
+        }
+        ShardRequest::GetStatus | ShardRequest::BeginEpoch => {
+            ShardResponse::Status(Box::new(describer.describe_shard()))
+        }
+        ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
+            let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
+            let from = state.history.resolve_start(describer.context.group, *start, outputs)?;
+            // Other applications' outputs can be in an unreachable archive.
+            let is_caught_up = from >= state.kafka.watermarks.get_tail(*app, outputs);
+            let from = if is_caught_up { outputs.tail } else { from };
+            let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
+            return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
+        }
+        ShardRequest::KafkaQuery(query) => {
+            ShardResponse::Kafka(Box::new(answer_kafka_query(describer, store, query)))
+        }
+        ShardRequest::OpenProducer
+        | ShardRequest::OpenPortableProducer { .. }
+        | ShardRequest::KafkaCommand(_)
+        | ShardRequest::Append(_)
+        | ShardRequest::DeliverMessages(_)
+        | ShardRequest::Redrive(_)
+        | ShardRequest::AddCredit { .. }
+        | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
+    };
+    Ok(Answer::Response(response))
+}
+
+fn answer_kafka_query(
+    describer: &Describer<'_, '_>,
+    store: &GroupStore,
+    query: &KafkaQuery,
+) -> KafkaResponse {
+    let state = describer.state;
+    match *query {
+        KafkaQuery::ListGroups { ref key_prefix } => {
+            KafkaResponse::Groups(state.kafka.groups.list_groups(key_prefix))
+        }
+        KafkaQuery::LocateOutputs { app, target } => {
+            let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
+            let shard = (describer.context.group, &state.history, outputs);
+            let find_first_since = |time| state.get_readable_outputs(store, time).first;
+            KafkaResponse::Outputs(state.kafka.watermarks.locate_outputs(
+                shard,
+                app,
+                target,
+                find_first_since,
+            ))
+        }
+    }
+}
+
+fn select_workload_answer(
+    describer: &Describer<'_, '_>,
+    store: &GroupStore,
+    workload: &WorkloadRef,
+    index: Option<WorkloadIndex>,
+    query: &WorkloadQuery,
+) -> Result<Answer, Error> {
+    let state = describer.state;
+    let output_tail = (index.and_then(|index| state.get_workload(index)))
+        .map_or(OutputOffset(0), |workload| workload.position.output_tail);
+    let (store_query, empty_response) = match *query {
+        WorkloadQuery::Describe => {
+            let info = index.and_then(|index| describer.describe_workload(index));
+            (None, Ok(ShardResponse::Workload(info.map(Box::new))))
+        }
+        WorkloadQuery::Outputs { from, wait, .. } if from >= output_tail && !wait.is_zero() => {
+            let condition = match (index, workload) {
+                (Some(index), _) | (None, &WorkloadRef::Index(index)) => {
+                    WaitCondition::Output(index)
+                }
+                (None, WorkloadRef::Key { app, key }) => {
+                    WaitCondition::Creation(fingerprint_workload(*app, key))
+                }
+            };
+            return Ok(Answer::WaitForOutput(condition, wait));
+        }
+        WorkloadQuery::LiveState { ref argument } => {
+            Error::check_size("the argument", argument.len(), MAX_ARGUMENT_BYTES)?;
+            if let Some(index) = index {
+                return Ok(Answer::LiveQuery(index, argument.clone()));
+            }
+            (
+                None,
+                Ok(ShardResponse::LiveState {
+                    offset: InputOffset(0),
+                    outcome: QueryOutcome::Absent,
+                }),
+            )
+        }
+        WorkloadQuery::Origins { from, end } => {
+            let origins = index
+                .into_iter()
+                .flat_map(|index| state.workloads[index].get_faults().list_origins(from));
+            let origins =
+                origins.take_while(|(offset, _)| *offset < end).take(MAX_ORIGINS_PER_READ);
+            (None, Ok(ShardResponse::Origins(origins.collect())))
+        }
+        WorkloadQuery::Inputs { from, limit } => (
+            index.map(|workload| Query::Inputs { workload, from, limit }),
+            Ok(ShardResponse::Inputs(InputBatch::default())),
+        ),
+        WorkloadQuery::Outputs { from, limit, .. } => (
+            index.filter(|_| from < output_tail).map(|workload| Query::Outputs {
+                workload,
+                from,
+                limit,
+            }),
+            Ok(ShardResponse::Outputs(OutputBatch::default())),
+        ),
+        WorkloadQuery::OutputsOfInputs { from, limit } => (
+            index.map(|workload| Query::OutputsOfInputs { workload, from, limit }),
+            Ok(ShardResponse::Outputs(OutputBatch::default())),
+        ),
+        WorkloadQuery::OutputsOfInput { offset, timestamp, .. } => {
+            state.history.check_receipt(offset, timestamp)?;
+            // Trimmed outputs would look like an input that has none.
+            check_time(state, timestamp.min(state.time))?;
+            let is_processed = (index.and_then(|index| state.get_workload(index)))
+                .is_some_and(|workload| offset < workload.position.next_input_offset);
+            (
+                index
+                    .filter(|_| is_processed)
+                    .map(|workload| Query::OutputsOfInput { workload, offset }),
+                Ok(ShardResponse::NotProcessed),
+            )
+        }
+        WorkloadQuery::OffsetAtTime { time } => {
+            let time = time.map_or(Ok(state.horizon_start), |time| check_time(state, time))?;
+            (
+                index.map(|workload| Query::OffsetAtTime { workload, time }),
+                Ok(ShardResponse::Offset(InputOffset(0))),
+            )
+        }
+        WorkloadQuery::SnapshotAtOrBefore { offset } => (
+            index.map(|workload| Query::SnapshotAtOrBefore { workload, offset }),
+            Ok(ShardResponse::Snapshot(None)),
+        ),
+        WorkloadQuery::SnapshotAtOrAfter { offset } => (
+            index.map(|workload| Query::SnapshotAtOrAfter { workload, offset }),
+            Ok(ShardResponse::Snapshot(None)),
+        ),
+        WorkloadQuery::FirstUnexpired { log, from } => {
+            let horizon_start = describer.get_horizon_start();
+            let expiry = match log {
+                LogKind::Inputs => Expiry::InputsThrough(horizon_start),
+                LogKind::Outputs => {
+                    Expiry::OutputsBelow(state.get_readable_outputs(store, horizon_start).first)
+                }
+            };
+            (
+                index.map(|workload| Query::FirstUnexpired { workload, from, expiry }),
+                Ok(ShardResponse::UnexpiredOffset(from)),
+            )
+        }
+        WorkloadQuery::Chunk { offset } => (
+            index.map(|workload| Query::Chunk { workload, offset }),
+            Err(Error::NotFound(format!("chunk {offset}"))),
+        ),
+    };
+    store_query.map_or(empty_response.map(Answer::Response), |query| Ok(Answer::Query(query)))
+}
+
+/// Every later input is stamped after `state.time`, so the inputs up to a valid time are final.
+fn check_time(state: &ShardState, requested: Timestamp) -> Result<Timestamp, Error> {
+    let (start, end) = (state.horizon_start, state.time);
+    if requested < start {
+        Err(Error::BeforeHorizon { requested, start, end })
+    } else if requested > end {
+        Err(Error::InFuture { requested, start, end })
+    } else {
+        Ok(requested)
+    }
+}

@@ -1,0 +1,202 @@
+//! Copies deployments, directives, the retention and the active version from the metadata group into
+//! a shard's own log, and sends the shard's recovery reports the other way.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    AppId, ConnectionId, DeploymentId, DirectiveId, Error, GroupId, MonotonicTime, NodeId,
+    RequestId, Timestamp,
+    message::{Message, Request, Response},
+    metadata::{MetadataRequest, MetadataResponse},
+    version::FormatVersion,
+};
+use tailfold_service::Context;
+use tailfold_shard_state::{Command, Directory, ShardState};
+use tailfold_storage::GroupStore;
+
+use crate::{proposals::Proposals, recovery_report::RecoveryReport};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct ConfigurationSync {
+    /// The connection of the fetch in progress.
+    connection: Option<ConnectionId>,
+    /// The end of the fetch's timeout, or of the delay before the next fetch.
+    deadline: MonotonicTime,
+    /// The node that answered last, or the leader that it named. A fetch without it can go to a
+    /// silent replica and take `FETCH_TIMEOUT`.
+    leader_hint: Option<NodeId>,
+    asked_node: Option<NodeId>,
+    attempt_count: usize,
+    /// The deployment and the directive after which an update was last fetched, and last proposed.
+    fetched_update: Option<(AppId, DeploymentId, DirectiveId)>,
+    proposed_update: Option<(AppId, DeploymentId, DirectiveId)>,
+    /// The shard time at which a review of pauses was last proposed.
+    review_proposed_at: Timestamp,
+    proposed_retention_version: u64,
+    /// The map version and the count of stored applications with which the directory was compared.
+    compared_directory: (u64, usize),
+    /// The map version and the epoch at which there was nothing to install or to report.
+    synchronized_versions: (u64, Option<Timestamp>),
+    next_report_at: MonotonicTime,
+}
+
+impl ConfigurationSync {
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+        proposals: &mut Proposals,
+    ) -> Option<MonotonicTime> {
+        let map = context.cluster_map;
+        if map.active_version > state.active_version {
+            proposals.activate_version(map.active_version);
+        }
+        self.replicate_directory(context, state, proposals);
+        let known_version = state.retention_map_version.max(self.proposed_retention_version);
+        if map.retention != state.retention && map.version > known_version {
+            self.proposed_retention_version = map.version;
+            let (map_version, retention) = (map.version, map.retention);
+            proposals.push_command(Command::SetRetention { map_version, retention });
+        }
+        if let Some(app) = state.find_pending_review()
+            && std::mem::replace(&mut self.review_proposed_at, state.time) != state.time
+        {
+            proposals.push_command(Command::ReviewPauses { app });
+        }
+        let versions = (map.version, state.history.get_rewind_time());
+        if self.synchronized_versions == versions {
+            return None;
+        }
+        if let Some(report) = RecoveryReport::find_unreported(context.group, state, map) {
+            if context.now.monotonic >= self.deadline.max(self.next_report_at) {
+                self.next_report_at = context.now.monotonic + REPORT_INTERVAL;
+                match report.build_request(store, map.version) {
+                    Ok(request) => self.start_fetch(context, request),
+                    Err(error) => tracing::warn!(%error, "cannot restore a deployment"),
+                }
+            }
+            return Some(self.deadline.max(self.next_report_at));
+        }
+        let missing = (0..).map(AppId).zip(&map.applications).find_map(|(app, application)| {
+            let (deployment, directive) =
+                (state.get_latest_deployment(app), state.get_latest_directive(app));
+            (deployment < application.latest_deployment || directive < application.latest_directive)
+                .then_some((app, deployment, directive))
+        });
+        let Some((app, deployment, directive)) = missing else {
+            self.synchronized_versions = versions;
+            return None;
+        };
+        // Requests need the application's entry in the map, also after a power loss of every node
+        // from which the metadata group has not recovered.
+        if self.proposed_update == missing || app.0 as usize >= context.stored_application_count {
+            return None;
+        }
+        if context.now.monotonic >= self.deadline {
+            self.fetched_update = missing;
+            let request = match map.active_version {
+                FormatVersion::V1 => {
+                    MetadataRequest::GetDeployment { app, deployment: deployment + 1 }
+                }
+                FormatVersion::V2 | FormatVersion::V3 => {
+                    MetadataRequest::GetApplicationUpdate { app, deployment, directive }
+                }
+            };
+            self.start_fetch(context, request);
+        }
+        Some(self.deadline)
+    }
+
+    fn replicate_directory(
+        &mut self,
+        context: &Context<'_>,
+        state: &ShardState,
+        proposals: &mut Proposals,
+    ) {
+        let map = context.cluster_map;
+        let compared = (map.version, context.stored_application_count);
+        if state.active_version < FormatVersion::V2
+            || std::mem::replace(&mut self.compared_directory, compared) == compared
+        {
+            return;
+        }
+        let stored = map.applications.iter().take(context.stored_application_count);
+        let applications =
+            stored.map(|application| application.name.clone()).zip((0..).map(AppId)).collect();
+        let directory = Directory { shard_count: map.shards.len() as u32, applications };
+        // This node's map can be older than that of the previous leader.
+        if directory.applications.len() > state.channels.outbox.get_directory().applications.len() {
+            proposals.push_command(Command::SetDirectory { directory, map_version: map.version });
+        }
+    }
+
+    fn start_fetch(&mut self, context: &mut Context<'_>, request: MetadataRequest) {
+        self.close_connection(context);
+        let map = context.cluster_map;
+        let replicas = &map.metadata_group.replicas;
+        let node = self.leader_hint.take().unwrap_or(replicas[self.attempt_count % replicas.len()]);
+        self.attempt_count += 1;
+        self.asked_node = Some(node);
+        let Some(target) = map.get_target(node, map.get_lane(GroupId::METADATA)) else { return };
+        let connection = context.network.connect(&target);
+        let (id, request) = (RequestId(0), Request::Metadata(request));
+        context
+            .network
+            .send(connection, &Message::Request { id, group: GroupId::METADATA, request });
+        self.connection = Some(connection);
+        self.deadline = context.now.monotonic + FETCH_TIMEOUT;
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        result: Result<Response, Error>,
+        proposals: &mut Proposals,
+    ) {
+        if self.connection != Some(connection) {
+            return;
+        }
+        self.close_connection(context);
+        self.leader_hint = self.asked_node.filter(|_| result.is_ok());
+        match result {
+            Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module })) => {
+                self.proposed_update = self.fetched_update;
+                proposals.push_command(Command::Deploy { app, deployment: *deployment, module });
+            }
+            Ok(Response::Metadata(MetadataResponse::Directives {
+                app,
+                previous,
+                last,
+                mut directives,
+            })) => {
+                self.proposed_update = self.fetched_update;
+                let is_local =
+                    |key: &str| context.cluster_map.locate_shard(app, key) == context.group;
+                directives.retain(|directive| directive.key.as_deref().is_none_or(is_local));
+                proposals.push_command(Command::Directives { app, previous, last, directives });
+            }
+            Ok(Response::Metadata(MetadataResponse::Changed(_))) => {}
+            Err(Error::NotLeader { leader, .. }) => self.leader_hint = leader,
+            unexpected => tracing::warn!(?unexpected, "a request to the metadata group failed"),
+        }
+    }
+
+    pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        if self.connection == Some(connection) {
+            self.close_connection(context);
+        }
+    }
+
+    pub fn close_connection(&mut self, context: &mut Context<'_>) {
+        if let Some(connection) = self.connection.take() {
+            context.network.close(connection);
+        }
+        self.deadline = context.now.monotonic + RETRY_INTERVAL;
+    }
+}

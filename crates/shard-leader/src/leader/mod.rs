@@ -1,0 +1,344 @@
+//! Serves a shard during one leadership. Nothing here is replicated.
+
+mod observer;
+mod requests;
+
+use std::{sync::Arc, time::Duration};
+
+use tailfold_dispatch::{DispatchConfig, Dispatcher, ShardAccess};
+use tailfold_flow_control::{Admission, Isolation};
+use tailfold_protocol::{
+    ConnectionId, Error, MonotonicTime, Term, agent::AgentMessage, message::Message,
+    shard::ShardResponse, time::select_earliest, version::FormatVersion,
+};
+use tailfold_service::{Context, Requester, Session};
+use tailfold_shard_state::{Command, ShardState, WorkloadLimit};
+use tailfold_storage::{GroupStore, StorageError};
+
+use self::observer::LeaderObserver;
+use crate::{
+    admission::build_activation_error,
+    agent_commands::AgentCommands,
+    backlog_digests::BacklogDigests,
+    branch_start::BranchStart,
+    calls::Calls,
+    configuration::ConfigurationSync,
+    key_queries::KeyQueries,
+    latency::LatencyRecorder,
+    live_queries::LiveQueries,
+    proposals::Proposals,
+    reads::Reads,
+    relay::Relay,
+    scans::{Listings, SummaryScanner},
+    status::Describer,
+    step_wait::StepWait,
+    subscriptions::Subscriptions,
+    timer_scheduler::TimerScheduler,
+};
+
+/// The longest time for which an idle shard's time, and with it trimming, does not advance.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(10 * 60);
+/// Slower commits often precede the leadership's end, at which agents would have to restore every
+/// workload that has an uncommitted input. So does the stop of a voter that the majority needs.
+const MAX_EARLY_DISPATCH_LATENCY: Duration = Duration::from_millis(80);
+const MAX_READS_PER_POLL: usize = 512;
+
+pub struct Leader {
+    pub dispatcher: Dispatcher,
+    backlog_digests: BacklogDigests,
+    branch_start: BranchStart,
+    proposals: Proposals,
+    step_wait: StepWait,
+    isolation: Arc<Isolation>,
+    reads: Reads,
+    key_queries: KeyQueries,
+    listings: Listings,
+    summary_scanner: SummaryScanner,
+    proposed_workload_limit: Option<WorkloadLimit>,
+    calls: Calls,
+    live_queries: LiveQueries,
+    subscriptions: Subscriptions,
+    configuration: ConfigurationSync,
+    relay: Relay,
+    timer_scheduler: TimerScheduler,
+    latency: LatencyRecorder,
+    last_entry_at: MonotonicTime,
+}
+
+impl Leader {
+    pub fn new(
+        context: &mut Context<'_>,
+        state: &ShardState,
+        config: DispatchConfig,
+        isolation: &Arc<Isolation>,
+        term: Term,
+        seed: u64,
+    ) -> Self {
+        Self {
+            dispatcher: Dispatcher::new(context, state, config, term, seed),
+            backlog_digests: BacklogDigests::default(),
+            branch_start: BranchStart::new(state, seed),
+            proposals: Proposals::new(isolation.clone()),
+            step_wait: StepWait::default(),
+            isolation: isolation.clone(),
+            reads: Reads::default(),
+            key_queries: KeyQueries::default(),
+            listings: Listings::default(),
+            summary_scanner: SummaryScanner::default(),
+            proposed_workload_limit: state.workload_limit,
+            calls: Calls::default(),
+            live_queries: LiveQueries::default(),
+            subscriptions: Subscriptions::new(isolation.clone()),
+            configuration: ConfigurationSync::default(),
+            relay: Relay::default(),
+            timer_scheduler: TimerScheduler::default(),
+            latency: LatencyRecorder::default(),
+            last_entry_at: context.now.monotonic,
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &mut GroupStore,
+        session: Session,
+        message: Message,
+    ) {
+        let proposals = &mut self.proposals;
+        match message {
+            Message::Request { id, request, .. } => {
+                let requester = Requester { connection: session.connection, id };
+                let error = match self.accept_request(context, state, session, requester, request) {
+                    Ok(()) => return,
+                    Err(Error::VersionNotActive { required, .. })
+                        if context.cluster_map.active_version >= required =>
+                    {
+                        build_activation_error(context)
+                    }
+                    Err(error) => error,
+                };
+                requester.send_error(context, error);
+            }
+            Message::Agent { message: AgentMessage::QueryReply(reply), .. } => {
+                self.live_queries.handle_reply(session.connection, reply);
+            }
+            Message::Agent { message, .. } => {
+                let proposals =
+                    &mut AgentCommands { proposals, backlog_digests: &mut self.backlog_digests };
+                let shard = ShardAccess { state, store, proposals };
+                self.dispatcher.handle_message(context, shard, session, message);
+            }
+            Message::Response { id, result } => {
+                self.relay.handle_response(context, (session.connection, id), &result);
+                self.configuration.handle_response(context, session.connection, result, proposals);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn apply_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &mut ShardState,
+        store: &mut GroupStore,
+        entry: &[u8],
+    ) -> Result<(), StorageError> {
+        let applied_at = context.consensus.get_majority_time(context.now).unwrap_or(state.time);
+        state.apply_entry(
+            entry,
+            store,
+            &mut LeaderObserver { leader: self, context, applied_at },
+        )?;
+        self.proposals.record_applied_entry(context.now.monotonic);
+        self.proposals.speculative_inputs.record_applied_entry(state.time);
+        self.last_entry_at = context.now.monotonic;
+        Ok(())
+    }
+
+    pub fn request_time_advance(&mut self) {
+        self.proposals.push_idle_entry();
+    }
+
+    pub fn handle_read_barrier(&mut self, barrier_id: u64) {
+        self.reads.complete_barrier(barrier_id);
+    }
+
+    pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        self.dispatcher.handle_disconnection(context, connection);
+        self.configuration.handle_disconnection(context, connection);
+        self.relay.handle_disconnection(context, connection);
+        self.subscriptions.handle_disconnection(connection);
+        self.proposals.handle_disconnection(connection);
+        self.key_queries.handle_disconnection(connection);
+        self.listings.handle_disconnection(connection);
+        self.calls.handle_disconnection(connection);
+        self.reads.cancel_reads(|requester| requester.connection == connection);
+    }
+
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &mut GroupStore,
+        last_barrier_id: &mut u64,
+    ) -> Option<MonotonicTime> {
+        let now = context.now.monotonic;
+        self.branch_start.poll(context, state, &mut self.proposals);
+        let Self { proposals, backlog_digests, .. } = self;
+        let digest_deadline = backlog_digests.poll(context, state, store, proposals);
+        let shard = ShardAccess {
+            state,
+            store,
+            proposals: &mut AgentCommands { proposals, backlog_digests },
+        };
+        let dispatch_deadline = self.dispatcher.poll(context, shard);
+        self.reads.start_barrier(context, last_barrier_id);
+        self.reads.expire_waiting(now);
+        while let Some(read) = self.calls.take_expired(now) {
+            self.reads.push_ready(read);
+        }
+        for _ in 0..MAX_READS_PER_POLL {
+            let Some(read) = self.reads.take_ready() else { break };
+            let requester = read.requester;
+            if let Err(error) = self.answer_read(context, state, store, read) {
+                requester.send_error(context, self.branch_start.defer_refusal(state, error));
+            }
+        }
+        let is_store_full = self.proposals.is_store_full(store);
+        self.replicate_workload_limit(context, state);
+        if self.step_wait.poll(context, &self.dispatcher) {
+            self.proposals.mark_steps_due();
+        }
+        let deadlines = [
+            digest_deadline,
+            self.reads.poll_queries(context, store, &self.isolation),
+            self.reads.get_next_deadline(now),
+            self.calls.get_next_deadline(),
+            self.live_queries.poll(context, state, &mut self.dispatcher),
+            self.subscriptions.deliver_outputs(context, state),
+            self.configuration.poll(context, state, store, &mut self.proposals),
+            self.relay.poll(context, state, &mut self.proposals),
+            self.timer_scheduler.poll(context, state, &mut self.proposals),
+            self.advance_idle_time(now, state),
+            self.proposals.propose_entry(context, state, store, |app| match app {
+                Some(_) if is_store_full => Admission::Closed,
+                _ => app.map(|app| self.dispatcher.get_admission(app)).unwrap_or_default(),
+            }),
+            self.dispatch_proposed_inputs(context, state).then_some(now),
+        ];
+        if is_store_full || self.dispatcher.has_backpressure() || self.proposals.is_pipeline_full()
+        {
+            self.dispatcher.record_backpressure(now);
+        }
+        deadlines.into_iter().fold(dispatch_deadline, select_earliest)
+    }
+
+    /// Does a bounded part of the work that neither a producer nor a subscriber at the tail waits for.
+    pub fn poll_background(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+    ) -> Option<MonotonicTime> {
+        let (now, shares) = (context.now.monotonic, &self.isolation.shares);
+        let mut listings = std::mem::take(&mut self.listings);
+        let describe_workload =
+            |index| self.create_describer(context, state).describe_workload(index);
+        if let Some((requester, found)) = listings.scan_slice(now, state, shares, describe_workload)
+        {
+            requester.send_shard_result(context, Ok(ShardResponse::Workloads(found)));
+        }
+        self.listings = listings;
+        let deadlines = [
+            self.listings.find_ready_time(now, shares),
+            self.summary_scanner.poll(now, state),
+            self.key_queries.poll(context, state, store, shares),
+            self.subscriptions.read_history(context, state, store),
+        ];
+        deadlines.into_iter().fold(None, select_earliest)
+    }
+
+    /// Returns the size of the commands and outputs that wait, and of the tables by workload.
+    pub fn get_size_bytes(&self) -> usize {
+        self.proposals.get_queued_bytes()
+            + self.subscriptions.get_size_bytes()
+            + self.dispatcher.get_size_bytes()
+            + self.latency.get_size_bytes()
+    }
+
+    fn create_describer<'a, 'b>(
+        &'a self,
+        context: &'a Context<'b>,
+        state: &'a ShardState,
+    ) -> Describer<'a, 'b> {
+        let Self { relay, dispatcher, latency, subscriptions, isolation, .. } = self;
+        let summary = self.summary_scanner.get_summary();
+        Describer { relay, context, state, dispatcher, latency, summary, subscriptions, isolation }
+    }
+
+    fn replicate_workload_limit(&mut self, context: &Context<'_>, state: &ShardState) {
+        let memory = &self.isolation.workload_memory;
+        let limit = WorkloadLimit {
+            quota: self.isolation.config.max_workloads_per_application,
+            shard_count: context.cluster_map.shards.len().max(1) as u64,
+            full_node: (memory.get_used_bytes() > memory.get_limit_bytes()).then_some(context.node),
+        };
+        if state.active_version >= FormatVersion::V2
+            && !state.deployments.is_empty()
+            && self.proposed_workload_limit.replace(limit) != Some(limit)
+        {
+            self.proposals.push_command(Command::SetWorkloadLimit(limit));
+        }
+    }
+
+    /// Returns whether there were any. The next poll sends them.
+    fn dispatch_proposed_inputs(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
+        let has_inputs = self.dispatcher.is_early_dispatch_enabled()
+            && self.proposals.get_commit_delay(context.now.monotonic) < MAX_EARLY_DISPATCH_LATENCY
+            && context.consensus.has_stable_majority()
+            && self.proposals.speculative_inputs.visit_new_inputs(
+                state,
+                |index, workload, input| {
+                    self.dispatcher.handle_proposed_input(index, workload, input);
+                },
+            );
+        if has_inputs {
+            self.step_wait.start_wait(context, &self.dispatcher);
+        }
+        has_inputs
+    }
+
+    fn advance_idle_time(
+        &mut self,
+        now: MonotonicTime,
+        state: &ShardState,
+    ) -> Option<MonotonicTime> {
+        let interval = MAX_IDLE_INTERVAL.min(state.retention.audit_horizon / 4);
+        if state.workloads.is_empty() {
+            return None;
+        } else if now >= self.last_entry_at + interval {
+            self.last_entry_at = now;
+            self.proposals.push_idle_entry();
+        }
+        Some(self.last_entry_at + interval)
+    }
+
+    /// Answers every open request when the leadership ends.
+    pub fn close(mut self, context: &mut Context<'_>) {
+        self.dispatcher.close(context);
+        self.configuration.close_connection(context);
+        self.relay.close(context);
+        self.proposals.fail_waiters(context);
+        let requesters = (self.reads.into_requesters())
+            .chain(self.subscriptions.into_requesters())
+            .chain(self.key_queries.into_requesters())
+            .chain(self.listings.into_requesters())
+            .chain(self.calls.into_requesters())
+            .chain(self.live_queries.into_requesters());
+        for requester in requesters {
+            let error = context.build_not_leader_error();
+            requester.send_error(context, error);
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Routes each client request to the part of a leader that serves it.
+
+use tailfold_protocol::{
+    Error,
+    kafka::KafkaCommand,
+    live_query::MAX_ARGUMENT_BYTES,
+    message::Request,
+    shard::{ShardRequest, WorkloadQuery, WorkloadRef},
+    version::FormatVersion,
+};
+use tailfold_service::{Context, Requester, Session};
+use tailfold_shard_state::{Command, ShardState};
+use tailfold_storage::GroupStore;
+
+use super::Leader;
+use crate::{
+    admission::check_request,
+    answers::{Answer, select_answer},
+    proposals::append_queue::QueuedAppend,
+    reads::PendingRead,
+};
+
+impl Leader {
+    pub(super) fn accept_request(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        session: Session,
+        requester: Requester,
+        request: Request,
+    ) -> Result<(), Error> {
+        let Request::Shard(request) = request else {
+            return Err(Error::InvalidRequest(format!("group {} is a shard", context.group)));
+        };
+        check_request(context, state, &session, &request)?;
+        let mut push_append = |command| {
+            let append = QueuedAppend::new(
+                context.now.monotonic,
+                state,
+                command,
+                requester,
+                session.token_hash,
+            );
+            self.proposals.push_append(context, append)
+        };
+        match request {
+            ShardRequest::OpenProducer => push_append(Command::OpenProducer)?,
+            ShardRequest::OpenPortableProducer { secret } => {
+                state.active_version.require(FormatVersion::V2, "a producer over HTTP")?;
+                push_append(Command::OpenPortableProducer { secret })?
+            }
+            ShardRequest::Append(append) => push_append(Command::Append(append))?,
+            ShardRequest::KafkaCommand(command) => match *command {
+                part @ KafkaCommand::AppendPart(_) => push_append(Command::Kafka(part))?,
+                other => self.proposals.push_kafka_command(other, requester),
+            },
+            ShardRequest::Redrive(redrive) => push_append(Command::Redrive(redrive))?,
+            ShardRequest::DeliverMessages(delivery) => {
+                self.proposals.push_delivery(context, state, delivery, requester)
+            }
+            ShardRequest::AddCredit { subscription: id, credit_bytes } => {
+                self.subscriptions.add_credit(
+                    context,
+                    state,
+                    Requester { id, ..requester },
+                    credit_bytes,
+                );
+            }
+            ShardRequest::Unsubscribe { subscription: id } => {
+                self.reads.cancel_reads(|other| other == Requester { id, ..requester });
+                self.subscriptions.remove_subscriptions(&[Requester { id, ..requester }]);
+            }
+            ShardRequest::BeginEpoch => {
+                let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+                let override_count = context.consensus.get_override_count();
+                self.proposals.push_command(Command::BeginEpoch { override_count });
+                self.proposals.push_time_barrier(read);
+            }
+            // The inputs up to such a time are final, so the read needs no commit.
+            ShardRequest::Read {
+                query: WorkloadQuery::OffsetAtTime { time: Some(time) }, ..
+            } if (self.create_describer(context, state).get_horizon_start()..=state.time)
+                .contains(&time) =>
+            {
+                self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?;
+            }
+            // The commit is the read's barrier, and it also moves the shard time and the horizon.
+            ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { .. }, .. } => {
+                let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+                self.proposals.push_time_barrier(read);
+            }
+            ShardRequest::Read {
+                workload: WorkloadRef::Key { app, ref key },
+                query: WorkloadQuery::OutputsOfInput { offset, wait, .. },
+            } => {
+                let unprocessed = state.find_workload(app, key).filter(|index| {
+                    let workload = state.get_workload(*index);
+                    workload.is_some_and(|workload| workload.position.next_input_offset <= offset)
+                });
+                let read = PendingRead::new(requester, session, request);
+                match unprocessed {
+                    Some(index) => self.calls.add_call(
+                        context.now.monotonic,
+                        (app, index, offset),
+                        wait,
+                        read,
+                    )?,
+                    None => self.reads.push_ready(read),
+                }
+            }
+            ShardRequest::Read {
+                workload: WorkloadRef::Key { app, ref key },
+                query: WorkloadQuery::LiveState { ref argument },
+            } if argument.len() <= MAX_ARGUMENT_BYTES => {
+                let workload =
+                    state.find_workload(app, key).map(|index| (index, &state.workloads[index]));
+                let min_offset = workload.map(|(_, workload)| workload.input_tail);
+                if let Some((workload, min_offset)) = workload.zip(min_offset) {
+                    self.live_queries.add_request(
+                        context,
+                        None,
+                        workload,
+                        min_offset,
+                        argument.clone(),
+                    )?;
+                }
+                let mut read = PendingRead::new(requester, session, request);
+                read.min_offset = min_offset;
+                self.reads.wait_for_barrier(read)?;
+            }
+            _ => self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn answer_read(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+        read: PendingRead,
+    ) -> Result<(), Error> {
+        if let ShardRequest::ReportThrottles(throttles) = &read.request {
+            for throttle in throttles {
+                self.dispatcher.throttles.record_throttle(context.now.monotonic, throttle.clone());
+            }
+        }
+        if let ShardRequest::GetStatus = read.request {
+            self.summary_scanner.start_pass(context.now.monotonic, state);
+        }
+        match select_answer(&self.create_describer(context, state), store, &read)? {
+            Answer::Response(response) => read.requester.send_shard_result(context, Ok(response)),
+            Answer::Query(query) => self.reads.queue_query(read, query),
+            Answer::FindKeys(queries) => self.key_queries.add_request(read, queries),
+            Answer::ListWorkloads(selection) => self.listings.add_request(read, selection),
+            Answer::WaitForOutput(condition, wait) => {
+                self.reads.wait_for_output(context.now.monotonic, condition, wait, read);
+            }
+            Answer::LiveQuery(index, argument) => {
+                let workload = state.get_workload(index).expect("select_answer found the workload");
+                self.live_queries.add_request(
+                    context,
+                    Some(read.requester),
+                    (index, workload),
+                    read.min_offset.unwrap_or(workload.input_tail),
+                    argument,
+                )?;
+            }
+            Answer::Subscribe { app, key_prefix, from, credit_bytes } => {
+                self.subscriptions.add_subscription(
+                    context,
+                    state,
+                    &read,
+                    (app, key_prefix),
+                    from,
+                    credit_bytes,
+                )?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! The [`Service`] of a shard: the input logs, output logs, snapshots and deployments of one hash range.
+//!
+//! Every replica applies entries to its `ShardState`. While it leads, the modules of this crate read
+//! that state, answer requests and emit commands. None of their state is stored or replicated.
+
+mod admission;
+mod agent_commands;
+mod answers;
+mod backlog_digests;
+mod branch_start;
+mod calls;
+mod configuration;
+mod key_queries;
+mod key_reader;
+mod latency;
+mod leader;
+mod live_queries;
+mod proposals;
+mod reads;
+mod recovery_report;
+mod relay;
+mod scans;
+mod status;
+mod step_wait;
+mod subscriptions;
+mod tenant_reader;
+mod timer_scheduler;
+
+use std::sync::Arc;
+
+use tailfold_dispatch::DispatchConfig;
+use tailfold_flow_control::Isolation;
+use tailfold_protocol::{
+    ConnectionId, LogIndex, MonotonicTime, Timestamp, memory::MemoryCharge, message::Message,
+    version::FormatVersion,
+};
+use tailfold_service::{Context, Requester, RestoreError, Service, Session};
+use tailfold_shard_state::{ShardState, WorkloadTable, measure_entry};
+use tailfold_storage::{GroupStore, StorageError};
+
+use self::leader::Leader;
+
+/// Smaller changes are not worth a write to the counter that all lanes share.
+const CHARGE_RESOLUTION_BYTES: usize = 64 << 10;
+
+/// The [`Service`] of a shard.
+pub struct Shard {
+    state: ShardState,
+    store: GroupStore,
+    leader: Option<Leader>,
+    last_barrier_id: u64,
+    dispatch_config: DispatchConfig,
+    isolation: Arc<Isolation>,
+    /// For the workload table, and for the records and queues.
+    memory_charges: [MemoryCharge; 2],
+    seed: u64,
+}
+
+impl Shard {
+    /// `state` and `workloads` are from the checkpoint at which `store` was opened, if it has one.
+    pub fn restore(
+        store: GroupStore,
+        state: Option<&[u8]>,
+        workloads: WorkloadTable,
+        dispatch_config: DispatchConfig,
+        isolation: Arc<Isolation>,
+        seed: u64,
+    ) -> Result<Self, RestoreError> {
+        let state = state.map(|bytes| ShardState::decode_checkpoint(bytes, workloads));
+        let state = match state.transpose() {
+            Ok(state) => state.unwrap_or_default(),
+            Err(cause) => return Err(RestoreError { store: store.into(), cause }),
+        };
+        let memory_charges = [isolation.workload_memory.charge(0), isolation.memory.charge(0)];
+        Ok(Self {
+            isolation,
+            memory_charges,
+            state,
+            store,
+            leader: None,
+            last_barrier_id: 0,
+            dispatch_config,
+            seed,
+        })
+    }
+}
+
+impl Service for Shard {
+    fn apply_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        _index: LogIndex,
+        data: &[u8],
+    ) -> Result<(), StorageError> {
+        let previous_input_count = self.state.counters.input_count;
+        let result = match &mut self.leader {
+            Some(leader) => leader.apply_entry(context, &mut self.state, &mut self.store, data),
+            None => self.state.apply_entry(data, &mut self.store, &mut ()),
+        };
+        context
+            .consensus
+            .record_applied_inputs(self.state.counters.input_count - previous_input_count);
+        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
+        if let Some(leader) = self.leader.take_if(|_| result.is_err()) {
+            leader.close(context);
+        }
+        result
+    }
+
+    fn measure_entry(&self, data: &[u8]) -> usize {
+        measure_entry(data)
+    }
+
+    fn into_store(self: Box<Self>) -> GroupStore {
+        self.store.drop_in_background(self.state);
+        self.store
+    }
+
+    fn get_store(&mut self) -> &mut GroupStore {
+        &mut self.store
+    }
+
+    fn get_outage_duration(&self, now: MonotonicTime) -> std::time::Duration {
+        self.leader
+            .as_ref()
+            .map(|leader| leader.dispatcher.get_outage_duration(now))
+            .unwrap_or_default()
+    }
+
+    fn get_backup_time(&self) -> Option<Timestamp> {
+        (self.state.active_version >= FormatVersion::V2).then_some(self.state.time)
+    }
+
+    fn request_time_advance(&mut self) {
+        self.leader.iter_mut().for_each(Leader::request_time_advance);
+    }
+
+    fn encode_state(&mut self) -> Vec<u8> {
+        self.state.encode_checkpoint(&mut self.store)
+    }
+
+    fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_message(context, &self.state, &mut self.store, session, message);
+        } else if let Message::Request { id, .. } = message {
+            let error = context.build_not_leader_error();
+            Requester { connection: session.connection, id }.send_error(context, error);
+        }
+    }
+
+    fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_disconnection(context, connection);
+        }
+    }
+
+    fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
+        // No entry may have been applied since the state was restored from a checkpoint.
+        context.consensus.record_committed_time(context.now.monotonic, self.state.time);
+        if let Some(leader) = self.leader.take() {
+            leader.close(context);
+        }
+        let term = context.consensus.get_leading_term();
+        self.leader = term.map(|term| {
+            Leader::new(
+                context,
+                &self.state,
+                self.dispatch_config,
+                &self.isolation,
+                term,
+                self.seed ^ term.0,
+            )
+        });
+    }
+
+    fn handle_read_barrier(&mut self, _context: &mut Context<'_>, barrier_id: u64) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_read_barrier(barrier_id);
+        }
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        self.leader.as_mut()?.poll(context, &self.state, &mut self.store, &mut self.last_barrier_id)
+    }
+
+    fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        let queued_bytes = self.leader.as_ref().map_or(0, Leader::get_size_bytes);
+        let sizes = [
+            self.state.workloads.get_size_bytes(),
+            self.store.get_buffered_bytes()
+                + self.state.channels.outbox.get_size_bytes()
+                + queued_bytes,
+        ];
+        for (charge, size_bytes) in self.memory_charges.iter_mut().zip(sizes) {
+            if charge.get_size_bytes().abs_diff(size_bytes) >= CHARGE_RESOLUTION_BYTES {
+                charge.resize(size_bytes);
+            }
+        }
+        self.leader.as_mut()?.poll_background(context, &self.state, &self.store)
+    }
+}

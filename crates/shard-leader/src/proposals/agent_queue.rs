@@ -1,0 +1,168 @@
+//! Holds agents' steps and snapshot parts until their application's turn.
+//!
+//! An application's steps keep their order, and so do its snapshot parts. A snapshot part follows
+//! the steps that arrived before it.
+
+use std::collections::BTreeMap;
+
+use tailfold_flow_control::{FairQueue, Isolation, Tenant, WorkClass, WorkSize};
+use tailfold_protocol::{
+    AppId, MonotonicTime, WorkloadIndex,
+    codec::decode_prefix,
+    step::{Step, StepBatch},
+};
+use tailfold_shard_state::{Command, ShardState};
+
+/// Each queue contributes up to its budget to an entry, plus one command.
+const STEP_BUDGET_BYTES: usize = 1 << 20;
+const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
+/// An application's steps wait while its undelivered messages in the shard exceed this size.
+const MAX_OUTBOX_BYTES: usize = 64 << 20;
+/// The same while the node's memory budget is used up.
+const MIN_OUTBOX_BYTES: usize = 1 << 20;
+
+/// A command and its number in the order of arrival.
+type NumberedCommand = (Command, u64);
+
+#[derive(Default)]
+pub(super) struct AgentQueue {
+    /// Not yet divided by application.
+    arrived: Vec<Command>,
+    arrived_bytes: usize,
+    command_count: u64,
+    steps: FairQueue<NumberedCommand>,
+    snapshots: FairQueue<NumberedCommand>,
+    /// The applications whose outbox is full.
+    blocked_senders: Vec<AppId>,
+}
+
+fn get_step_tenant(app: Option<AppId>) -> Tenant {
+    Tenant { class: WorkClass::Steps, app, token_hash: None }
+}
+
+fn find_application(state: &ShardState, index: WorkloadIndex) -> Option<AppId> {
+    state.get_workload(index).map(|workload| workload.app)
+}
+
+/// Returns each application's steps and their input count. Ignores the remainder of a malformed batch.
+fn split_steps(
+    state: &ShardState,
+    steps: &StepBatch,
+) -> BTreeMap<Option<AppId>, (StepBatch, usize)> {
+    let (mut batches, mut remainder) = (BTreeMap::new(), steps.0.as_slice());
+    while let start = remainder
+        && let Ok(step) = decode_prefix::<Step<'_>>(&mut remainder)
+    {
+        let create_batch = || (StepBatch(Vec::with_capacity(start.len().min(16 << 10))), 0);
+        let (batch, input_count) =
+            batches.entry(find_application(state, step.workload)).or_insert_with(create_batch);
+        batch.0.extend_from_slice(&start[..start.len() - remainder.len()]);
+        *input_count += step.input_count as usize;
+    }
+    batches
+}
+
+impl AgentQueue {
+    pub fn push(&mut self, command: Command) {
+        self.arrived_bytes += command.estimate_size_bytes();
+        self.arrived.push(command);
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.arrived_bytes + self.steps.get_size_bytes() + self.snapshots.get_size_bytes()
+    }
+
+    pub fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool {
+        self.steps.is_delayed(now, get_step_tenant(Some(app)))
+            || self.blocked_senders.contains(&app)
+    }
+
+    /// Adds the next entry's commands to `commands`. Returns whether it stopped at a budget.
+    pub fn take_commands(
+        &mut self,
+        now: MonotonicTime,
+        state: &ShardState,
+        isolation: &Isolation,
+        commands: &mut Vec<Command>,
+    ) -> bool {
+        let (shares, outbox) = (&isolation.shares, &state.channels.outbox);
+        let limit_bytes =
+            if isolation.is_memory_exhausted() { MIN_OUTBOX_BYTES } else { MAX_OUTBOX_BYTES };
+        self.blocked_senders = outbox.list_senders_above(limit_bytes).collect();
+        self.divide_arrivals(state);
+        let is_admitted = |tenant: Tenant, _: &_| {
+            tenant.app.is_none_or(|app| !self.blocked_senders.contains(&app))
+        };
+        let (mut step_bytes, mut snapshot_bytes) = (0, 0);
+        while step_bytes < STEP_BUDGET_BYTES
+            && let Some((_, (command, _), size)) = self.steps.pop(now, shares, is_admitted)
+        {
+            step_bytes += size.size_bytes;
+            commands.push(command);
+        }
+        let follows_steps = |tenant: Tenant, (_, number): &NumberedCommand| {
+            let first_steps =
+                [tenant.app, None].map(|app| self.steps.get_first_item(get_step_tenant(app)));
+            first_steps.into_iter().flatten().all(|(_, step_number)| step_number > number)
+        };
+        while snapshot_bytes < SNAPSHOT_BUDGET_BYTES
+            && let Some((_, (command, _), size)) = self.snapshots.pop(now, shares, follows_steps)
+        {
+            snapshot_bytes += size.size_bytes;
+            commands.push(command);
+        }
+        step_bytes >= STEP_BUDGET_BYTES || snapshot_bytes >= SNAPSHOT_BUDGET_BYTES
+    }
+
+    fn divide_arrivals(&mut self, state: &ShardState) {
+        self.arrived_bytes = 0;
+        // A sole application needs no share, which saves decoding its steps. They keep their order
+        // when a second one is deployed.
+        let has_steps = |app| self.steps.get_first_item(get_step_tenant(app)).is_some();
+        let is_undivided = self.blocked_senders.is_empty()
+            && (has_steps(None) || (state.deployments.len() == 1 && !has_steps(Some(AppId(0)))));
+        for command in self.arrived.drain(..) {
+            self.command_count += 1;
+            let mut push_command = |class, app, command: Command, record_count| {
+                let queue =
+                    if class == WorkClass::Steps { &mut self.steps } else { &mut self.snapshots };
+                let size = WorkSize::new(command.estimate_size_bytes(), record_count);
+                queue.push(
+                    Tenant { class, app, token_hash: None },
+                    (command, self.command_count),
+                    size,
+                );
+            };
+            match &command {
+                Command::Steps { .. } | Command::BacklogStep { .. } if is_undivided => {
+                    push_command(WorkClass::Steps, None, command, 0);
+                }
+                &Command::Steps { agent, ref steps } => {
+                    for (app, (steps, input_count)) in split_steps(state, steps) {
+                        push_command(
+                            WorkClass::Steps,
+                            app,
+                            Command::Steps { agent, steps },
+                            input_count,
+                        );
+                    }
+                }
+                Command::BacklogStep { step, .. } => {
+                    let step = step.iter().find_map(Result::ok).expect("the leader encoded it");
+                    let (app, input_count) =
+                        (find_application(state, step.workload), step.input_count);
+                    push_command(WorkClass::Steps, app, command, input_count as usize);
+                }
+                Command::Snapshot { workload, .. } => {
+                    push_command(
+                        WorkClass::Snapshots,
+                        find_application(state, *workload),
+                        command,
+                        1,
+                    );
+                }
+                _ => unreachable!("only agents' commands are pushed"),
+            }
+        }
+    }
+}

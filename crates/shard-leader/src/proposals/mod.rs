@@ -1,0 +1,443 @@
+//! Queues a leader's commands and packs them into Raft entries.
+//!
+//! An entry has control commands, then steps and snapshot parts, then appends, then timers and
+//! messages. Each kind has a budget of its own, so none waits behind another.
+//!
+//! A replica leads only after it has applied an entry of its term, so every entry that it applies
+//! while leading is its own. Results therefore arrive in the order of `proposed_waiters`.
+
+mod agent_queue;
+pub(crate) mod append_queue;
+mod caused_queue;
+#[cfg(test)]
+mod key_tests;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tailfold_flow_control::{Admission, Isolation};
+use tailfold_protocol::{
+    AppId, ConnectionId, Error, MonotonicTime, Timestamp, WorkloadIndex,
+    codec::{encode_into, encode_into_in, write_version_marker},
+    effect::TimerId,
+    kafka::KafkaCommand,
+    relay::Delivery,
+    version::FormatVersion,
+};
+use tailfold_service::{Context, Requester};
+use tailfold_shard_state::{Command, ShardState, SpeculativeInputs, compress_entry, shorten_steps};
+use tailfold_storage::GroupStore;
+
+use self::{
+    agent_queue::AgentQueue,
+    append_queue::{AppendQueue, QueuedAppend},
+    caused_queue::CausedQueue,
+};
+use crate::reads::PendingRead;
+
+/// Each kind contributes up to its budget to an entry, plus one command.
+const CONTROL_BUDGET_BYTES: usize = 1 << 20;
+const APPEND_BUDGET_BYTES: usize = 1 << 20;
+const CAUSED_INPUT_BUDGET_BYTES: usize = 512 << 10;
+const SERIAL_APPEND_BUDGET_BYTES: usize = 256 << 10;
+const MAX_UNAPPLIED_BYTES: usize = 8 << 20;
+const MAX_UNAPPLIED_ENTRIES: usize = 32;
+/// A larger entry is slow because of its own size, which is no sign of congestion.
+const MAX_SAMPLED_ENTRY_BYTES: usize = 512 << 10;
+/// The retry interval while commands wait for consensus, for the agents or for their share.
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+
+/// What waits for the result of a command.
+pub(super) enum Waiter {
+    Request(Requester),
+    Read(PendingRead),
+    Nobody,
+}
+
+impl Waiter {
+    fn get_requester(&self) -> Option<Requester> {
+        match self {
+            Self::Request(requester) => Some(*requester),
+            Self::Read(read) => Some(read.requester),
+            Self::Nobody => None,
+        }
+    }
+}
+
+struct UnappliedEntry {
+    size_bytes: usize,
+    proposed_at: MonotonicTime,
+    has_serial_append: bool,
+}
+
+/// The content of the entry that is being built.
+#[derive(Default)]
+struct EntryContent {
+    commands: Vec<Command>,
+    serial_append_bytes: usize,
+    /// Whether more commands can be ready than a budget allowed.
+    is_full: bool,
+}
+
+pub struct Proposals {
+    isolation: Arc<Isolation>,
+    control_commands: VecDeque<(Command, Option<Waiter>)>,
+    agent_queue: AgentQueue,
+    appends: AppendQueue,
+    caused_inputs: CausedQueue,
+    proposed_waiters: VecDeque<Waiter>,
+    pub(super) speculative_inputs: SpeculativeInputs,
+    unapplied_entries: VecDeque<UnappliedEntry>,
+    /// The time from the proposal of the last applied entry to its apply.
+    pub(super) commit_latency: Duration,
+    /// The next multiple of the proposal interval.
+    due_at: MonotonicTime,
+    /// Whether the next poll proposes everything but appends before `due_at`.
+    are_steps_due: bool,
+    /// The version of the next entry, unless the shard's active version is higher.
+    version: FormatVersion,
+}
+
+impl Proposals {
+    pub(super) fn new(isolation: Arc<Isolation>) -> Self {
+        Self {
+            isolation,
+            control_commands: VecDeque::new(),
+            agent_queue: AgentQueue::default(),
+            appends: AppendQueue::default(),
+            caused_inputs: CausedQueue::default(),
+            proposed_waiters: VecDeque::new(),
+            speculative_inputs: SpeculativeInputs::default(),
+            unapplied_entries: VecDeque::new(),
+            commit_latency: Duration::ZERO,
+            due_at: MonotonicTime::default(),
+            are_steps_due: false,
+            version: FormatVersion::default(),
+        }
+    }
+
+    /// Proposes an entry in `version`, and every later one too.
+    pub(super) fn activate_version(&mut self, version: FormatVersion) {
+        if version > self.version {
+            self.version = version;
+            self.push_idle_entry();
+        }
+    }
+
+    /// Queues a command that no client waits for.
+    pub fn push_command(&mut self, command: Command) {
+        match command {
+            Command::Steps { .. } | Command::BacklogStep { .. } | Command::Snapshot { .. } => {
+                self.agent_queue.push(command);
+            }
+            _ => self.control_commands.push_back((command, None)),
+        }
+    }
+
+    pub(super) fn mark_steps_due(&mut self) {
+        self.are_steps_due = true;
+    }
+
+    pub(super) fn push_idle_entry(&mut self) {
+        self.control_commands.push_back((Command::AdvanceTime, Some(Waiter::Nobody)));
+    }
+
+    pub(super) fn push_time_barrier(&mut self, read: PendingRead) {
+        self.control_commands.push_back((Command::AdvanceTime, Some(Waiter::Read(read))));
+    }
+
+    /// Bypasses admission, so that consumers can commit during an overload. A Kafka connection
+    /// has at most one such command in a shard.
+    pub(super) fn push_kafka_command(&mut self, command: KafkaCommand, requester: Requester) {
+        self.control_commands
+            .push_back((Command::Kafka(command), Some(Waiter::Request(requester))));
+    }
+
+    pub(super) fn push_append(
+        &mut self,
+        context: &mut Context<'_>,
+        append: QueuedAppend,
+    ) -> Result<(), Error> {
+        if let Some(replaced) = self.appends.push(context.now.monotonic, &self.isolation, append)? {
+            replaced
+                .send_error(context, Error::OutcomeUnknown("a retry replaced the request".into()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn push_timers(&mut self, app: AppId, timers: Vec<(WorkloadIndex, TimerId)>) {
+        self.caused_inputs.push_timers(app, timers);
+    }
+
+    pub(super) fn push_delivery(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        delivery: Delivery,
+        requester: Requester,
+    ) {
+        if let Some(replaced) = self.caused_inputs.push_delivery(state, delivery, requester) {
+            replaced
+                .send_error(context, Error::OutcomeUnknown("a retry replaced the delivery".into()));
+        }
+    }
+
+    /// Returns whether new inputs must wait for the disk.
+    pub(super) fn is_store_full(&self, store: &GroupStore) -> bool {
+        store.is_backlogged() || (store.is_flushing() && self.isolation.is_memory_exhausted())
+    }
+
+    pub(super) fn handle_disconnection(&mut self, connection: ConnectionId) {
+        self.appends.handle_disconnection(connection);
+    }
+
+    /// Returns the size of the steps and snapshot parts that are not yet proposed.
+    pub fn get_queued_agent_bytes(&self) -> usize {
+        self.agent_queue.get_size_bytes()
+    }
+
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.agent_queue.get_size_bytes()
+            + self.appends.get_size_bytes()
+            + self.caused_inputs.get_size_bytes()
+    }
+
+    /// Returns whether steps of `app` wait for its share of the node.
+    pub fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool {
+        self.agent_queue.has_delayed_steps(now, app)
+    }
+
+    pub(super) fn pop_waiter(&mut self) -> Waiter {
+        self.proposed_waiters.pop_front().expect("each proposed command with a result has a waiter")
+    }
+
+    pub(super) fn record_applied_entry(&mut self, now: MonotonicTime) {
+        if let Some(entry) = self.unapplied_entries.pop_front() {
+            self.commit_latency = now.duration_since(entry.proposed_at);
+            if entry.size_bytes <= MAX_SAMPLED_ENTRY_BYTES {
+                self.isolation.shares.record_commit(self.commit_latency);
+            }
+            self.appends.record_applied_entry();
+        }
+    }
+
+    /// Returns the latest commit latency, or the age of the oldest pending entry if that is longer.
+    pub fn get_commit_delay(&self, now: MonotonicTime) -> Duration {
+        let oldest = self.unapplied_entries.front();
+        self.commit_latency.max(now.duration_since(oldest.map_or(now, |entry| entry.proposed_at)))
+    }
+
+    /// Returns whether commands wait because too much is proposed and not yet applied.
+    pub(super) fn is_pipeline_full(&self) -> bool {
+        let sizes = self.unapplied_entries.iter().map(|entry| entry.size_bytes);
+        sizes.len() >= MAX_UNAPPLIED_ENTRIES || sizes.sum::<usize>() >= MAX_UNAPPLIED_BYTES
+    }
+
+    fn has_commands(&self) -> bool {
+        !self.control_commands.is_empty()
+            || self.agent_queue.get_size_bytes() > 0
+            || !self.appends.is_idle()
+            || self.caused_inputs.get_size_bytes() > 0
+    }
+
+    /// Proposes one entry if commands are due, and returns the time of the next attempt.
+    pub(super) fn propose_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+        get_admission: impl Fn(Option<AppId>) -> Admission,
+    ) -> Option<MonotonicTime> {
+        let now = context.now.monotonic;
+        let interval = context.consensus.get_proposal_interval();
+        // The wait for the agents is no sign of congested disks or peers.
+        if let Some(start) = context.consensus.get_replication_delay_start() {
+            let entries = self.unapplied_entries.iter_mut().rev();
+            entries
+                .take_while(|entry| entry.proposed_at >= start)
+                .for_each(|entry| entry.proposed_at = now);
+        }
+        // An append that waited for a file search was due when the search started.
+        let has_overdue_append =
+            self.appends.collect_searches(|requester, error| requester.send_error(context, error));
+        let shares = &self.isolation.shares;
+        self.appends.refuse_overdue_appends(now, shares, |requester, error| {
+            requester.send_error(context, error)
+        });
+        let is_due = interval.is_zero() || now >= self.due_at || has_overdue_append;
+        self.due_at = now.get_next_multiple(interval);
+        let are_steps_due = std::mem::take(&mut self.are_steps_due);
+        if !(is_due || are_steps_due) || !self.has_commands() {
+            return self.has_commands().then_some(self.due_at);
+        }
+        let can_propose = !self.is_pipeline_full() && context.consensus.can_propose();
+        if can_propose && let Some(time) = context.consensus.get_majority_time(context.now) {
+            let mut content = self.take_control_commands();
+            content.is_full |=
+                self.agent_queue.take_commands(now, state, &self.isolation, &mut content.commands);
+            if is_due {
+                self.take_appends(context, (state, store), &get_admission, &mut content);
+                self.take_caused_inputs(context, store, &get_admission, &mut content);
+            }
+            self.appends.start_searches(now, &self.isolation.shares, &**context.executor);
+            if !content.commands.is_empty() {
+                let entry = self.encode_entry(state, time, content.commands);
+                let (size_bytes, has_serial_append) =
+                    (entry.len(), content.serial_append_bytes > 0);
+                self.unapplied_entries.push_back(UnappliedEntry {
+                    size_bytes,
+                    proposed_at: now,
+                    has_serial_append,
+                });
+                self.appends.record_proposed_entry();
+                context.consensus.propose_entry(match self.version {
+                    FormatVersion::V1 => entry.into(),
+                    FormatVersion::V2 | FormatVersion::V3 => compress_entry(entry),
+                });
+            }
+            if content.is_full {
+                self.due_at = now;
+                return Some(now);
+            }
+        }
+        self.has_commands().then(|| if is_due { now + RETRY_INTERVAL } else { self.due_at })
+    }
+
+    fn take_control_commands(&mut self) -> EntryContent {
+        let (mut content, mut size_bytes) = (EntryContent::default(), 0);
+        while !content.is_full
+            && let Some((command, waiter)) = self.control_commands.pop_front()
+        {
+            size_bytes += command.estimate_size_bytes();
+            content.is_full = size_bytes >= CONTROL_BUDGET_BYTES;
+            content.commands.push(command);
+            self.proposed_waiters.extend(waiter);
+        }
+        content
+    }
+
+    fn take_appends(
+        &mut self,
+        context: &Context<'_>,
+        (state, store): (&ShardState, &GroupStore),
+        get_admission: impl Fn(Option<AppId>) -> Admission,
+        content: &mut EntryContent,
+    ) {
+        let has_serial_entry = self.unapplied_entries.iter().any(|entry| entry.has_serial_append);
+        let mut examined_bytes = 0;
+        while examined_bytes < APPEND_BUDGET_BYTES {
+            let is_admitted = |app: Option<AppId>| match get_admission(app) {
+                _ if app.is_some_and(|app| has_excess_timers(state, &self.isolation, app)) => false,
+                Admission::Open => true,
+                Admission::Serial => {
+                    !has_serial_entry && content.serial_append_bytes < SERIAL_APPEND_BUDGET_BYTES
+                }
+                Admission::Closed => false,
+            };
+            let shares = &self.isolation.shares;
+            let Some(append) = self.appends.pop(context.now.monotonic, shares, is_admitted) else {
+                return;
+            };
+            examined_bytes += append.size.size_bytes;
+            if let Some(append) = self.appends.check_keys(state, store, append) {
+                if get_admission(append.tenant.app) == Admission::Serial {
+                    content.serial_append_bytes += append.size.size_bytes;
+                }
+                self.proposed_waiters.push_back(Waiter::Request(append.requester));
+                content.commands.push(append.into_command());
+            }
+        }
+        content.is_full = true;
+    }
+
+    fn take_caused_inputs(
+        &mut self,
+        context: &Context<'_>,
+        store: &GroupStore,
+        get_admission: impl Fn(Option<AppId>) -> Admission,
+        content: &mut EntryContent,
+    ) {
+        if self.caused_inputs.get_size_bytes() == 0
+            || self.is_store_full(store)
+            || context.consensus.find_full_disk().is_some()
+        {
+            return;
+        }
+        let (now, mut size_bytes) = (context.now.monotonic, 0);
+        let admits_timers = |app| get_admission(app) != Admission::Closed;
+        while size_bytes < CAUSED_INPUT_BUDGET_BYTES
+            && let Some((command, requester)) =
+                self.caused_inputs.pop(now, &self.isolation.shares, admits_timers)
+        {
+            size_bytes += command.estimate_size_bytes();
+            self.proposed_waiters.extend(requester.map(Waiter::Request));
+            content.commands.push(command);
+        }
+        content.is_full |= size_bytes >= CAUSED_INPUT_BUDGET_BYTES;
+    }
+
+    fn encode_entry(
+        &mut self,
+        state: &ShardState,
+        time: Timestamp,
+        commands: Vec<Command>,
+    ) -> Vec<u8> {
+        let causes = commands.iter().filter_map(Command::get_cause_time);
+        let time = causes.fold(time, |time, cause| time.max(Timestamp(cause.0 + 1)));
+        self.speculative_inputs.begin_entry(state, time);
+        self.version = self.version.max(state.active_version);
+        let mut entry = Vec::with_capacity(commands.iter().map(Command::estimate_size_bytes).sum());
+        write_version_marker(self.version, &mut entry);
+        encode_into(&time, &mut entry);
+        for mut command in commands {
+            // A time that this shard has already passed would change the answers for past states.
+            if let Command::Deploy { deployment, .. } = &mut command {
+                deployment.created_at = self.speculative_inputs.get_entry_time();
+            }
+            let encoded = match &command {
+                // In version 1 each replica repeats the lookup.
+                Command::RetriedAppend { append, .. } if self.version == FormatVersion::V1 => {
+                    &Command::Append(append.clone())
+                }
+                Command::Steps { agent, steps } if self.version >= FormatVersion::V2 => {
+                    &Command::ShortenedSteps {
+                        agent: *agent,
+                        steps: shorten_steps(&state.workloads, steps),
+                    }
+                }
+                command => command,
+            };
+            encode_into_in(self.version, encoded, &mut entry)
+                .expect("a command is queued only if the active version has it");
+            self.speculative_inputs.push_command(command);
+        }
+        entry
+    }
+
+    /// Answers every waiter when the leadership ends.
+    pub(super) fn fail_waiters(self, context: &mut Context<'_>) {
+        for waiter in self.proposed_waiters {
+            let error = match waiter {
+                Waiter::Request(_) => context.build_lost_leadership_error(),
+                _ => context.build_not_leader_error(),
+            };
+            if let Some(requester) = waiter.get_requester() {
+                requester.send_error(context, error);
+            }
+        }
+        let queued =
+            self.control_commands.into_iter().filter_map(|(_, waiter)| waiter?.get_requester());
+        for requester in
+            queued.chain(self.appends.into_requesters()).chain(self.caused_inputs.into_requesters())
+        {
+            let error = context.build_not_leader_error();
+            requester.send_error(context, error);
+        }
+    }
+}
+
+/// Returns whether the workloads' memory is used up, mostly by the timers of `app`.
+fn has_excess_timers(state: &ShardState, isolation: &Isolation, app: AppId) -> bool {
+    let (table, memory) = (&state.workloads, &isolation.workload_memory);
+    table.effect_rows.timers.get_application_bytes(app) > table.get_size_bytes() / 2
+        && memory.get_used_bytes() > memory.get_limit_bytes()
+}

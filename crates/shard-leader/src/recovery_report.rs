@@ -1,0 +1,60 @@
+//! What a shard's leader tells the metadata group after a rewind of either of them.
+
+use tailfold_protocol::{
+    AppId, Error, GroupId, Timestamp,
+    cluster::ClusterMap,
+    codec::encode_value,
+    deployment::Deployment,
+    metadata::{Change, MetadataRequest},
+};
+use tailfold_shard_state::ShardState;
+use tailfold_storage::{GroupStore, Query, ReadResult};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+pub enum RecoveryReport<'a> {
+    /// An epoch that is not in the administration log.
+    Epoch(GroupId, Timestamp),
+    /// A deployment that the metadata group has lost.
+    Deployment(AppId, &'a Deployment),
+}
+
+impl<'a> RecoveryReport<'a> {
+    /// Returns the first fact of `state` that `map` lacks.
+    pub fn find_unreported(
+        shard: GroupId,
+        state: &'a ShardState,
+        map: &ClusterMap,
+    ) -> Option<Self> {
+        let rewind_time = state.history.get_rewind_time();
+        if rewind_time > map.recoveries.get(&shard).copied() {
+            return Some(Self::Epoch(shard, rewind_time?));
+        }
+        map.recoveries.get(&GroupId::METADATA)?;
+        (0..state.deployments.len() as u32).map(AppId).find_map(|app| {
+            let known = map.applications.get(app.0 as usize).map(|app| app.latest_deployment);
+            Some(Self::Deployment(app, state.get_deployment(app, known.unwrap_or_default() + 1)?))
+        })
+    }
+
+    /// Reads a deployment's module from the local disk, on the calling thread.
+    pub fn build_request(
+        self,
+        store: &GroupStore,
+        map_version: u64,
+    ) -> Result<MetadataRequest, Error> {
+        let change = match self {
+            Self::Epoch(shard, time) => Change::RecordRecovery { shard, time },
+            Self::Deployment(app, deployment) => {
+                let digest = deployment.module_hash;
+                let ReadResult::Bytes(Some(module)) =
+                    store.plan_read(Query::Blob { digest }).execute()?
+                else {
+                    return Err(Error::NotFound(format!("module {digest}")));
+                };
+                Change::RestoreDeployment { app, deployment: deployment.clone().into(), module }
+            }
+        };
+        let change_id = xxh3_128_with_seed(&encode_value(&change), map_version);
+        Ok(MetadataRequest::Change { change_id, actor: None, change })
+    }
+}

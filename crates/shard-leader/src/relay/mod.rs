@@ -1,0 +1,248 @@
+//! Sends a shard's outbox to the leaders of the receiving shards, and commits their receipts.
+//!
+//! A channel has one delivery in flight, which starts after its last receipt. A delivery therefore
+//! never skips a message, whichever earlier ones were lost, repeated or sent by another leader.
+
+mod connections;
+mod status;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_protocol::{
+    ConnectionId, Error, MonotonicTime, RequestId, Timestamp,
+    message::{Message, Request, Response},
+    relay::{Delivery, InboundChannel, MessageBatch, MessageId},
+    shard::{ShardRequest, ShardResponse},
+    time::select_earliest,
+};
+use tailfold_service::Context;
+use tailfold_shard_state::{Channel, Command, Destination, OutboundChannel, ShardState};
+
+use self::connections::{LeaderConnections, Peer};
+use crate::proposals::Proposals;
+
+/// A delivery ends with the message that reaches this size.
+const DELIVERY_BYTES: usize = 128 << 10;
+/// Doubles with each consecutive timeout of a channel, so that a slow link makes progress.
+const MIN_DELIVERY_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 3;
+/// Grows by this much with each consecutive failure of a channel.
+const RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A receipt only frees memory, so many are committed together.
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(20);
+
+struct Attempt {
+    channel: OutboundChannel,
+    peer: Peer,
+    started_at: MonotonicTime,
+    deadline: MonotonicTime,
+}
+
+#[derive(Default)]
+struct ChannelProgress {
+    /// The last message that has a receipt, committed or not.
+    delivered_id: MessageId,
+    is_in_flight: bool,
+    retry_at: MonotonicTime,
+    failure_count: u32,
+    timeout_count: u32,
+    last_error: Option<Error>,
+}
+
+#[derive(Default)]
+pub struct Relay {
+    connections: LeaderConnections,
+    channels: BTreeMap<OutboundChannel, ChannelProgress>,
+    attempts: BTreeMap<RequestId, Attempt>,
+    last_request_id: RequestId,
+    /// Not yet proposed, with the latest shard time among them.
+    receipts: BTreeMap<OutboundChannel, MessageId>,
+    receipt_time: Timestamp,
+    receipts_due_at: MonotonicTime,
+    /// The shard time at the last pass over the channels, and when the next is due without an entry.
+    scanned_time: Timestamp,
+    next_scan_at: Option<MonotonicTime>,
+}
+
+impl Relay {
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        proposals: &mut Proposals,
+    ) -> Option<MonotonicTime> {
+        let now = context.now.monotonic;
+        if self.scanned_time != state.time || self.next_scan_at.is_some_and(|time| time <= now) {
+            self.scanned_time = state.time;
+            self.expire_attempts(context);
+            let retry_at = self.start_deliveries(context, state);
+            let timeout_at = self.attempts.values().map(|attempt| attempt.deadline).min();
+            self.next_scan_at = select_earliest(retry_at, timeout_at);
+        }
+        if !self.receipts.is_empty() && now >= self.receipts_due_at {
+            let receipts = std::mem::take(&mut self.receipts);
+            proposals.push_command(Command::RemoveMessages {
+                receipts,
+                receipt_time: self.receipt_time,
+            });
+        }
+        select_earliest(
+            self.next_scan_at,
+            (!self.receipts.is_empty()).then_some(self.receipts_due_at),
+        )
+    }
+
+    /// Returns the earliest time at which a channel that failed tries again.
+    fn start_deliveries(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+    ) -> Option<MonotonicTime> {
+        let (now, mut retry_at) = (context.now.monotonic, None);
+        for (destination, channel) in state.channels.outbox.list_channels() {
+            let &Destination::Channel(key) = destination else { continue };
+            let progress = self.channels.entry(key).or_default();
+            if progress.is_in_flight || channel.last_id <= progress.delivered_id {
+                continue;
+            }
+            if progress.retry_at <= now
+                && let Some(peer) = self.connections.connect_to_leader(context, key.target)
+            {
+                progress.is_in_flight = true;
+                self.last_request_id = self.last_request_id + 1;
+                let delivery =
+                    build_delivery(context, state, (key, channel), progress.delivered_id);
+                let (id, request) =
+                    (self.last_request_id, Request::Shard(ShardRequest::DeliverMessages(delivery)));
+                context
+                    .network
+                    .send(peer.connection, &Message::Request { id, group: key.target, request });
+                let timeout = MIN_DELIVERY_TIMEOUT
+                    * (1 << progress.timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
+                self.attempts.insert(
+                    id,
+                    Attempt { channel: key, peer, started_at: now, deadline: now + timeout },
+                );
+            } else {
+                retry_at =
+                    select_earliest(retry_at, Some(progress.retry_at.max(now + RETRY_DELAY)));
+            }
+        }
+        retry_at
+    }
+
+    fn expire_attempts(&mut self, context: &mut Context<'_>) {
+        let now = context.now.monotonic;
+        let expired: Vec<_> =
+            self.attempts.extract_if(.., |_, attempt| attempt.deadline <= now).collect();
+        for (_, attempt) in expired {
+            let Peer { node, connection, .. } = attempt.peer;
+            self.channels.entry(attempt.channel).or_default().timeout_count += 1;
+            self.connections.replace_leader(context, attempt.channel.target, node, None);
+            self.record_failure(
+                now,
+                &attempt,
+                Error::Unavailable(format!("{node} did not respond in time")),
+            );
+            if !self.connections.has_responded_after(connection, attempt.started_at) {
+                context.network.close(connection);
+                self.handle_disconnection(context, connection);
+            }
+        }
+    }
+
+    fn record_failure(&mut self, now: MonotonicTime, attempt: &Attempt, error: Error) {
+        let progress = self.channels.entry(attempt.channel).or_default();
+        progress.retry_at = now + MAX_RETRY_DELAY.min(RETRY_DELAY * progress.failure_count);
+        progress.failure_count = progress.failure_count.saturating_add(1);
+        (progress.is_in_flight, progress.last_error) = (false, Some(error));
+        self.next_scan_at = Some(now);
+    }
+
+    /// Ignores a response on a connection that the relay did not open.
+    pub fn handle_response(
+        &mut self,
+        context: &Context<'_>,
+        (connection, id): (ConnectionId, RequestId),
+        result: &Result<Response, Error>,
+    ) {
+        let now = context.now.monotonic;
+        if !self.connections.record_response(now, connection) {
+            return;
+        }
+        let Some(attempt) = self.attempts.remove(&id) else { return };
+        let receipt = match result {
+            Ok(Response::Shard(ShardResponse::Delivered(receipt))) => receipt,
+            Ok(_) => {
+                return self.record_failure(
+                    now,
+                    &attempt,
+                    Error::InvalidRequest("the response is not a receipt".into()),
+                );
+            }
+            Err(error) => {
+                if let Error::NotLeader { leader, .. } = *error {
+                    self.connections.replace_leader(
+                        context,
+                        attempt.channel.target,
+                        attempt.peer.node,
+                        leader,
+                    );
+                }
+                return self.record_failure(now, &attempt, error.clone());
+            }
+        };
+        let progress = self.channels.entry(attempt.channel).or_default();
+        if receipt.last_id > progress.delivered_id {
+            *progress = ChannelProgress { delivered_id: receipt.last_id, ..Default::default() };
+            if self.receipts.is_empty() {
+                self.receipts_due_at = now + RECEIPT_INTERVAL;
+            }
+            self.receipts.insert(attempt.channel, receipt.last_id);
+            self.receipt_time = self.receipt_time.max(receipt.shard_time);
+        }
+        (progress.is_in_flight, self.next_scan_at) = (false, Some(now));
+        if let Some(refusal) = receipt.refusal {
+            self.record_failure(now, &attempt, refusal.into());
+        }
+    }
+
+    pub fn handle_disconnection(&mut self, context: &Context<'_>, connection: ConnectionId) {
+        self.connections.remove_connection(connection);
+        let failed: Vec<_> = self
+            .attempts
+            .extract_if(.., |_, attempt| attempt.peer.connection == connection)
+            .collect();
+        for (_, attempt) in failed {
+            let node = attempt.peer.node;
+            self.connections.replace_leader(context, attempt.channel.target, node, None);
+            let error = Error::Unavailable(format!("the connection to {node} failed"));
+            self.record_failure(context.now.monotonic, &attempt, error);
+        }
+    }
+
+    pub fn close(self, context: &mut Context<'_>) {
+        self.connections.close(context);
+    }
+}
+
+fn build_delivery(
+    context: &Context<'_>,
+    state: &ShardState,
+    (key, channel): (OutboundChannel, &Channel),
+    delivered_id: MessageId,
+) -> Delivery {
+    let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), delivered_id);
+    for message in channel.list_messages_after(&state.workloads.effect_rows.messages, delivered_id)
+    {
+        messages.push(&message);
+        last_id = message.id;
+        if messages.get_size_bytes() >= DELIVERY_BYTES {
+            break;
+        }
+    }
+    let channel =
+        InboundChannel { source: context.group, sender: key.sender, receiver: key.receiver };
+    Delivery { channel, last_id, messages }
+}

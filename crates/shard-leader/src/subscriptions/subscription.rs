@@ -1,0 +1,94 @@
+//! One subscription's position and credit.
+
+use std::sync::Arc;
+
+use tailfold_flow_control::{Tenant, WorkClass};
+use tailfold_protocol::{
+    AppId, Error, MonotonicTime, OutputSequence,
+    access::has_prefix,
+    records::{KeyedOutput, KeyedOutputBatch, OutputRecord},
+};
+use tailfold_service::{Context, Requester, Session};
+use tailfold_shard_state::{ShardState, Workload};
+use tailfold_storage::SequencedOutputBatch;
+
+use super::{CURSOR_INTERVAL, feeds::FeedId};
+
+const MAX_BATCH_BYTES: usize = 256 << 10;
+
+pub(super) struct Subscription {
+    pub session: Session,
+    pub app: AppId,
+    pub feed: FeedId,
+    pub next_sequence: OutputSequence,
+    /// Negative after a batch that exceeded the remaining credit.
+    pub credit_bytes: i64,
+    /// The `next_sequence` and the time of the last response.
+    pub last_sent: (OutputSequence, MonotonicTime),
+    /// The number of stored outputs, of any application, that is expected to fill a batch.
+    pub read_limit: u32,
+    /// Dropping it cancels the running read.
+    pub read_guard: Arc<()>,
+}
+
+impl Subscription {
+    pub fn get_tenant(&self, class: WorkClass) -> Tenant {
+        Tenant { class, app: Some(self.app), token_hash: self.session.token_hash }
+    }
+
+    pub fn get_batch_limit(&self) -> usize {
+        self.credit_bytes.clamp(0, MAX_BATCH_BYTES as i64) as usize
+    }
+
+    pub fn send_outputs(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        requester: Requester,
+        outputs: KeyedOutputBatch,
+    ) {
+        self.credit_bytes -= outputs.get_size_bytes() as i64;
+        self.last_sent = (self.next_sequence, context.now.monotonic);
+        let response = state.history.build_response(outputs, self.next_sequence);
+        requester.send_shard_result(context, Ok(response));
+    }
+
+    /// Sends the matching outputs of `stored`, as far as the credit allows.
+    pub fn send_history(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        requester: Requester,
+        key_prefix: &str,
+        stored: &SequencedOutputBatch,
+    ) -> Result<(), Error> {
+        let mut outputs = KeyedOutputBatch::default();
+        self.read_limit = self.read_limit.saturating_mul(2);
+        for (read_count, output) in (1..).zip(stored.iter()) {
+            let output = output?;
+            let workload = &state.workloads[output.workload];
+            self.next_sequence = output.sequence + 1;
+            if workload.app == self.app && has_prefix(&workload.key, key_prefix) {
+                outputs.push(&build_output(workload, output.sequence, &output.record));
+                if outputs.get_size_bytes() >= self.get_batch_limit() {
+                    self.read_limit = read_count + read_count / 4 + 1;
+                    break;
+                }
+            }
+        }
+        if !outputs.is_empty() || context.now.monotonic >= self.last_sent.1 + CURSOR_INTERVAL {
+            self.send_outputs(context, state, requester, outputs);
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+pub(super) fn build_output<'a>(
+    workload: &'a Workload,
+    sequence: OutputSequence,
+    output: &OutputRecord<'a>,
+) -> KeyedOutput<'a> {
+    let OutputRecord { offset, input_offset, body, .. } = *output;
+    KeyedOutput { sequence, key: &workload.key, offset, input_offset, body }
+}

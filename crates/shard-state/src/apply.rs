@@ -1,0 +1,526 @@
+//! Applies committed entries to a shard's state and store.
+//!
+//! The result depends only on the entries, so every replica computes the same one. The only errors
+//! are an undecodable entry and, in format version 1, a failed read. Either leaves the state unusable.
+
+use arrayvec::ArrayVec;
+use tailfold_protocol::{
+    AppId, Error, InputOffset, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
+    codec::{decode_prefix, decode_sequence_in, read_version_marker},
+    deployment::MigrationVerdict,
+    effect::EncodedCause,
+    input_digest::InputDigest,
+    kafka::{KafkaCommand, KafkaResponse},
+    origin::InputOrigin,
+    records::{
+        AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
+        hash_payload,
+    },
+    relay::DeliveryReceipt,
+    release::Releases,
+    shard::{Append, AppendResult},
+    step::{SnapshotPart, Step, StepVerdict},
+    version::FormatVersion,
+};
+use tailfold_storage::{GroupStore, KeyRecord, StorageError};
+
+use crate::{
+    command::Command,
+    entry_compression::with_decompressed_entry,
+    history::OutputRange,
+    keys::{FoundKeys, hash_idempotency_key},
+    logged_step::{LoggedPosition, LoggedStep},
+    state::ShardState,
+    workload::{SnapshotRefusal, StepSummary, Workload},
+    workload_table::{LOOKUP_GROUP_SIZE, RecordGroup},
+};
+
+/// The result of a command that a client waits for.
+pub enum CommandResult<'a> {
+    TimeAdvanced,
+    ProducerOpened(ProducerId),
+    Appended(Result<&'a AppendResult, Error>),
+    Kafka(Result<KafkaResponse, Error>),
+    Redriven(Result<Vec<(InputOffset, InputOrigin)>, Error>),
+    Delivered(DeliveryReceipt),
+}
+
+/// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
+#[expect(unused_variables, reason = "the default methods ignore their parameters")]
+pub trait ApplyObserver {
+    /// Starts loading the observer's data of a workload that is likely to have an effect soon.
+    fn prefetch_workload(&self, index: WorkloadIndex) {}
+
+    fn handle_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {
+    }
+
+    fn handle_output(
+        &mut self,
+        workload: &Workload,
+        sequence: OutputSequence,
+        output: &OutputRecord<'_>,
+    ) {
+    }
+
+    fn handle_step(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        verdict: StepVerdict,
+        workload: &Workload,
+    ) {
+    }
+
+    /// Reports that a workload paused, resumed, or has other boundaries at its waiting inputs.
+    fn handle_revision(&mut self, index: WorkloadIndex, workload: &Workload) {}
+
+    /// Reports the verdict on a manifest.
+    fn handle_snapshot(
+        &mut self,
+        agent: NodeId,
+        index: WorkloadIndex,
+        verdict: Result<(), SnapshotRefusal>,
+        workload: &Workload,
+    ) {
+    }
+
+    fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {}
+
+    /// Called once for each `FireTimers` command.
+    fn handle_fired_timers(&mut self, app: AppId) {}
+
+    /// Called once for each command that has a [`CommandResult`].
+    fn handle_result(&mut self, result: CommandResult<'_>) {}
+}
+
+/// A follower observes nothing.
+impl ApplyObserver for () {}
+
+impl ShardState {
+    pub fn apply_entry(
+        &mut self,
+        entry: &[u8],
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        with_decompressed_entry(entry, |entry| self.apply_commands(entry, store, observer))
+            .map_err(StorageError::Malformed)?
+    }
+
+    fn apply_commands(
+        &mut self,
+        mut entry: &[u8],
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        let version = read_version_marker(&mut entry).map_err(StorageError::Malformed)?;
+        if self.active_version == FormatVersion::V1 && !self.workloads.is_empty() {
+            self.unbounded_key_time = Some(self.time);
+        }
+        self.active_version = self.active_version.max(version);
+        let previous_time = self.time;
+        self.advance_time(decode_prefix(&mut entry).map_err(StorageError::Malformed)?, store);
+        for command in decode_sequence_in(version, entry) {
+            match command.map_err(StorageError::Malformed)? {
+                Command::AdvanceTime => observer.handle_result(CommandResult::TimeAdvanced),
+                Command::OpenProducer => {
+                    let producer = self.producers.open_session(self.time, 0);
+                    observer.handle_result(CommandResult::ProducerOpened(producer));
+                }
+                Command::OpenPortableProducer { secret } => {
+                    let producer = self.producers.open_session(self.time, secret);
+                    observer.handle_result(CommandResult::ProducerOpened(producer));
+                }
+                Command::Append(append) => {
+                    self.apply_append(&append, &FoundKeys::new(), store, observer)?
+                }
+                Command::RetriedAppend { append, found_keys } => {
+                    self.apply_append(&append, &found_keys, store, observer)?
+                }
+                Command::SetWorkloadLimit(limit) => self.workload_limit = Some(limit),
+                Command::Kafka(command) => self.apply_kafka_command(command, store, observer)?,
+                Command::Steps { agent, steps } => {
+                    let steps = steps.iter().map_while(Result::ok).map(|step| {
+                        let expected = LoggedPosition::Explicit(step.expected);
+                        step.with_expected(expected)
+                    });
+                    self.apply_steps(agent, steps, store, observer);
+                }
+                Command::ShortenedSteps { agent, steps } => {
+                    self.apply_steps(agent, steps.iter().map_while(Result::ok), store, observer);
+                }
+                Command::BacklogStep { agent, step, stored_digest } => {
+                    for step in step.iter().map_while(Result::ok) {
+                        self.apply_step(agent, &step, Some(stored_digest), store, observer);
+                    }
+                }
+                Command::Snapshot { agent, workload, part } => {
+                    self.apply_snapshot_part(agent, workload, part, store, observer);
+                }
+                Command::Deploy { app, deployment, module } => {
+                    if deployment.id == self.get_latest_deployment(app) + 1 {
+                        let app_count = self.deployments.len().max(app.0 as usize + 1);
+                        self.deployments.resize_with(app_count, Vec::new);
+                        store.put_blob(deployment.module_hash, module);
+                        self.deployments[app.0 as usize].push(deployment);
+                        self.start_review(app, observer);
+                    }
+                }
+                Command::Directives { app, previous, last, directives } => {
+                    self.apply_directives(app, (previous, last), &directives, observer);
+                }
+                Command::ReviewPauses { app } => self.review_pauses(app, observer),
+                Command::InvalidModule { workload, revision, deployment, reason } => {
+                    self.apply_invalid_module((workload, revision), deployment, reason, observer);
+                }
+                Command::Redrive(redrive) => {
+                    let result = self.apply_redrive(&redrive, store, observer);
+                    observer.handle_result(CommandResult::Redriven(result));
+                }
+                Command::SetRetention { map_version, retention } => {
+                    if map_version > self.retention_map_version {
+                        (self.retention_map_version, self.retention) = (map_version, retention);
+                        self.apply_retention(store);
+                    }
+                }
+                Command::FireTimers { app, timers } => {
+                    self.fire_timers(&timers, store, observer);
+                    observer.handle_fired_timers(app);
+                }
+                Command::DeliverMessages(delivery) => {
+                    let receipt = self.apply_delivery(&delivery, store, observer);
+                    observer.handle_result(CommandResult::Delivered(receipt));
+                }
+                Command::RemoveMessages { receipts, .. } => {
+                    let chunks = &mut self.workloads.effect_rows.messages;
+                    for (channel, last_id) in receipts {
+                        self.channels.outbox.remove_messages(chunks, channel, last_id);
+                    }
+                }
+                Command::SetDirectory { directory, .. } => {
+                    let chunks = &mut self.workloads.effect_rows.messages;
+                    self.channels.outbox.set_directory(chunks, directory, self.time);
+                }
+                Command::SetPlacement(placement) => self.placement = placement,
+                Command::BeginBranch { nonce, voters } => {
+                    let first = self.output_times.find_first_unexpired(self.horizon_start);
+                    let outputs = OutputRange { first, tail: self.next_output_sequence };
+                    self.history.begin_branch(self.time, nonce, outputs);
+                    self.history.record_voters(self.time, voters, outputs.tail);
+                    self.history.record_time_gap(previous_time, self.time);
+                    self.producers.skip_ids(self.time);
+                }
+                Command::BeginEpoch { override_count } => {
+                    self.history.begin_epoch(self.time, override_count, self.next_output_sequence);
+                    self.producers.skip_ids(self.time);
+                }
+            }
+        }
+        if self.active_version >= FormatVersion::V2 {
+            store.set_changed_auxiliary_count(self.workloads.effect_rows.count_changes());
+            self.output_times.record_tail(self.time, self.next_output_sequence, self.horizon_start);
+        }
+        Ok(())
+    }
+
+    fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
+        self.time = compute_entry_time(self.time, proposed);
+        self.producers.expire_sessions(self.time);
+        self.kafka.expire_entries(self.time, self.retention.audit_horizon);
+        self.apply_retention(store);
+    }
+
+    fn apply_retention(&mut self, store: &mut GroupStore) {
+        let horizon_start = self.time.saturating_sub(self.retention.audit_horizon);
+        self.horizon_start = self.horizon_start.max(horizon_start);
+        let key_expiry = self.time.saturating_sub(self.retention.idempotency_key_lifetime);
+        self.key_expiry = self.key_expiry.max(key_expiry);
+        store.set_times(self.time, self.horizon_start, self.key_expiry);
+    }
+
+    fn apply_append(
+        &mut self,
+        append: &Append,
+        found_keys: &FoundKeys,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        let result = match self.producers.check_sequence(append).transpose() {
+            Some(retry_or_refusal) => retry_or_refusal,
+            None => {
+                let outcomes =
+                    self.apply_records(&append.records, Some(append), found_keys, store, observer)?;
+                let result = AppendResult { timestamp: self.time, outcomes };
+                Ok(self.producers.record_result(append, result))
+            }
+        };
+        observer.handle_result(CommandResult::Appended(result));
+        Ok(())
+    }
+
+    fn apply_kafka_command(
+        &mut self,
+        command: KafkaCommand,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        let result = (self.check_workload_limit(&command))
+            .and_then(|()| self.kafka.apply_command(command, self.time));
+        if let Ok((_, Some(records))) = &result {
+            let limit = self.workload_limit.take();
+            self.apply_records(records, None, &FoundKeys::new(), store, observer)?;
+            self.workload_limit = limit;
+        }
+        observer.handle_result(CommandResult::Kafka(result.map(|(response, _)| response)));
+        Ok(())
+    }
+
+    /// Kafka has no result for a single record, so a part is saved or refused whole. The part that
+    /// reaches the limit can exceed it.
+    fn check_workload_limit(&self, command: &KafkaCommand) -> Result<(), Error> {
+        if let (KafkaCommand::AppendPart(part), Some(limit)) = (command, self.workload_limit)
+            && let Some(refusal) = limit.find_refusal(&self.workloads, part.stream.app)
+            && (part.records.iter().flatten())
+                .any(|record| self.find_workload(record.app, record.key).is_none())
+        {
+            return Err(refusal.into());
+        }
+        Ok(())
+    }
+
+    /// `append` is the request that holds `batch`, if a producer session sent it.
+    fn apply_records(
+        &mut self,
+        batch: &AppendBatch,
+        append: Option<&Append>,
+        found_keys: &FoundKeys,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<Vec<AppendOutcome>, StorageError> {
+        let mut outcomes = Vec::new();
+        let mut is_stopped =
+            append.is_some_and(|append| self.producers.is_stopped(append.producer));
+        let (mut records, mut group) = (batch.0.as_slice(), RecordGroup::new());
+        while !records.is_empty() {
+            let prefetch = |index| {
+                store.prefetch_workload(index);
+                observer.prefetch_workload(index);
+            };
+            (self.workloads.look_up_group(&mut records, &mut group, prefetch))
+                .map_err(StorageError::Malformed)?;
+            outcomes.reserve(group.len());
+            for (record, index) in &group {
+                if is_stopped {
+                    outcomes.push(AppendOutcome::Skipped);
+                    continue;
+                }
+                let found_key = found_keys.get(&(outcomes.len() as u32));
+                let create_workload = || self.find_or_create_workload(record.app, record.key);
+                let outcome = match index.map_or_else(create_workload, Ok) {
+                    Ok(index) => self.apply_record(index, record, found_key, store, observer)?,
+                    Err(refusal) => AppendOutcome::Refused(refusal),
+                };
+                if let Some(append) = append
+                    && append.stops_at_conflict
+                    && matches!(outcome, AppendOutcome::KeyConflict { .. })
+                {
+                    self.producers.stop_session(append.producer);
+                    is_stopped = true;
+                }
+                outcomes.push(outcome);
+            }
+        }
+        Ok(outcomes)
+    }
+
+    #[inline]
+    fn apply_record(
+        &mut self,
+        index: WorkloadIndex,
+        record: &AppendRecord<'_>,
+        found_key: Option<&KeyRecord>,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<AppendOutcome, StorageError> {
+        let workload = self.workloads.get_mut(index).expect("the caller found or created it");
+        if !record.idempotency_key.is_empty() {
+            let key_hash = hash_idempotency_key(index, record.idempotency_key);
+            let payload_hash = hash_payload(record.data);
+            let original = match self.active_version {
+                FormatVersion::V1 => store.find_key(key_hash, self.key_expiry)?,
+                _ => store.find_unsealed_key(key_hash).or(found_key.copied()),
+            };
+            if let Some(original) = original.filter(|record| record.timestamp >= self.key_expiry) {
+                let KeyRecord { offset, timestamp, .. } = original;
+                return Ok(if original.payload_hash == payload_hash {
+                    AppendOutcome::Duplicate { offset, timestamp }
+                } else {
+                    AppendOutcome::KeyConflict { offset }
+                });
+            }
+            let (offset, timestamp) = (workload.input_tail, self.time);
+            store.insert_key(key_hash, KeyRecord { offset, timestamp, payload_hash });
+            if self.active_version >= FormatVersion::V2 {
+                workload
+                    .key_bounds
+                    .get_or_insert_default()
+                    .record_key(record.idempotency_key, self.time);
+            }
+        }
+        let offset =
+            self.save_input(index, (EncodedCause::default(), record.data), store, observer);
+        Ok(AppendOutcome::Saved { offset })
+    }
+
+    /// Appends `data` to a workload's input log.
+    #[inline]
+    pub(crate) fn save_input(
+        &mut self,
+        index: WorkloadIndex,
+        (cause, data): (EncodedCause<'_>, &[u8]),
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> InputOffset {
+        self.admit_input(index, observer);
+        let workload = self.workloads.get_mut(index).expect("the caller found or created it");
+        let releases = Releases(&self.deployments[workload.app.0 as usize]);
+        workload.add_boundaries(releases, self.active_version);
+        let offset = workload.add_input(self.time);
+        let input = InputRecord { offset, timestamp: self.time, data, cause };
+        store.append_input(index, &input);
+        if self.active_version >= FormatVersion::V2 {
+            let stall = self.time.duration_since(workload.last_progress_at);
+            workload.input_digests.push_digest(InputDigest::from_input(&input), stall);
+        }
+        self.counters.input_count += 1;
+        observer.handle_input(index, workload, &input);
+        offset
+    }
+
+    fn apply_steps<'a>(
+        &mut self,
+        agent: NodeId,
+        mut steps: impl Iterator<Item = LoggedStep<'a>>,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let mut group = ArrayVec::<_, LOOKUP_GROUP_SIZE>::new();
+        loop {
+            for step in steps.by_ref().take(LOOKUP_GROUP_SIZE) {
+                self.workloads.prefetch_workload(step.workload);
+                store.prefetch_workload(step.workload);
+                observer.prefetch_workload(step.workload);
+                group.push(step);
+            }
+            if group.is_empty() {
+                return;
+            }
+            for step in group.drain(..) {
+                let Some(workload) = self.workloads.get(step.workload) else {
+                    self.counters.refused_step_count += 1;
+                    continue;
+                };
+                let expected = step.expected.resolve(&workload.position);
+                self.apply_step(agent, &step.with_expected(expected), None, store, observer);
+            }
+        }
+    }
+
+    #[inline]
+    fn apply_step(
+        &mut self,
+        agent: NodeId,
+        step: &Step<'_>,
+        stored_digest: Option<InputDigest>,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        if self.workloads.get(step.workload).is_none() {
+            self.counters.refused_step_count += 1;
+            return;
+        }
+        self.update_revision(step.workload, observer);
+        let condition = self.workloads[step.workload].check_step(step).and_then(|summary| {
+            if self.active_version >= FormatVersion::V2 {
+                self.workloads[step.workload].check_input_digest(step, stored_digest)?;
+            }
+            if summary.has_rejection_or_migration {
+                self.check_step_result(step, observer)?;
+            }
+            Ok(summary)
+        });
+        let workload = self.workloads.get_mut(step.workload).expect("it was found above");
+        let StepSummary { output_count, has_rejection_or_migration } = match condition {
+            Ok(summary) => summary,
+            Err(verdict) => {
+                let is_divergent =
+                    matches!(verdict, StepVerdict::PositionMismatch | StepVerdict::InputMismatch)
+                        && step.expected.next_input_offset == workload.position.next_input_offset;
+                self.counters.refused_step_count += u64::from(verdict != StepVerdict::Superseded);
+                if is_divergent {
+                    self.counters.divergence_count += 1;
+                    self.counters.last_divergence_at = Some(self.time);
+                }
+                return observer.handle_step(agent, step, verdict, workload);
+            }
+        };
+        workload.commit_step(step, output_count, self.time);
+        for (output_index, output) in (0..).zip(step.decode_outputs().map_while(Result::ok)) {
+            let ends_step =
+                output_index + 1 == output_count && output.input_index + 1 == step.input_count;
+            let record = OutputRecord {
+                offset: step.expected.output_tail + output_index,
+                input_offset: step.expected.next_input_offset + u64::from(output.input_index),
+                chain_check: ends_step.then(|| step.chain_hash.get_prefix()),
+                body: output.body,
+            };
+            let sequence = self.next_output_sequence;
+            self.next_output_sequence = sequence + 1;
+            let is_rejection = matches!(output.body, OutputBody::Rejected { .. });
+            self.counters.rejection_count += u64::from(is_rejection);
+            store.append_output(step.workload, sequence, &record);
+            if self.active_version >= FormatVersion::V2 {
+                self.kafka.watermarks.record_output(workload.app, sequence);
+            }
+            observer.handle_output(workload, sequence, &record);
+        }
+        let failures = step.migrations.iter().filter(|v| **v != MigrationVerdict::Migrated);
+        self.counters.failed_migration_count += failures.count() as u64;
+        self.counters.processed_input_count += u64::from(step.input_count);
+        observer.handle_step(agent, step, StepVerdict::Committed, workload);
+        if has_rejection_or_migration {
+            self.record_step_result(step);
+        }
+        if !step.effects.0.is_empty() {
+            self.apply_effects(step);
+        }
+    }
+
+    fn apply_snapshot_part(
+        &mut self,
+        agent: NodeId,
+        index: WorkloadIndex,
+        part: SnapshotPart,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let Some(workload) = self.workloads.get_mut(index) else { return };
+        match part {
+            SnapshotPart::Chunk(chunk) => {
+                store.append_chunk(index, workload.add_chunk(&chunk, self.time), &chunk);
+                observer.handle_chunk(agent, workload, chunk.len());
+            }
+            SnapshotPart::Manifest(manifest) => {
+                let record = workload.accept_snapshot(manifest, self.time, self.horizon_start);
+                let verdict = record.map(|record| store.append_snapshot(index, &record));
+                observer.handle_snapshot(agent, index, verdict, workload);
+            }
+        }
+    }
+}
+
+/// Time increases strictly, so one entry after time T makes the set of inputs stamped at or before
+/// T final, also while the clocks are behind the shard time.
+pub(crate) fn compute_entry_time(previous: Timestamp, proposed: Timestamp) -> Timestamp {
+    proposed.max(Timestamp(previous.0 + 1))
+}

@@ -1,0 +1,104 @@
+//! Decides at which inputs a workload migrates to which deployments.
+
+use tailfold_protocol::{
+    DeploymentId, InputOffset,
+    deployment::{Boundary, MigrationVerdict},
+    release::Releases,
+    step::Position,
+    version::FormatVersion,
+};
+
+use crate::workload::Workload;
+
+impl Workload {
+    /// Records the boundaries that precede the next input to be saved. A deployment therefore costs
+    /// nothing for a dormant workload.
+    #[inline]
+    pub(crate) fn add_boundaries(&mut self, releases: Releases<'_>, version: FormatVersion) {
+        if releases.select_target(&self.key).id == self.input_deployment {
+            return;
+        }
+        let newer = releases.list_after(self.input_deployment).iter().map(|newer| newer.id);
+        let path = match version {
+            FormatVersion::V1 => newer.collect(),
+            FormatVersion::V2 | FormatVersion::V3 => {
+                releases.select_path(&self.key, self.predict_last_running(), newer)
+            }
+        };
+        self.push_boundaries(path, self.input_tail);
+    }
+
+    /// Makes the workload's target govern every input from `offset`, which is not processed.
+    /// `unloadable` is left out of the path to it.
+    pub(super) fn move_boundaries(
+        &mut self,
+        releases: Releases<'_>,
+        offset: InputOffset,
+        unloadable: Option<DeploymentId>,
+    ) {
+        assert!(offset >= self.position.next_input_offset, "input {offset} is processed");
+        if offset == self.input_tail {
+            return;
+        }
+        let target = releases.select_target(&self.key);
+        let kept_count = self.boundaries.partition_point(|boundary| boundary.input_offset < offset);
+        let moved = self.boundaries.split_off(kept_count);
+        if offset == InputOffset(0) {
+            // There is no state to migrate.
+            (self.initial_deployment, self.input_deployment) = (target.id, target.id);
+            self.position = Position::new_initial(target);
+            return;
+        }
+        let newer = releases.list_after(self.input_deployment).iter().map(|newer| newer.id);
+        let candidates = (moved.iter().map(|boundary| boundary.deployment).chain(newer))
+            .filter(|id| Some(*id) != unloadable || *id == target.id);
+        let path = releases.select_path(&self.key, self.predict_last_running(), candidates);
+        self.push_boundaries(path, offset);
+    }
+
+    fn push_boundaries(&mut self, path: Vec<DeploymentId>, input_offset: InputOffset) {
+        for deployment in path {
+            self.input_deployment = deployment;
+            self.boundaries.push(Boundary { deployment, input_offset, verdict: None });
+        }
+    }
+
+    /// Returns the deployment that runs after the last boundary if no pending migration fails.
+    fn predict_last_running(&self) -> DeploymentId {
+        match self.get_pending_boundaries().last() {
+            Some(boundary) => boundary.deployment,
+            None => self.find_running_deployment(self.position.deployment),
+        }
+    }
+
+    /// Returns the boundaries that precede the next input to be processed.
+    pub(super) fn list_due_boundaries(&self) -> &[Boundary] {
+        let (pending, offset) = (self.get_pending_boundaries(), self.position.next_input_offset);
+        &pending[..pending.partition_point(|boundary| boundary.input_offset == offset)]
+    }
+
+    /// Returns the deployment that governs the next input to be processed.
+    pub(super) fn get_governing_deployment(&self) -> DeploymentId {
+        self.list_due_boundaries().last().map_or(self.position.deployment, |last| last.deployment)
+    }
+
+    /// Returns the first waiting input that would enter or continue on a withdrawn deployment.
+    pub(super) fn find_withdrawn_offset(&self, releases: Releases<'_>) -> Option<InputOffset> {
+        let Position { next_input_offset: offset, deployment, .. } = self.position;
+        let continues = offset == InputOffset(0) || self.list_due_boundaries().is_empty();
+        if continues && self.has_waiting_inputs() && releases.is_withdrawn(deployment) {
+            return Some(offset);
+        }
+        let mut pending = self.get_pending_boundaries().iter();
+        pending.find(|next| releases.is_withdrawn(next.deployment)).map(|next| next.input_offset)
+    }
+
+    /// Returns the reason if the last committed migration failed.
+    #[inline]
+    pub(super) fn find_migration_failure(&self) -> Option<&str> {
+        match self.boundaries.iter().rev().find_map(|boundary| boundary.verdict.as_ref())? {
+            MigrationVerdict::Failed { reason } => Some(reason),
+            MigrationVerdict::Migrated => None,
+        }
+    }
+}

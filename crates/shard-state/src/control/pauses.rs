@@ -1,0 +1,238 @@
+//! Pauses and resumes workloads.
+
+use tailfold_protocol::{
+    AppId, DeploymentId, DirectiveId, WorkloadIndex,
+    fault::SKIP_REASON,
+    pause::{Directive, DirectiveAction, Incident, Pause, PauseCause, Revision, Skip},
+    release::Releases,
+};
+
+use crate::{apply::ApplyObserver, state::ShardState, workload::Workload};
+
+/// The paused workloads that one command reviews.
+const REVIEW_BATCH_COUNT: usize = 256;
+
+impl ShardState {
+    /// Returns the workload's pause, given every deployment and directive that the shard has
+    /// applied, including those that have not reached the workload yet.
+    pub fn find_pause(&self, index: WorkloadIndex) -> Option<Pause> {
+        let workload = self.get_workload(index)?;
+        let control = self.find_control(workload.app)?;
+        let pause = workload.get_pause().filter(|pause| !self.is_pause_over(workload, pause));
+        pause.cloned().or_else(|| {
+            control.is_paused_by_operator(&workload.key).then(|| Pause {
+                paused_at: control.paused_at,
+                ..self.build_pause(workload, PauseCause::Operator)
+            })
+        })
+    }
+
+    /// Returns an application that needs a `Command::ReviewPauses`.
+    pub fn find_pending_review(&self) -> Option<AppId> {
+        let index = self.applications.iter().position(|control| control.review_cursor.is_some())?;
+        Some(AppId(index as u32))
+    }
+
+    #[inline]
+    pub fn is_paused_by_operator(&self, workload: &Workload) -> bool {
+        self.find_control(workload.app).is_some_and(|app| app.is_paused_by_operator(&workload.key))
+    }
+
+    fn is_pause_over(&self, workload: &Workload, pause: &Pause) -> bool {
+        if pause.cause == PauseCause::Operator {
+            return !self.is_paused_by_operator(workload);
+        }
+        self.get_releases(workload.app).select_target(&workload.key).id > pause.deployment
+            || self.find_control(workload.app).is_some_and(|app| pause.paused_at < app.resumed_at)
+    }
+
+    fn build_pause(&self, workload: &Workload, cause: PauseCause) -> Pause {
+        let (offset, paused_at) = (workload.position.next_input_offset, self.time);
+        Pause { offset, cause, deployment: workload.get_governing_deployment(), paused_at }
+    }
+
+    /// Accounts for the input that is about to be saved, after pausing the workload if an operator
+    /// has paused its application or, before its first input, its key.
+    #[inline]
+    pub(crate) fn admit_input(&mut self, index: WorkloadIndex, observer: &mut impl ApplyObserver) {
+        let workload = &self.workloads[index];
+        let app = workload.app;
+        if !workload.is_paused() {
+            if !self.is_paused_by_operator(workload) {
+                return;
+            }
+            self.set_pause(index, Some(PauseCause::Operator), observer);
+        }
+        self.counters.paused_input_count += 1;
+        self.get_control_mut(app).status.paused_input_count += 1;
+    }
+
+    pub(crate) fn apply_directives(
+        &mut self,
+        app: AppId,
+        (previous, last): (DirectiveId, DirectiveId),
+        directives: &[Directive],
+        observer: &mut impl ApplyObserver,
+    ) {
+        if previous != self.get_latest_directive(app) {
+            return;
+        }
+        self.get_control_mut(app).status.latest_directive = last;
+        let time = self.time;
+        for directive in directives {
+            self.get_control_mut(app).record_directive(directive, time);
+            match directive.key.as_ref().map(|key| self.find_workload(app, key)) {
+                Some(Some(index)) => self.apply_key_directive(index, directive.action, observer),
+                Some(None) => {}
+                None => self.review_pauses(app, observer),
+            }
+        }
+    }
+
+    fn apply_key_directive(
+        &mut self,
+        index: WorkloadIndex,
+        action: DirectiveAction,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let workload = &self.workloads[index];
+        match action {
+            DirectiveAction::Pause if !workload.is_paused() => {
+                self.set_pause(index, Some(PauseCause::Operator), observer);
+            }
+            DirectiveAction::Resume if workload.is_paused() => {
+                self.end_pause(index, false, observer)
+            }
+            DirectiveAction::Pause | DirectiveAction::Resume => {}
+            DirectiveAction::SkipInput { expected_offset } => {
+                // The pause of a whole application may not have reached the workload.
+                let is_expected = expected_offset == Some(workload.position.next_input_offset);
+                if workload.is_paused() || is_expected {
+                    self.end_pause(index, is_expected || expected_offset.is_none(), observer);
+                }
+            }
+        }
+    }
+
+    /// Lets the paused workloads of `app` try the deployment that was just installed.
+    pub(crate) fn start_review(&mut self, app: AppId, observer: &mut impl ApplyObserver) {
+        if self.workloads.incidents.count_paused(app) > 0 {
+            self.get_control_mut(app).review_cursor = Some(WorkloadIndex(0));
+            self.review_pauses(app, observer);
+        }
+    }
+
+    /// Ends those of the next few pauses that a deployment or a resumption has made obsolete.
+    pub(crate) fn review_pauses(&mut self, app: AppId, observer: &mut impl ApplyObserver) {
+        let Some(start) = self.get_control_mut(app).review_cursor else { return };
+        let indexes = self.list_incidents(app, Incident::Paused, start, REVIEW_BATCH_COUNT + 1);
+        self.get_control_mut(app).review_cursor = indexes.get(REVIEW_BATCH_COUNT).copied();
+        for index in indexes.into_iter().take(REVIEW_BATCH_COUNT) {
+            let workload = &self.workloads[index];
+            let pause = workload.get_pause().expect("the index lists paused workloads");
+            if self.is_pause_over(workload, pause) {
+                let skips_input = self.find_control(app).is_some_and(|app| app.skips_input(pause));
+                self.end_pause(index, skips_input, observer);
+            }
+        }
+    }
+
+    /// Handles an agent's report that it cannot load a module that the workload needs.
+    pub(crate) fn apply_invalid_module(
+        &mut self,
+        (index, revision): (WorkloadIndex, Revision),
+        deployment: DeploymentId,
+        reason: String,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let is_current =
+            |workload: &Workload| workload.revision == revision && !workload.is_paused();
+        if self.get_workload(index).is_some_and(is_current) {
+            self.halt_workload(index, PauseCause::Module { deployment, reason }, observer);
+        }
+    }
+
+    /// Pauses a workload that cannot process its next input, unless it can try a newer deployment.
+    pub(super) fn halt_workload(
+        &mut self,
+        index: WorkloadIndex,
+        cause: PauseCause,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let (workload, releases) = self.get_workload_and_releases(index);
+        let get_plan =
+            |workload: &Workload| (workload.initial_deployment, workload.boundaries.clone());
+        let failed_plan = get_plan(workload);
+        let offset = workload.position.next_input_offset;
+        workload.move_boundaries(releases, offset, find_unloadable(&cause));
+        let cause = (get_plan(workload) == failed_plan).then_some(cause);
+        self.set_pause(index, cause, observer);
+    }
+
+    /// Continues on the workload's target, unless an operator's pause still applies.
+    fn end_pause(
+        &mut self,
+        index: WorkloadIndex,
+        skips_input: bool,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let (workload, releases) = self.get_workload_and_releases(index);
+        let cause = workload.get_pause().map_or(PauseCause::Operator, |pause| pause.cause.clone());
+        let offset = workload.position.next_input_offset;
+        let is_skipped = workload.list_skips().last().is_some_and(|skip| skip.offset == offset);
+        if skips_input && cause.is_skippable() && workload.has_waiting_inputs() && !is_skipped {
+            let reason = match &cause {
+                PauseCause::Fault { reason, .. } => format!("{SKIP_REASON}: {reason}"),
+                _ => SKIP_REASON.to_owned(),
+            };
+            workload.control.get_or_insert_default().skips.push(Skip { offset, reason });
+        }
+        workload.move_boundaries(releases, offset, find_unloadable(&cause));
+        let is_held = self.is_paused_by_operator(&self.workloads[index]);
+        self.set_pause(index, is_held.then_some(PauseCause::Operator), observer);
+    }
+
+    /// Starts a new revision of the workload, in which it is paused for `cause` or runs.
+    #[cold]
+    pub(super) fn set_pause(
+        &mut self,
+        index: WorkloadIndex,
+        cause: Option<PauseCause>,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let pause = cause.map(|cause| self.build_pause(&self.workloads[index], cause));
+        let workload = self.workloads.get_mut(index).expect("the caller found the workload");
+        let count_paused = |workload: &Workload| {
+            workload.count_waiting_inputs() - workload.count_runnable_inputs()
+        };
+        let previous_count = count_paused(workload);
+        workload.control.get_or_insert_default().pause = pause;
+        workload.control.take_if(|control| **control == Default::default());
+        workload.revision = Revision(workload.revision.0.wrapping_add(1));
+        workload.last_progress_at = self.time;
+        let (app, count) = (workload.app, count_paused(workload));
+        self.counters.paused_input_count =
+            self.counters.paused_input_count + count - previous_count;
+        let status = &mut self.get_control_mut(app).status;
+        status.paused_input_count = status.paused_input_count + count - previous_count;
+        self.index_incidents(index);
+        observer.handle_revision(index, &self.workloads[index]);
+    }
+
+    #[inline]
+    pub(crate) fn get_workload_and_releases(
+        &mut self,
+        index: WorkloadIndex,
+    ) -> (&mut Workload, Releases<'_>) {
+        let workload = self.workloads.get_mut(index).expect("the caller found the workload");
+        let releases = Releases(&self.deployments[workload.app.0 as usize]);
+        (workload, releases)
+    }
+}
+
+fn find_unloadable(cause: &PauseCause) -> Option<DeploymentId> {
+    match cause {
+        PauseCause::Module { deployment, .. } => Some(*deployment),
+        _ => None,
+    }
+}

@@ -1,0 +1,62 @@
+//! Appends faulted inputs again, each at most once.
+
+use tailfold_protocol::{
+    Error, InputOffset,
+    origin::{InputOrigin, Redrive},
+};
+use tailfold_storage::GroupStore;
+
+use crate::{apply::ApplyObserver, state::ShardState};
+
+impl ShardState {
+    /// Returns the copies of the request's inputs, also those that an earlier request appended.
+    pub(crate) fn apply_redrive(
+        &mut self,
+        redrive: &Redrive,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<Vec<(InputOffset, InputOrigin)>, Error> {
+        let Redrive { app, key, inputs, end, scans_history } = redrive;
+        let index = self.find_workload(*app, key);
+        let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
+        let processed = self.workloads[index].position.next_input_offset;
+        let inputs = inputs.iter().collect::<Result<Vec<_>, _>>()?;
+        let offsets: Vec<_> = inputs.iter().map(|input| input.offset).collect();
+        if *end > processed || !offsets.iter().chain([end]).is_sorted_by(|left, right| left < right)
+        {
+            return Err(Error::InvalidRequest(format!(
+                "a redrive needs ascending offsets below end={end}, which must be at most the \
+                 {processed} processed inputs"
+            )));
+        }
+        let (time, horizon_start) = (self.time, self.horizon_start);
+        let faults = self.workloads[index].get_faults();
+        let is_open = |offset| {
+            if *scans_history {
+                faults.is_open(offset)
+            } else {
+                offset >= faults.get_closed_offset()
+            }
+        };
+        let open_inputs: Vec<_> = inputs.iter().filter(|input| is_open(input.offset)).collect();
+        let mut closed_count = 0;
+        for input in &open_inputs {
+            let offset = self.save_input(index, (input.cause, input.data), store, observer);
+            let control = self.get_workload_and_releases(index).0.control.get_or_insert_default();
+            closed_count += control.faults.record_copy(offset, input.offset, time);
+        }
+        let faults =
+            &mut self.get_workload_and_releases(index).0.control.get_or_insert_default().faults;
+        closed_count += faults.close_faults(*end);
+        if *scans_history {
+            faults.close_untracked_faults(*end);
+        }
+        faults.expire_copies(horizon_start);
+        let copies = faults.list_copies(&offsets);
+        let status = &mut self.get_control_mut(*app).status;
+        status.open_fault_count -= closed_count;
+        status.redriven_input_count += open_inputs.len() as u64;
+        self.index_incidents(index);
+        Ok(copies)
+    }
+}

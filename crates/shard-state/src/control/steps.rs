@@ -1,0 +1,112 @@
+//! The part of a step's condition that pauses and withdrawals add.
+//!
+//! An agent rejects every input that faults and never pauses by itself. The shard refuses the step
+//! and pauses the workload instead, so the decision is replicated and needs no message of its own.
+
+use tailfold_protocol::{
+    DeploymentId, WorkloadIndex,
+    deployment::MigrationVerdict,
+    fault::FaultAction,
+    pause::PauseCause,
+    records::OutputBody,
+    step::{Step, StepVerdict},
+    version::FormatVersion,
+};
+
+use crate::{apply::ApplyObserver, state::ShardState, workload::Workload};
+
+impl ShardState {
+    /// Applies its application's pause or withdrawals to a workload for which a step has arrived.
+    #[inline]
+    pub(crate) fn update_revision(
+        &mut self,
+        index: WorkloadIndex,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let workload = &self.workloads[index];
+        if workload.is_paused() {
+            return;
+        }
+        if self.is_paused_by_operator(workload) {
+            self.set_pause(index, Some(PauseCause::Operator), observer);
+        } else if workload.position.deployment != self.get_latest_deployment(workload.app)
+            && let Some(offset) = workload.find_withdrawn_offset(self.get_releases(workload.app))
+        {
+            let (workload, releases) = self.get_workload_and_releases(index);
+            workload.move_boundaries(releases, offset, None);
+            self.set_pause(index, None, observer);
+        }
+    }
+
+    /// Refuses an otherwise valid step with a migration or a rejection if its result pauses the
+    /// workload.
+    #[cold]
+    pub(crate) fn check_step_result(
+        &mut self,
+        step: &Step<'_>,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StepVerdict> {
+        let workload = &self.workloads[step.workload];
+        let releases = self.get_releases(workload.app);
+        let (running, migration_failure) = find_migration_result(workload, step);
+        let cause = if releases.is_withdrawn(running) {
+            let reason = migration_failure.expect("a boundary follows a withdrawn deployment");
+            PauseCause::Migration { withdrawn: running, reason: reason.to_owned() }
+        } else {
+            let deployment = releases.get_deployment(running);
+            let pausing_fault = (step.decode_outputs().flatten())
+                .filter_map(|output| Some((output.input_index, output.body.find_fault()?)))
+                .find(|(_, (kind, _))| deployment.get_fault_action(*kind) == FaultAction::Pause);
+            match pausing_fault {
+                None => return Ok(()),
+                Some((0, (kind, reason))) => PauseCause::Fault {
+                    kind,
+                    reason: reason.to_owned(),
+                    migration_failure: migration_failure.map(str::to_owned),
+                },
+                Some(_) => return Err(StepVerdict::Invalid),
+            }
+        };
+        self.halt_workload(step.workload, cause, observer);
+        Err(StepVerdict::Superseded)
+    }
+
+    /// Records the rejections and the migrations of a committed step.
+    #[cold]
+    pub(crate) fn record_step_result(&mut self, step: &Step<'_>) {
+        // A checkpoint of version 1 cannot hold faults.
+        let outputs = step.decode_outputs().flatten();
+        let tracks_faults = self.active_version >= FormatVersion::V2;
+        let app = self.workloads[step.workload].app;
+        for output in outputs.take_while(|_| tracks_faults) {
+            let status = &mut self.get_control_mut(app).status;
+            if let Some((kind, _)) = output.body.find_fault() {
+                *status.fault_counts.entry(kind).or_default() += 1;
+                status.open_fault_count += 1;
+                let (workload, _) = self.get_workload_and_releases(step.workload);
+                let offset = step.expected.next_input_offset + u64::from(output.input_index);
+                workload.control.get_or_insert_default().faults.record_fault(offset);
+            } else if matches!(output.body, OutputBody::Rejected { .. }) {
+                status.rejection_count += 1;
+            }
+        }
+        self.index_incidents(step.workload);
+    }
+}
+
+/// Returns the deployment that folds the step's inputs, and the reason if the last migration before
+/// them failed.
+fn find_migration_result<'a>(
+    workload: &'a Workload,
+    step: &'a Step<'_>,
+) -> (DeploymentId, Option<&'a str>) {
+    let running = workload.find_running_deployment(workload.position.deployment);
+    let migrations = workload.list_due_boundaries().iter().zip(&step.migrations);
+    migrations.fold(
+        (running, workload.find_migration_failure()),
+        |(running, _), (boundary, verdict)| match verdict {
+            MigrationVerdict::Migrated => (boundary.deployment, None),
+            MigrationVerdict::Failed { reason } => (running, Some(reason)),
+        },
+    )
+}

@@ -1,0 +1,180 @@
+//! The replicated part of timers and messages. journal/timers-and-messages.md has the design.
+//!
+//! # Invariants
+//!
+//! - The effects of a step apply in the entry that commits the step.
+//! - A timer leaves the table in the entry that saves its input, whose time is at least its deadline.
+//! - A message stays in the outbox until an entry records that the receiving shard has saved it.
+//! - An entry that saves a message, or records its receipt, is stamped later than its cause.
+
+mod outbox;
+mod row_table;
+mod timers;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    WorkloadIndex,
+    codec::{DecodeError, encode_into},
+    effect::{Effect, EncodedCause, InputCause, TimerId},
+    limits::{MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_RECORD_BYTES},
+    relay::{Delivery, DeliveryReceipt, GuestMessage, InboundChannel, MessageId},
+    step::Step,
+};
+use tailfold_storage::{FIRST_AUXILIARY_ROW, GroupStore};
+
+pub use self::outbox::{Channel, Destination, Directory, OutboundChannel};
+use self::{
+    outbox::{MessageChunk, Outbox},
+    row_table::RowTable,
+    timers::{Timer, TimerTable},
+};
+use crate::{apply::ApplyObserver, state::ShardState};
+
+const FIRST_TIMER_ROW: u32 = FIRST_AUXILIARY_ROW;
+const FIRST_MESSAGE_ROW: u32 = FIRST_TIMER_ROW + row_table::MAX_ROW_COUNT;
+
+/// What each checkpoint encodes whole. Its size depends on the number of channels.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Channels {
+    pub outbox: Outbox,
+    /// The last saved message of each channel into this shard. It never expires.
+    inbound: BTreeMap<InboundChannel, MessageId>,
+}
+
+impl Channels {
+    pub fn get_last_saved(&self, channel: InboundChannel) -> MessageId {
+        self.inbound.get(&channel).copied().unwrap_or_default()
+    }
+}
+
+/// What a checkpoint stores row by row, next to the workloads.
+#[derive(Debug, Default)]
+pub struct EffectRows {
+    pub timers: TimerTable,
+    pub messages: RowTable<MessageChunk>,
+}
+
+impl EffectRows {
+    pub fn count_changes(&self) -> usize {
+        self.timers.count_changes() + self.messages.count_changes()
+    }
+
+    pub fn store_changes(&mut self, store: &mut GroupStore) {
+        self.timers.store_changes(store, FIRST_TIMER_ROW);
+        self.messages.store_changes(store, FIRST_MESSAGE_ROW);
+    }
+
+    pub fn load_row(&mut self, index: u32, state: &[u8]) -> Result<(), DecodeError> {
+        match index.checked_sub(FIRST_MESSAGE_ROW) {
+            Some(index) => self.messages.load_row(index, state).map(drop),
+            None => self.timers.load_row(index - FIRST_TIMER_ROW, state),
+        }
+    }
+}
+
+/// Returns whether the effects of `step` decode, are in input order and respect the size limits.
+pub(super) fn has_valid_effects(step: &Step<'_>) -> bool {
+    let mut previous_index = 0;
+    step.effects.decode().all(|item| {
+        let Ok((input_index, effect)) = item else { return false };
+        let start = std::mem::replace(&mut previous_index, input_index);
+        (start..step.input_count).contains(&input_index)
+            && match effect {
+                Effect::Send { app, key, data } => {
+                    (1..=MAX_NAME_BYTES).contains(&app.len())
+                        && (1..=MAX_KEY_BYTES).contains(&key.len())
+                        && data.len() <= MAX_RECORD_BYTES
+                }
+                Effect::SetTimer { .. } | Effect::CancelTimer { .. } => true,
+            }
+    })
+}
+
+impl ShardState {
+    /// Applies the effects of a committed step.
+    pub(super) fn apply_effects(&mut self, step: &Step<'_>) {
+        let (workload, rows) = self.workloads.get_workload_and_effect_rows(step.workload);
+        let (index, app) = (step.workload, workload.app);
+        let deployment = self.deployments[app.0 as usize].last().expect("the workload has one");
+        let (mut cause, mut next_message) = (Vec::with_capacity(EncodedCause::MAX_BYTES), (0, 0));
+        for (input_index, effect) in step.effects.decode().flatten() {
+            let offset = step.expected.next_input_offset + u64::from(input_index);
+            match effect {
+                Effect::SetTimer { timer_id: id, deadline } => {
+                    rows.timers.set_timer(Timer {
+                        app,
+                        workload: index,
+                        id,
+                        deadline,
+                        set_by: offset,
+                    });
+                }
+                Effect::CancelTimer { timer_id } => rows.timers.remove_timer(index, timer_id),
+                Effect::Send { app: receiver, key, data } => {
+                    let message_index =
+                        if next_message.0 == input_index { next_message.1 } else { 0 };
+                    next_message = (input_index, message_index + 1);
+                    let sender = InputCause::Message {
+                        app: &deployment.app_name,
+                        key: &workload.key,
+                        sent_by: offset,
+                        message_index,
+                    };
+                    cause.clear();
+                    encode_into(&sender, &mut cause);
+                    let id = MessageId { sent_at: self.time, index: 0 };
+                    let message = GuestMessage { id, key, cause: EncodedCause(&cause), data };
+                    self.channels.outbox.push_message(&mut rows.messages, app, receiver, message);
+                }
+            }
+        }
+    }
+
+    /// Saves an input for each of `timers` that is still pending and is due.
+    pub(super) fn fire_timers(
+        &mut self,
+        timers: &[(WorkloadIndex, TimerId)],
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let mut cause = Vec::new();
+        for &(index, timer_id) in timers {
+            let table = &mut self.workloads.effect_rows.timers;
+            if let Some(&Timer { deadline, set_by, .. }) = table.find_timer(index, timer_id)
+                && deadline <= self.time
+            {
+                table.remove_timer(index, timer_id);
+                cause.clear();
+                encode_into(&InputCause::Timer { timer_id, deadline, set_by }, &mut cause);
+                self.save_input(index, (EncodedCause(&cause), &[]), store, observer);
+            }
+        }
+    }
+
+    /// Saves the messages that are new, up to the first whose workload cannot be created.
+    pub(super) fn apply_delivery(
+        &mut self,
+        delivery: &Delivery,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> DeliveryReceipt {
+        let (mut last_id, mut refusal) = (self.channels.get_last_saved(delivery.channel), None);
+        for message in delivery.messages.iter().flatten() {
+            if message.id <= last_id {
+                continue;
+            }
+            match self.find_or_create_workload(delivery.channel.receiver, message.key) {
+                Ok(index) => self.save_input(index, (message.cause, message.data), store, observer),
+                Err(cause) => {
+                    refusal = Some(cause);
+                    break;
+                }
+            };
+            last_id = message.id;
+        }
+        self.channels.inbound.insert(delivery.channel, last_id);
+        DeliveryReceipt { last_id, shard_time: self.time, refusal }
+    }
+}

@@ -1,0 +1,320 @@
+//! Which history a shard's outputs belong to, and their sequences as clients see them.
+//!
+//! Each leadership starts a *branch* with a random id. Every rewind is followed by an election, so
+//! the outputs after it are in another branch than those that were lost, also if no node noticed.
+//!
+//! A known or possible rewind also starts an *epoch*. The store's sequences stay dense, and clients
+//! see them increased by the epoch's start time in microseconds. That exceeds every lost sequence,
+//! provided that a shard commits less than one output per microsecond on average.
+//!
+//! # Invariants
+//!
+//! - Branch ids and epoch start times increase strictly, and first sequences never decrease.
+//! - Only the last branch can have no outputs.
+
+use std::{collections::VecDeque, ops::Range};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    Error, GroupId, InputOffset, OutputSequence, Timestamp,
+    history::{HistoryId, OutputPosition},
+    records::{KeyedOutput, KeyedOutputBatch},
+    replication::ReplicaId,
+    shard::{ShardResponse, SubscriptionStart},
+};
+
+/// A receipt is awaited for seconds, so older gaps have no use.
+const MAX_TIME_GAP_COUNT: usize = 64;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// Empty in format version 1, whose outputs have the default id.
+    branches: Vec<Branch>,
+    epochs: Vec<Epoch>,
+    /// The group's count of overrides when the last epoch started.
+    override_count: u32,
+    known_rewind_at: Option<Timestamp>,
+    /// The group's voters when the last branch started.
+    voters: Vec<ReplicaId>,
+    /// The times between the last entry of each recent leader and the first of its successor. The
+    /// inputs that a rewind lost were stamped in such a gap.
+    time_gaps: VecDeque<Range<Timestamp>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Branch {
+    id: HistoryId,
+    first_sequence: OutputSequence,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Epoch {
+    started_at: Timestamp,
+    first_sequence: OutputSequence,
+}
+
+/// The dense sequences of a shard's first readable output and of its next one.
+#[derive(Clone, Copy)]
+pub struct OutputRange {
+    pub first: OutputSequence,
+    pub tail: OutputSequence,
+}
+
+impl History {
+    /// Also forgets the branches that end before `outputs.first`.
+    pub(crate) fn begin_branch(&mut self, time: Timestamp, nonce: u32, outputs: OutputRange) {
+        if self.branches.is_empty() {
+            self.branches.push(Branch::default());
+        }
+        let id = self.get_current_branch().unwrap_or_default().create_successor(time, nonce);
+        self.branches.pop_if(|branch| branch.first_sequence == outputs.tail);
+        self.branches.push(Branch { id, first_sequence: outputs.tail });
+        self.branches.drain(..self.count_branches_before(outputs.first).saturating_sub(1));
+    }
+
+    pub(crate) fn begin_epoch(
+        &mut self,
+        time: Timestamp,
+        override_count: u32,
+        tail: OutputSequence,
+    ) {
+        (self.override_count, self.known_rewind_at) = (override_count, Some(time));
+        self.push_epoch(time, tail);
+    }
+
+    /// Starts an epoch unless a majority of the previous branch's voters have kept their ids. Disks
+    /// that no id proves can be restored copies, and a Kafka offset identifies no branch.
+    pub(crate) fn record_voters(
+        &mut self,
+        time: Timestamp,
+        voters: Vec<ReplicaId>,
+        tail: OutputSequence,
+    ) {
+        let previous = std::mem::replace(&mut self.voters, voters);
+        let kept_count = previous.iter().filter(|voter| self.voters.contains(voter)).count();
+        if !previous.is_empty() && 2 * kept_count <= previous.len() {
+            self.push_epoch(time, tail);
+        }
+    }
+
+    fn push_epoch(&mut self, time: Timestamp, tail: OutputSequence) {
+        if self.epochs.last().is_none_or(|last| time > last.started_at) {
+            self.epochs.push(Epoch { started_at: time, first_sequence: tail });
+        }
+    }
+
+    /// Records that this history has no entry between `previous_time` and `time`.
+    pub(crate) fn record_time_gap(&mut self, previous_time: Timestamp, time: Timestamp) {
+        if self.time_gaps.len() == MAX_TIME_GAP_COUNT {
+            self.time_gaps.pop_front();
+        }
+        self.time_gaps.push_back(Timestamp(previous_time.0 + 1)..time);
+    }
+
+    /// Refuses the receipt of an input that a rewind has lost, because its offset can be reused.
+    pub fn check_receipt(&self, offset: InputOffset, timestamp: Timestamp) -> Result<(), Error> {
+        if self.time_gaps.iter().any(|gap| gap.contains(&timestamp)) {
+            return Err(Error::InputLost { offset, timestamp });
+        }
+        Ok(())
+    }
+
+    pub fn get_current_branch(&self) -> Option<HistoryId> {
+        self.branches.last().map(|branch| branch.id)
+    }
+
+    pub fn get_override_count(&self) -> u32 {
+        self.override_count
+    }
+
+    /// Returns `None` if the shard knows of no rewind.
+    pub fn get_rewind_time(&self) -> Option<Timestamp> {
+        self.known_rewind_at
+    }
+
+    /// Converts a dense sequence to the one that clients see.
+    pub fn get_public_sequence(&self, sequence: OutputSequence) -> OutputSequence {
+        let epoch = self.epochs.iter().rfind(|epoch| epoch.first_sequence <= sequence);
+        sequence + epoch.map_or(0, |epoch| epoch.started_at.get_unsigned_micros())
+    }
+
+    /// Returns the position of a subscriber that has passed the dense sequences below `sequence`.
+    pub fn get_position(&self, sequence: OutputSequence) -> OutputPosition {
+        let previous = self.branches[..self.count_branches_before(sequence)].last();
+        let id = previous.map(|branch| branch.id).unwrap_or_default();
+        let history = (!self.branches.is_empty()).then_some(id);
+        OutputPosition { sequence: self.get_public_sequence(sequence), history }
+    }
+
+    /// Returns a subscription's response. The arguments have dense sequences.
+    pub fn build_response(
+        &self,
+        mut outputs: KeyedOutputBatch,
+        next_sequence: OutputSequence,
+    ) -> ShardResponse {
+        if !self.epochs.is_empty() {
+            for output in std::mem::take(&mut outputs).iter() {
+                let output = output.expect("the subscription encoded the batch");
+                let sequence = self.get_public_sequence(output.sequence);
+                outputs.push(&KeyedOutput { sequence, ..output });
+            }
+        }
+        let OutputPosition { sequence: next_sequence, history } = self.get_position(next_sequence);
+        ShardResponse::Subscription { outputs, next_sequence, history }
+    }
+
+    /// Returns the dense sequence at which a subscription to `shard` starts.
+    pub fn resolve_start(
+        &self,
+        shard: GroupId,
+        start: SubscriptionStart,
+        OutputRange { first, tail }: OutputRange,
+    ) -> Result<OutputSequence, Error> {
+        let OutputPosition { sequence: requested, history } = match start {
+            SubscriptionStart::Earliest => return Ok(first),
+            SubscriptionStart::Latest => return Ok(tail),
+            SubscriptionStart::At(sequence) => sequence.into(),
+            SubscriptionStart::Resume(position) => position,
+        };
+        let epoch_count = (self.epochs).partition_point(|epoch| {
+            epoch.first_sequence + epoch.started_at.get_unsigned_micros() <= requested
+        });
+        let epoch = self.epochs[..epoch_count].last().copied().unwrap_or_default();
+        let sequence = OutputSequence(requested.0 - epoch.started_at.get_unsigned_micros());
+        if sequence < first {
+            let first = self.get_public_sequence(first).0;
+            return Err(Error::Trimmed { requested: requested.0, first });
+        }
+        let epoch_end = self.epochs.get(epoch_count).map(|next| next.first_sequence);
+        let forks = [
+            history.and_then(|id| self.find_fork(id, sequence)),
+            epoch_end.filter(|end| sequence > *end),
+        ];
+        // Nothing says where the history of a position past the tail left this one.
+        match forks.into_iter().flatten().min().or((sequence > tail).then_some(first)) {
+            None => Ok(sequence),
+            Some(fork) => Err(Error::PositionLost {
+                shard,
+                requested,
+                resume: self.get_position(fork.max(first)),
+            }),
+        }
+    }
+
+    /// Returns the sequence from which this history differs from that of a position, if it does.
+    /// A branch that was lost whole is located among the others by its start time.
+    fn find_fork(&self, id: HistoryId, sequence: OutputSequence) -> Option<OutputSequence> {
+        let (earlier, later) =
+            self.branches.split_at(self.branches.partition_point(|branch| branch.id <= id));
+        let end = later.first().map(|branch| branch.first_sequence);
+        if earlier.last().map(|branch| branch.id).unwrap_or_default() == id {
+            end.filter(|end| sequence > *end)
+        } else {
+            Some(end.unwrap_or_default().min(sequence))
+        }
+    }
+
+    fn count_branches_before(&self, sequence: OutputSequence) -> usize {
+        self.branches.partition_point(|branch| branch.first_sequence < sequence)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+    use tailfold_protocol::codec::{decode_value, encode_value};
+
+    use super::*;
+
+    fn get_range(outputs: &[i64]) -> OutputRange {
+        OutputRange { first: OutputSequence(0), tail: OutputSequence(outputs.len() as u64) }
+    }
+
+    /// Runs elections, commits and rewinds at random. An output is its unique commit time. After
+    /// each action, resumes from every position that was ever returned.
+    fn check_random_history(seed: u64, are_rewinds_known: bool) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (mut history, mut outputs) = (History::default(), Vec::new());
+        let (mut images, mut positions) = (vec![(encode_value(&history), Vec::new())], Vec::new());
+        let mut outputs_by_sequence = BTreeMap::new();
+        history.begin_branch(Timestamp(0), 0, get_range(&outputs));
+        for time in (1..60).map(|second| Timestamp(second * 1_000_000)) {
+            let action = random.random_range(0..8);
+            if action == 0 {
+                images.truncate(random.random_range(1..=images.len()));
+                let image = images.last().unwrap();
+                (history, outputs) = (decode_value(&image.0).unwrap(), image.1.clone());
+                if are_rewinds_known {
+                    history.begin_epoch(time, 1, get_range(&outputs).tail);
+                }
+            }
+            if action < 3 {
+                history.begin_branch(time, random.random(), get_range(&outputs));
+            } else {
+                let sequence = history.get_public_sequence(get_range(&outputs).tail);
+                let is_reused = outputs_by_sequence.insert(sequence, time).is_some();
+                assert!(!(is_reused && are_rewinds_known), "seed={seed}");
+                outputs.push(time.0);
+            }
+            images.push((encode_value(&history), outputs.clone()));
+            positions.push((history.get_position(get_range(&outputs).tail), outputs.clone()));
+            for (position, consumed) in &positions {
+                let common_count =
+                    consumed.iter().zip(&outputs).take_while(|(a, b)| a == b).count();
+                let resolve = |position: OutputPosition| {
+                    history.resolve_start(GroupId(0), position.into(), get_range(&outputs))
+                };
+                let result = resolve(*position);
+                let is_intact = common_count == consumed.len();
+                // A position at the start of a lost epoch is refused although it is intact.
+                assert!(
+                    result.is_ok() == is_intact || is_intact && are_rewinds_known,
+                    "seed={seed}"
+                );
+                let resumed = match result {
+                    Err(Error::PositionLost { resume, .. }) => resolve(resume),
+                    result => result,
+                };
+                assert_eq!(resumed, Ok(OutputSequence(common_count as u64)), "seed={seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn refuses_each_lost_position_and_resumes_at_the_fork() {
+        (0..400).for_each(|seed| check_random_history(seed, seed % 2 == 0));
+    }
+
+    #[test]
+    fn checks_a_position_without_a_history_against_known_rewinds() {
+        let mut history = History::default();
+        history.begin_epoch(Timestamp(1000), 1, OutputSequence(5));
+        let outputs = OutputRange { first: OutputSequence(2), tail: OutputSequence(9) };
+        let resolve = |sequence| {
+            let start = SubscriptionStart::At(OutputSequence(sequence));
+            history.resolve_start(GroupId(0), start, outputs).map(|sequence| sequence.0)
+        };
+        assert_eq!([5, 1005, 1009].map(resolve), [Ok(5), Ok(5), Ok(9)]);
+        assert_eq!(resolve(1), Err(Error::Trimmed { requested: 1, first: 2 }));
+        for (sequence, expected) in [(6, 1005), (1010, 2)] {
+            let result = resolve(sequence);
+            assert!(
+                matches!(result, Err(Error::PositionLost { resume, .. }) if resume.sequence.0 == expected)
+            );
+        }
+    }
+
+    #[test]
+    fn keeps_the_branch_of_a_position_at_the_horizon() {
+        let mut history = History::default();
+        let get_range =
+            |first, tail| OutputRange { first: OutputSequence(first), tail: OutputSequence(tail) };
+        (0..10).for_each(|tail| history.begin_branch(Timestamp(0), 0, get_range(0, tail)));
+        let position = history.get_position(OutputSequence(9));
+        history.begin_branch(Timestamp(0), 0, get_range(9, 9));
+        assert_eq!(history.branches.len(), 2);
+        assert!(history.resolve_start(GroupId(0), position.into(), get_range(9, 9)).is_ok());
+    }
+}

@@ -1,0 +1,205 @@
+//! Producer sessions: deduplication and ordering of append batches by sequence number.
+//!
+//! The shard assigns each id and never reuses one. A batch from an unknown id therefore belongs to
+//! an expired session, and a late retry of its first batch cannot start a new one.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    Error, ProducerId, Timestamp,
+    limits::MAX_UNACKNOWLEDGED_BATCHES,
+    shard::{Append, AppendResult},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A session expires after this much shard time without an append.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// At this count, the least recently active half of the sessions expires.
+const MAX_SESSION_COUNT: usize = 32_768;
+const MAX_SKIPPED_RANGE_COUNT: usize = 64;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Producers {
+    pub(crate) sessions: BTreeMap<ProducerId, ProducerSession>,
+    pub(crate) next_id: ProducerId,
+    pub(crate) next_expiry_at: Timestamp,
+    /// The latest ranges of ids that this history never assigned, and a lost one may have.
+    pub(crate) skipped_ids: VecDeque<Range<ProducerId>>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ProducerSession {
+    /// The sequence of `results[0]`.
+    pub(crate) first_sequence: u64,
+    /// The checksum of each unacknowledged batch, and its result.
+    pub(crate) results: VecDeque<(u64, AppendResult)>,
+    pub(crate) last_active_at: Timestamp,
+    /// A batch with `stops_at_conflict` had a conflict, so the session saves no further record.
+    pub(crate) is_stopped: bool,
+    /// For an append with another secret, the session does not exist.
+    pub(crate) secret: u64,
+}
+
+impl ProducerSession {
+    fn get_next_sequence(&self) -> u64 {
+        self.first_sequence + self.results.len() as u64
+    }
+
+    fn is_active(&self, time: Timestamp) -> bool {
+        self.last_active_at > time.saturating_sub(IDLE_TIMEOUT)
+    }
+}
+
+fn has_valid_window(append: &Append) -> bool {
+    let unacknowledged_count = append.sequence.checked_sub(append.first_unacknowledged_sequence);
+    unacknowledged_count.is_some_and(|count| count <= MAX_UNACKNOWLEDGED_BATCHES as u64)
+}
+
+impl Producers {
+    pub fn open_session(&mut self, time: Timestamp, secret: u64) -> ProducerId {
+        if self.sessions.len() >= MAX_SESSION_COUNT {
+            let mut times: Vec<_> = self.sessions.values().map(|s| s.last_active_at).collect();
+            let median = *times.select_nth_unstable(MAX_SESSION_COUNT / 2).1;
+            self.sessions.retain(|_, session| session.last_active_at > median);
+        }
+        let id = self.next_id;
+        self.next_id = id + 1;
+        self.sessions
+            .insert(id, ProducerSession { last_active_at: time, secret, ..Default::default() });
+        id
+    }
+
+    /// Continues the ids from the clock, above any that a history which was rewound has assigned.
+    pub fn skip_ids(&mut self, time: Timestamp) {
+        let skipped = self.next_id..ProducerId(time.get_unsigned_micros());
+        if !skipped.is_empty() {
+            self.next_id = skipped.end;
+            self.skipped_ids.push_front(skipped);
+            self.skipped_ids.truncate(MAX_SKIPPED_RANGE_COUNT);
+        }
+    }
+
+    pub fn is_stopped(&self, producer: ProducerId) -> bool {
+        self.sessions.get(&producer).is_some_and(|session| session.is_stopped)
+    }
+
+    pub fn stop_session(&mut self, producer: ProducerId) {
+        self.sessions.get_mut(&producer).expect("the session was checked").is_stopped = true;
+    }
+
+    pub fn expire_sessions(&mut self, time: Timestamp) {
+        if time >= self.next_expiry_at {
+            self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
+            self.sessions.retain(|_, session| session.is_active(time));
+        }
+    }
+
+    fn find_session(&self, append: &Append) -> Option<&ProducerSession> {
+        self.sessions.get(&append.producer).filter(|session| session.secret == append.secret)
+    }
+
+    /// Returns the original result if `append` is a retry, or `None` if it is the next batch.
+    pub fn check_sequence(&self, append: &Append) -> Result<Option<&AppendResult>, Error> {
+        let session = self.find_session(append).ok_or_else(|| {
+            let is_lost = self.skipped_ids.iter().any(|ids| ids.contains(&append.producer));
+            if is_lost { Error::ProducerRewound } else { Error::ProducerExpired }
+        })?;
+        let sequence = append.sequence;
+        let expected = session.get_next_sequence();
+        // A rewind has lost acknowledged batches, which the producer cannot send again.
+        if append.first_unacknowledged_sequence.min(sequence) > expected {
+            return Err(Error::ProducerRewound);
+        }
+        if sequence > expected {
+            return Err(Error::SequenceGap { expected, actual: sequence });
+        }
+        if sequence == expected {
+            if !has_valid_window(append) {
+                return Err(Error::InvalidRequest(format!(
+                    "sequence={sequence} must be 0 to {MAX_UNACKNOWLEDGED_BATCHES} above \
+                     first_unacknowledged_sequence={}",
+                    append.first_unacknowledged_sequence
+                )));
+            }
+            return Ok(None);
+        }
+        let index = sequence.checked_sub(session.first_sequence);
+        match index.map(|index| &session.results[index as usize]) {
+            Some((checksum, result)) if *checksum == xxh3_64(&append.records.0) => Ok(Some(result)),
+            _ => Err(Error::SequenceReused { sequence }),
+        }
+    }
+
+    /// Returns whether `append` is certain to be the next batch at `time`, if no session opens
+    /// before it. `next_sequence` follows the producer's unapplied batches, if it has any.
+    pub fn will_accept(
+        &self,
+        append: &Append,
+        next_sequence: Option<u64>,
+        time: Timestamp,
+    ) -> bool {
+        self.find_session(append).is_some_and(|session| {
+            append.sequence == next_sequence.unwrap_or(session.get_next_sequence())
+                && session.is_active(time)
+                && !session.is_stopped
+                && has_valid_window(append)
+        })
+    }
+
+    /// Records the result of a batch for which [`Self::check_sequence`] returned `None`.
+    pub fn record_result(&mut self, append: &Append, result: AppendResult) -> &AppendResult {
+        let session = self.sessions.get_mut(&append.producer).expect("the session was checked");
+        while session.first_sequence < append.first_unacknowledged_sequence {
+            session.results.pop_front();
+            session.first_sequence += 1;
+        }
+        session.last_active_at = result.timestamp;
+        session.results.push_back((xxh3_64(&append.records.0), result));
+        &session.results[session.results.len() - 1].1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_an_append_with_another_secret() {
+        let mut producers = Producers::default();
+        let producer = producers.open_session(Timestamp(1), 7);
+        for (secret, is_accepted) in [(7, true), (0, false), (8, false)] {
+            let append = Append { producer, secret, ..Append::default() };
+            assert_eq!(producers.check_sequence(&append).is_ok(), is_accepted);
+            assert_eq!(producers.will_accept(&append, None, Timestamp(1)), is_accepted);
+        }
+    }
+
+    #[test]
+    fn tells_a_rewound_session_from_an_expired_one_and_from_a_gap() {
+        let (mut survivor, mut lost) = (Producers::default(), Producers::default());
+        let [shared, _] =
+            [&mut survivor, &mut lost].map(|state| state.open_session(Timestamp(0), 0));
+        let lost_id = lost.open_session(Timestamp(1), 0);
+        survivor.skip_ids(Timestamp(1000));
+        assert!(survivor.open_session(Timestamp(1000), 0) > lost_id);
+        let check = |state: &Producers, producer, sequence, first_unacknowledged_sequence| {
+            let append =
+                Append { producer, sequence, first_unacknowledged_sequence, ..Default::default() };
+            state.check_sequence(&append).err()
+        };
+        assert_eq!(check(&survivor, lost_id, 0, 0), Some(Error::ProducerRewound));
+        assert_eq!(check(&survivor, shared, 1, 1), Some(Error::ProducerRewound));
+        assert_eq!(
+            check(&survivor, shared, 1, 0),
+            Some(Error::SequenceGap { expected: 0, actual: 1 })
+        );
+        survivor.expire_sessions(Timestamp(0).saturating_add(2 * IDLE_TIMEOUT));
+        assert_eq!(check(&survivor, shared, 0, 0), Some(Error::ProducerExpired));
+    }
+}

@@ -1,0 +1,155 @@
+//! Timers and messages in the replicated state. The shard sends to itself.
+
+use tailfold_protocol::{
+    effect::{Effect, InputCause, TimerId},
+    relay::{Delivery, InboundChannel, MessageBatch, MessageId},
+    step::StepEffects,
+};
+use tailfold_storage::{PieceId, Query, ReadResult};
+
+use super::*;
+use crate::effects::{Directory, OutboundChannel};
+
+impl TestShard {
+    fn commit_effects(&mut self, effects: &[Effect<'_>]) -> StepVerdict {
+        self.append_inputs(1);
+        let encoded: Vec<_> =
+            effects.iter().flat_map(|effect| encode_value(&(0u32, effect))).collect();
+        self.get_verdict(&Step { effects: StepEffects(&encoded), ..self.build_step(1) })
+    }
+
+    fn install_directory(&mut self) {
+        self.apply_command(Command::SetDirectory {
+            map_version: 1,
+            directory: Directory { shard_count: 1, applications: [("app".into(), APP)].into() },
+        });
+    }
+
+    fn build_delivery(&self) -> Delivery {
+        let (_, channel) = self.state.channels.outbox.list_channels().next().unwrap();
+        let (chunks, mut messages) =
+            (&self.state.workloads.effect_rows.messages, MessageBatch::default());
+        channel
+            .list_messages_after(chunks, MessageId::default())
+            .for_each(|message| messages.push(&message));
+        Delivery {
+            channel: InboundChannel { source: GroupId(0), sender: APP, receiver: APP },
+            last_id: channel.last_id,
+            messages,
+        }
+    }
+
+    /// Returns the cause and the data of each stored input that has a cause.
+    fn list_caused_inputs(&self) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let query = Query::Inputs { workload: WORKLOAD, from: InputOffset(0), limit: u32::MAX };
+        let Ok(ReadResult::Inputs(inputs)) = self.store.plan_read(query).execute() else {
+            panic!("the read failed")
+        };
+        let caused = inputs.iter().flatten().filter(|input| !input.cause.0.is_empty());
+        caused.map(|input| (input.cause.0.to_vec(), input.data.to_vec())).collect()
+    }
+}
+
+fn build_message(data: &[u8]) -> Effect<'_> {
+    Effect::Send { app: "app", key: "merchant", data }
+}
+
+#[test]
+fn a_timer_fires_once_and_not_early_and_a_checkpoint_stores_only_changes() {
+    let mut shard = TestShard::new();
+    let (deadline, timer_ids) = (shard.clock.saturating_add(HOUR), [1, 2].map(TimerId));
+    let fire_timers =
+        Command::FireTimers { app: APP, timers: timer_ids.map(|id| (WORKLOAD, id)).into() };
+    shard.commit_effects(&timer_ids.map(|timer_id| Effect::SetTimer { timer_id, deadline }));
+    shard.restart_from_checkpoint();
+    shard.commit_effects(&[Effect::CancelTimer { timer_id: TimerId(2) }]);
+    assert_eq!(shard.state.workloads.effect_rows.count_changes(), 1);
+    shard.apply_command(fire_timers.clone());
+    assert_eq!(shard.list_caused_inputs(), []);
+    shard.clock = deadline;
+    let cause =
+        encode_value(&InputCause::Timer { timer_id: TimerId(1), deadline, set_by: InputOffset(0) });
+    for _ in 0..2 {
+        shard.restart_from_checkpoint();
+        shard.apply_command(fire_timers.clone());
+        assert_eq!(shard.list_caused_inputs(), [(cause.clone(), Vec::new())]);
+    }
+}
+
+#[test]
+fn messages_wait_for_their_application_and_overlapping_deliveries_save_each_once() {
+    let (mut shard, payloads) = (TestShard::new(), [1, 2, 3, 4].map(|byte| vec![byte; 3000]));
+    shard.commit_effects(&[0, 1, 2].map(|index| build_message(&payloads[index])));
+    shard.restart_from_checkpoint();
+    shard.install_directory();
+    let first = shard.build_delivery();
+    shard.commit_effects(&[build_message(&payloads[3])]);
+    let second = shard.build_delivery();
+    for delivery in [&first, &second, &first, &second] {
+        shard.apply_command(Command::DeliverMessages(delivery.clone()));
+        shard.restart_from_checkpoint();
+    }
+    assert!(shard.list_caused_inputs().into_iter().map(|(_, data)| data).eq(payloads));
+
+    for (delivery, remaining_count) in [(first, Some(1)), (second, None)] {
+        let receipts = [(
+            OutboundChannel { sender: APP, receiver: APP, target: GroupId(0) },
+            delivery.last_id,
+        )]
+        .into();
+        shard.apply_command(Command::RemoveMessages { receipts, receipt_time: shard.clock });
+        shard.restart_from_checkpoint();
+        assert_eq!(
+            shard
+                .state
+                .channels
+                .outbox
+                .list_channels()
+                .next()
+                .map(|(_, channel)| channel.message_count),
+            remaining_count
+        );
+    }
+    assert_eq!(shard.state.channels.outbox.get_size_bytes(), 0);
+}
+
+#[test]
+fn the_messages_of_a_rewound_sender_are_not_taken_for_duplicates() {
+    let mut receiver = TestShard::new();
+    for (delay, data) in [(Duration::ZERO, b"a"), (HOUR, b"b")] {
+        let mut sender = TestShard::new();
+        sender.install_directory();
+        sender.clock = sender.clock.saturating_add(delay);
+        sender.commit_effects(&[build_message(data)]);
+        receiver.apply_command(Command::DeliverMessages(sender.build_delivery()));
+    }
+    assert_eq!(receiver.list_caused_inputs().len(), 2);
+}
+
+#[test]
+fn a_step_with_an_invalid_effect_has_none() {
+    let mut shard = TestShard::new();
+    let effects = [build_message(b"a"), Effect::Send { app: "app", key: "", data: b"" }];
+    assert_eq!(shard.commit_effects(&effects), StepVerdict::Invalid);
+    assert_eq!(shard.state.channels.outbox.get_size_bytes(), 0);
+}
+
+#[test]
+fn the_checkpoint_after_a_damaged_workload_run_has_every_unchanged_row() {
+    let disk = MemoryFileSystem::new();
+    let mut shard = TestShard::with_disk(disk.clone());
+    let (timer_id, deadline) = (TimerId(1), shard.clock.saturating_add(HOUR));
+    shard.install_directory();
+    shard.commit_effects(&[Effect::SetTimer { timer_id, deadline }, build_message(b"a")]);
+    shard.write_checkpoint();
+    let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+    disk.flip_bit(&paths.find(|path| path.extension() == Some("workloads".as_ref())).unwrap(), 200);
+    let export = shard.store.export_checkpoint().unwrap();
+    (0..).find(|&file_index| export.read_piece(PieceId { file_index, piece_index: 0 }).is_err());
+    assert!(shard.store.needs_workload_rewrite());
+
+    shard.restart_from_checkpoint();
+    assert_eq!(shard.state.workloads.len(), 1);
+    assert!(shard.state.workloads.effect_rows.timers.find_timer(WORKLOAD, timer_id).is_some());
+    assert_eq!(shard.build_delivery().messages.iter().count(), 1);
+}

@@ -1,0 +1,287 @@
+//! One workload's replicated state, the step condition and the snapshot condition.
+//!
+//! # Invariants
+//!
+//! - `snapshots.latest_offset <= position.next_input_offset <= input_tail`.
+//! - The deployments of `boundaries` ascend from above `initial_deployment` to `input_deployment`.
+//! - A boundary has a verdict if and only if its deployment is at most `position.deployment`.
+
+use std::collections::BTreeMap;
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    AppId, ChunkOffset, DeploymentId, Digest, InputOffset, Timestamp,
+    deployment::{Boundary, Deployment, MigrationVerdict},
+    input_digest::InputDigest,
+    limits::MAX_RECORD_BYTES,
+    pause::Revision,
+    records::OutputBody,
+    snapshot_points,
+    step::{Position, SnapshotManifest, SnapshotRecord, Step, StepVerdict},
+};
+
+use crate::{control::WorkloadControl, effects::has_valid_effects, input_digests::InputDigests};
+
+/// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
+const MAX_PENDING_CHUNKS: usize = 16_384;
+
+/// What every replica knows about one workload.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Workload {
+    pub app: AppId,
+    pub key: CompactString,
+    pub input_tail: InputOffset,
+    pub input_digests: InputDigests,
+    pub position: Position,
+    /// The last commit of a step, or the input that ended the last idle period if that is later.
+    pub last_progress_at: Timestamp,
+    /// The deployment that governs input 0.
+    pub initial_deployment: DeploymentId,
+    /// The deployment that governs the last input.
+    pub input_deployment: DeploymentId,
+    pub boundaries: Vec<Boundary>,
+    pub revision: Revision,
+    pub(crate) control: Option<Box<WorkloadControl>>,
+    /// Boxed to keep the fields that each record touches in few cache lines.
+    pub snapshots: Box<SnapshotState>,
+    /// Covers the idempotency keys since format version 2 became active, if there were any.
+    pub key_bounds: Option<Box<super::keys::KeyBounds>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotState {
+    /// The `next_input_offset` of the latest snapshot, or 0.
+    pub latest_offset: InputOffset,
+    pub latest_size_bytes: u64,
+    /// The commit time of the latest snapshot, or of the first input.
+    pub latest_at: Timestamp,
+    pub(crate) points: Vec<Position>,
+    pub(crate) chunk_tail: ChunkOffset,
+    /// Chunks stored since the latest snapshot.
+    pub(crate) pending_chunks: BTreeMap<Digest, PendingChunk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PendingChunk {
+    pub(crate) offset: ChunkOffset,
+    pub(crate) size_bytes: u64,
+    pub(crate) stored_at: Timestamp,
+}
+
+/// What a step that can commit contains.
+#[derive(Clone, Copy)]
+pub(crate) struct StepSummary {
+    pub output_count: u64,
+    pub has_rejection_or_migration: bool,
+}
+
+/// Why a shard did not accept a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotRefusal {
+    #[error("a snapshot at the same or a later offset exists")]
+    Superseded,
+    #[error("the position is neither the committed position nor a retained snapshot point")]
+    UnknownPosition,
+    #[error("running_deployment is not the deployment that ran at the position")]
+    WrongDeployment,
+    #[error("a chunk is missing")]
+    MissingChunk,
+}
+
+impl Workload {
+    pub fn new(app: AppId, key: &str, deployment: &Deployment, time: Timestamp) -> Self {
+        Self {
+            app,
+            key: key.into(),
+            input_tail: InputOffset(0),
+            input_digests: InputDigests::default(),
+            position: Position::new_initial(deployment),
+            last_progress_at: time,
+            initial_deployment: deployment.id,
+            input_deployment: deployment.id,
+            boundaries: Vec::new(),
+            revision: Revision::default(),
+            control: None,
+            key_bounds: None,
+            snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
+        }
+    }
+
+    #[inline]
+    pub fn has_key(&self, app: AppId, key: &str) -> bool {
+        self.app == app && self.key == key
+    }
+
+    pub fn has_waiting_inputs(&self) -> bool {
+        self.position.next_input_offset < self.input_tail
+    }
+
+    /// Assigns the next input offset.
+    #[inline]
+    pub(crate) fn add_input(&mut self, time: Timestamp) -> InputOffset {
+        let input_offset = self.input_tail;
+        if !self.has_waiting_inputs() {
+            self.last_progress_at = time;
+        }
+        self.input_tail = input_offset + 1;
+        input_offset
+    }
+
+    /// Returns the boundaries that have no verdict yet.
+    #[inline]
+    pub fn get_pending_boundaries(&self) -> &[Boundary] {
+        &self.boundaries[self.count_boundaries_through(self.position.deployment)..]
+    }
+
+    /// Returns the deployment whose module runs after the boundary of `deployment` is passed.
+    pub fn find_running_deployment(&self, deployment: DeploymentId) -> DeploymentId {
+        let passed = &self.boundaries[..self.count_boundaries_through(deployment)];
+        let migrated = passed.iter().rfind(|b| b.verdict == Some(MigrationVerdict::Migrated));
+        migrated.map_or(self.initial_deployment, |boundary| boundary.deployment)
+    }
+
+    #[inline]
+    fn count_boundaries_through(&self, deployment: DeploymentId) -> usize {
+        if deployment == self.input_deployment {
+            return self.boundaries.len();
+        }
+        self.boundaries.partition_point(|boundary| boundary.deployment <= deployment)
+    }
+
+    /// Evaluates the step's condition.
+    #[inline]
+    pub(crate) fn check_step(&self, step: &Step<'_>) -> Result<StepSummary, StepVerdict> {
+        if step.revision != self.revision || self.is_paused() {
+            return Err(StepVerdict::Superseded);
+        }
+        if step.expected != self.position {
+            return Err(StepVerdict::PositionMismatch);
+        }
+        let start = self.position.next_input_offset;
+        let end = start + u64::from(step.input_count);
+        let pending = self.get_pending_boundaries();
+        let starting_count = pending.iter().take_while(|b| b.input_offset == start).count();
+        let limit = pending.get(starting_count).map_or(self.input_tail, |b| b.input_offset);
+        if end == start
+            || end > limit
+            || step.migrations.len() != starting_count
+            || (!step.effects.0.is_empty() && !has_valid_effects(step))
+        {
+            return Err(StepVerdict::Invalid);
+        }
+        let mut previous_index = 0;
+        let (mut output_count, mut has_rejection_or_migration) = (0, starting_count > 0);
+        for output in step.decode_outputs() {
+            let output = output.map_err(|_| StepVerdict::Invalid)?;
+            let size_bytes = match output.body {
+                OutputBody::Data(data) => data.len(),
+                OutputBody::Rejected { reason } => reason.len(),
+            };
+            if !(previous_index..step.input_count).contains(&output.input_index)
+                || size_bytes > MAX_RECORD_BYTES
+            {
+                return Err(StepVerdict::Invalid);
+            }
+            previous_index = output.input_index;
+            output_count += 1;
+            has_rejection_or_migration |= matches!(output.body, OutputBody::Rejected { .. });
+        }
+        Ok(StepSummary { output_count, has_rejection_or_migration })
+    }
+
+    /// Returns whether `input_digests` covers every input from `offset` on.
+    pub fn has_digests_from(&self, offset: InputOffset) -> bool {
+        self.input_tail.0 - self.input_digests.get_count() as u64 <= offset.0
+    }
+
+    /// Checks that a step which passed [`Self::check_step`] consumed the saved inputs.
+    /// `stored_digest` is their digest if the leader read them from its store.
+    #[inline]
+    pub(crate) fn check_input_digest(
+        &self,
+        step: &Step<'_>,
+        stored_digest: Option<InputDigest>,
+    ) -> Result<(), StepVerdict> {
+        let sum_digests = || self.input_digests.sum_range(step.get_input_range(), self.input_tail);
+        match stored_digest.or_else(sum_digests) {
+            Some(digest) if digest == step.input_digest => Ok(()),
+            Some(_) => Err(StepVerdict::InputMismatch),
+            None => Err(StepVerdict::DigestUnavailable),
+        }
+    }
+
+    /// Advances the position by a step that passed [`Self::check_step`].
+    #[inline]
+    pub(crate) fn commit_step(&mut self, step: &Step<'_>, output_count: u64, time: Timestamp) {
+        let passed_count = self.count_boundaries_through(self.position.deployment);
+        for (boundary, verdict) in self.boundaries[passed_count..].iter_mut().zip(&step.migrations)
+        {
+            boundary.verdict = Some(verdict.clone());
+            self.position.deployment = boundary.deployment;
+        }
+        self.position = Position {
+            next_input_offset: self.position.next_input_offset + u64::from(step.input_count),
+            output_tail: self.position.output_tail + output_count,
+            chain_hash: step.chain_hash,
+            deployment: self.position.deployment,
+        };
+        self.last_progress_at = time;
+        self.input_digests.retain_last(self.input_tail.0 - self.position.next_input_offset.0);
+        if step.is_snapshot_point {
+            let points = &mut self.snapshots.points;
+            snapshot_points::push_point(points, self.position, snapshot_points::SHARD_CAPACITY);
+        }
+    }
+
+    pub(crate) fn add_chunk(&mut self, chunk: &[u8], time: Timestamp) -> ChunkOffset {
+        let snapshots = &mut self.snapshots;
+        if snapshots.pending_chunks.len() == MAX_PENDING_CHUNKS {
+            snapshots.pending_chunks.clear();
+        }
+        let offset = snapshots.chunk_tail;
+        snapshots.chunk_tail = offset + 1;
+        let pending = PendingChunk { offset, size_bytes: chunk.len() as u64, stored_at: time };
+        snapshots.pending_chunks.insert(Digest::from_content(chunk), pending);
+        offset
+    }
+
+    /// Accepts `manifest` if it describes a committed position and all its chunks are stored.
+    pub(crate) fn accept_snapshot(
+        &mut self,
+        manifest: SnapshotManifest,
+        time: Timestamp,
+        horizon_start: Timestamp,
+    ) -> Result<SnapshotRecord, SnapshotRefusal> {
+        let position = manifest.position;
+        if position.next_input_offset <= self.snapshots.latest_offset {
+            return Err(SnapshotRefusal::Superseded);
+        }
+        if position != self.position && !self.snapshots.points.contains(&position) {
+            return Err(SnapshotRefusal::UnknownPosition);
+        }
+        if manifest.running_deployment != self.find_running_deployment(position.deployment) {
+            return Err(SnapshotRefusal::WrongDeployment);
+        }
+        let snapshots = &mut self.snapshots;
+        // A chunk from before the horizon can be trimmed already, because no snapshot refers to it.
+        let chunks: Vec<PendingChunk> = (manifest.chunk_hashes.iter())
+            .map(|hash| snapshots.pending_chunks.get(hash).filter(|c| c.stored_at > horizon_start))
+            .map(Option::<&PendingChunk>::copied)
+            .collect::<Option<_>>()
+            .filter(|chunks: &Vec<_>| !chunks.is_empty())
+            .ok_or(SnapshotRefusal::MissingChunk)?;
+        snapshots.latest_offset = position.next_input_offset;
+        snapshots.latest_size_bytes = chunks.iter().map(|chunk| chunk.size_bytes).sum();
+        snapshots.latest_at = time;
+        snapshots.points.retain(|point| point.next_input_offset > position.next_input_offset);
+        snapshots.points.shrink_to(4 * snapshots.points.len().max(1));
+        snapshots.pending_chunks = BTreeMap::new();
+        Ok(SnapshotRecord {
+            manifest,
+            chunk_offsets: chunks.iter().map(|chunk| chunk.offset).collect(),
+            size_bytes: snapshots.latest_size_bytes,
+            committed_at: time,
+        })
+    }
+}
