@@ -37,7 +37,7 @@ impl LimitOverrides {
             output_count_per_input: self
                 .output_count_per_input
                 .unwrap_or(current.output_count_per_input),
-            sandbox_version: FormatVersion::V2,
+            sandbox_version: FormatVersion::LATEST,
         }
     }
 }

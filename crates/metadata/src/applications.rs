@@ -90,6 +90,7 @@ impl Applications {
                     == (deployment.module_hash, deployment.limits, None)
             });
         if map.active_version >= FormatVersion::V2 && !repeats_v1 {
+            deployment.limits = deployment.limits.adopt_rules(map.active_version);
             let earlier = releases.0.last().and_then(|last| last.fault_policy).unwrap_or_default();
             deployment.fault_policy = Some(options.fault_policy.inherit_from(earlier));
             deployment.canary = options.canary.clone();
@@ -120,7 +121,7 @@ impl Applications {
                 releases.get_stable().id
             )));
         };
-        let (id, mut copy) = (canary.id, Deployment { canary: None, created_at, ..canary.clone() });
+        let (id, mut copy) = (canary.id, copy_deployment(canary, map, name, created_at));
         copy.withdraws = releases.select_withdrawals(&copy);
         Ok(format!("promoted deployment {id}: {}", self.add_deployment(map, app, copy)))
     }
@@ -133,12 +134,16 @@ impl Applications {
     ) -> Result<String, Error> {
         let app = map.find_application(name)?;
         let releases = self.get_releases(app);
-        let source = releases.find_rollback_source().ok_or_else(|| {
+        let source = releases.find_rollback_source(map.active_version).ok_or_else(|| {
             Error::InvalidRequest(format!("{name:?} has no earlier deployment to roll back to"))
         })?;
         let (id, withdraws) = (source.id, releases.list_remaining_after(source.id).collect());
         let fault_policy = Some(source.fault_policy.unwrap_or_default());
-        let copy = Deployment { fault_policy, withdraws, created_at, ..source.clone() };
+        let copy = Deployment {
+            fault_policy,
+            withdraws,
+            ..copy_deployment(source, map, name, created_at)
+        };
         Ok(format!("rolled back to deployment {id}: {}", self.add_deployment(map, app, copy)))
     }
 
@@ -207,6 +212,22 @@ impl Applications {
     }
 }
 
+/// Returns a new deployment of the module and the settings of `source` to every workload.
+fn copy_deployment(
+    source: &Deployment,
+    map: &ClusterMap,
+    name: &str,
+    created_at: Timestamp,
+) -> Deployment {
+    let mut copy = Deployment { canary: None, created_at, ..source.clone() };
+    copy.limits = copy.limits.adopt_rules(map.active_version);
+    if copy.has_v3_rules() {
+        // A source of format version 1 has no name.
+        copy.app_name = name.to_owned();
+    }
+    copy
+}
+
 pub fn describe_redrive(
     map: &ClusterMap,
     name: &str,
@@ -225,4 +246,87 @@ fn describe_workloads(name: &str, key: Option<&str>) -> Result<String, Error> {
     }
     Error::check_size("the workload key", key.len(), MAX_KEY_BYTES)?;
     Ok(format!("workload {key:?} of {name}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::{
+        Digest,
+        cluster::Retention,
+        codec::{decode_value_in, encode_into_in, encode_stored_in},
+        deployment::GuestLimits,
+    };
+
+    use super::*;
+
+    /// The metadata of one application, `app`.
+    struct TestApplication {
+        applications: Applications,
+        map: ClusterMap,
+    }
+
+    impl TestApplication {
+        /// Deploys modules 1 and 2 in format version 2, and then activates version 3.
+        fn start_upgraded() -> Self {
+            let mut map = ClusterMap::new(1, 3, Retention::default());
+            map.active_version = FormatVersion::V2;
+            let mut application = Self { applications: Applications::default(), map };
+            for module in [1, 2] {
+                assert!(
+                    !application.deploy_module(module, ReleaseOptions::default()).has_v3_rules()
+                );
+            }
+            application.map.active_version = FormatVersion::V3;
+            application
+        }
+
+        fn get_latest(&self) -> Deployment {
+            self.applications.get_releases(AppId(0)).0.last().unwrap().clone()
+        }
+
+        /// Sends the limits of a client of release 0.2.
+        fn deploy_module(&mut self, module: u8, options: ReleaseOptions) -> Deployment {
+            let limits = GuestLimits { sandbox_version: FormatVersion::V2, ..Default::default() };
+            let module_hash = Digest([module; 32]);
+            let deployment = Deployment { module_hash, limits, ..Deployment::default() };
+            self.applications.deploy_module(&mut self.map, "app", deployment, &options).unwrap();
+            self.get_latest()
+        }
+
+        fn roll_back(&mut self) -> Option<Deployment> {
+            self.applications.roll_back(&mut self.map, "app", Timestamp(0)).ok()?;
+            Some(self.get_latest())
+        }
+    }
+
+    #[test]
+    fn every_deployment_after_the_activation_has_its_rules() {
+        assert!(TestApplication::start_upgraded().roll_back().unwrap().has_v3_rules());
+
+        let mut application = TestApplication::start_upgraded();
+        let repeated = application.deploy_module(2, ReleaseOptions::default());
+        assert_eq!((repeated.id, repeated.has_v3_rules()), (DeploymentId(3), true));
+        assert_eq!(application.deploy_module(2, ReleaseOptions::default()), repeated);
+        // Deployment 2 differs from deployment 3 only in its rules.
+        assert_eq!(application.roll_back().unwrap().module_hash, Digest([1; 32]));
+
+        application.map.active_version = FormatVersion::V2;
+        let canary = Canary::parse(Some("1%"), &[]).unwrap();
+        let options = ReleaseOptions { canary, ..ReleaseOptions::default() };
+        assert!(!application.deploy_module(3, options).has_v3_rules());
+        let TestApplication { applications, map } = &mut application;
+        map.active_version = FormatVersion::V3;
+        applications.promote_canary(map, "app", Timestamp(0)).unwrap();
+        assert!(application.get_latest().has_v3_rules());
+    }
+
+    #[test]
+    fn an_older_client_can_list_a_deployment_and_cannot_replay_it() {
+        let deployment = TestApplication::start_upgraded().roll_back().unwrap();
+        let mut bytes = Vec::new();
+        encode_into_in(FormatVersion::V2, &deployment, &mut bytes).unwrap();
+        let listed: Deployment = decode_value_in(FormatVersion::V2, &bytes).unwrap();
+        assert_eq!(listed.limits.sandbox_version, FormatVersion::V2);
+        assert!(encode_stored_in(FormatVersion::V2, &deployment.clone_for_replay()).is_err());
+    }
 }

@@ -22,9 +22,9 @@ pub struct GuestLimits {
     /// The total size of one input's outputs.
     pub output_bytes_per_input: u32,
     pub output_count_per_input: u32,
-    /// Selects the sandbox rules that results depend on, such as the memory of a migration.
-    /// A deployment takes the cluster's active version.
-    #[serde(default, with = "crate::version::since_v2")]
+    /// Selects the rules that results depend on. From version 3 on, the metadata group sets it to the
+    /// active version. An older client reads its own version here, and is refused the module.
+    #[serde(default, with = "crate::version::reported")]
     pub sandbox_version: FormatVersion,
 }
 
@@ -39,6 +39,15 @@ impl GuestLimits {
         output_count_per_input: 1024,
         sandbox_version: FormatVersion::V1,
     };
+
+    /// Returns the limits of a deployment that is created in `active_version`. Before version 3, the
+    /// client chose the rules.
+    pub fn adopt_rules(self, active_version: FormatVersion) -> Self {
+        match active_version {
+            FormatVersion::V1 | FormatVersion::V2 => self,
+            sandbox_version => Self { sandbox_version, ..self },
+        }
+    }
 }
 
 impl Default for GuestLimits {
@@ -96,6 +105,13 @@ impl Deployment {
     /// Like [`Self::compute_digest`], but differs between applications.
     pub fn compute_program_key(&self) -> Digest {
         Digest::from_content(&[&self.compute_digest().0, self.app_name.as_bytes()].concat())
+    }
+
+    /// Returns whether the rules that format version 3 added for folding and applying hold for this
+    /// deployment. They hold for exactly those created after that version's activation.
+    #[inline]
+    pub fn has_v3_rules(&self) -> bool {
+        self.limits.sandbox_version >= FormatVersion::V3
     }
 
     pub fn can_send_to(&self, app: &str) -> bool {

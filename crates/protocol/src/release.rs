@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DeploymentId, Digest, Error, deployment::Deployment, fault::FaultPolicy, limits::MAX_KEY_BYTES,
+    version::FormatVersion,
 };
 
 const MILLION: u32 = 1_000_000;
@@ -196,8 +197,8 @@ impl<'a> Releases<'a> {
     }
 
     /// Returns the deployment that a rollback copies: the stable one while canaries follow it,
-    /// otherwise the last one before it that differs from it and was not withdrawn.
-    pub fn find_rollback_source(self) -> Option<&'a Deployment> {
+    /// otherwise the last one before it that was not withdrawn and whose copy would differ from it.
+    pub fn find_rollback_source(self, active_version: FormatVersion) -> Option<&'a Deployment> {
         let stable = self.get_stable();
         if !self.list_after(stable.id).is_empty() {
             return Some(stable);
@@ -206,7 +207,7 @@ impl<'a> Releases<'a> {
             (
                 &deployment.send_to,
                 deployment.module_hash,
-                deployment.limits,
+                deployment.limits.adopt_rules(active_version),
                 deployment.fault_policy.unwrap_or_default(),
             )
         };
