@@ -56,6 +56,7 @@ def test_a_state_keeps_every_digit(client: Client, app: str) -> None:
         (func (export "apply") (param i32 i64 i64))
         (func (export "query") (param i32) (call $emit (i32.const 0) (i32.const {len(state)}))))"""
     client.deploy(f"{app}-digits", module.encode())
+    client.append(f"{app}-digits", "m", b"a")
     assert client.get_state(f"{app}-digits", "m").state == [
         0.1,
         Decimal("12345678901234567.89"),
@@ -108,6 +109,11 @@ def test_names_the_cause_of_a_refusal(client: Client, cluster: dict[str, Any], a
         assert (failure.value.code, failure.value.outcome) == (code, "not_saved")
     with pytest.raises(ValueError, match="no time zone"):
         client.get_state(app, "m", time=datetime(2027, 1, 7))
+    with pytest.raises(TypeError, match="pass a time of day"):
+        client.get_state(app, "m", time=datetime(2027, 1, 7).date())
+    with pytest.raises(TailfoldError, match="mistyped") as failure:
+        client.get_state(app, "mistyped")
+    assert failure.value.code == "not_found"
     with pytest.raises(TailfoldError, match="invalid cursor"):
         next(client.subscribe(app, "damaged"))
 

@@ -140,6 +140,14 @@ impl Auditor {
         for input in &mut explainer.inputs {
             input.origin = origins.get(&input.offset).copied();
         }
-        Ok(Explanation { from_offset, to_offset, next_offset, inputs: explainer.inputs })
+        let (from_time, to_time) = (period.from.get_time(), period.to.get_time());
+        Ok(Explanation {
+            from_time,
+            to_time,
+            from_offset,
+            to_offset,
+            next_offset,
+            inputs: explainer.inputs,
+        })
     }
 }

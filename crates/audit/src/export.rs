@@ -15,7 +15,6 @@ use crate::{
     history::History,
     replay::{PendingMigration, Replay, create_mismatch},
     source::WorkloadSource,
-    verify::check_key,
 };
 
 fn describe_replay(
@@ -60,7 +59,6 @@ impl Auditor {
         let app_id = client.find_application(app).await?;
         let admission = self.admit_scan(app_id).await?;
         let source = WorkloadSource::new(client, app_id, key.into(), &admission);
-        check_key(client, source.app, key).await?;
         let start_replay = || async {
             let history = History::open(self, &source, period).await?;
             Ok((history.start_replay().await?, history))

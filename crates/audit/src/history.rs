@@ -51,7 +51,8 @@ pub struct History {
 }
 
 impl History {
-    /// Resolves `period`, after waiting until the inputs before its times are processed.
+    /// Resolves `period`, after waiting until the inputs before its times are processed. Refuses a key
+    /// without inputs, so that a mistyped key has no state.
     pub async fn open(
         auditor: &Auditor,
         source: &WorkloadSource,
@@ -88,25 +89,11 @@ impl History {
             Some(required),
             PROCESSING_TIMEOUT,
         )
-        .await?;
+        .await?
+        .ok_or_else(|| Error::NotFound(format!("workload {:?}", source.key)))?;
         // Read after `info`, so that it has every deployment that `info` names.
         let deployments = source.list_deployments().await?;
-        let (committed, initial_deployment, boundaries, skips) = match (
-            info,
-            deployments.iter().rfind(|deployment| deployment.includes_key(&source.key)),
-        ) {
-            (Some(info), _) => {
-                (info.position, info.initial_deployment, info.boundaries, info.skips)
-            }
-            (None, Some(latest)) => {
-                (Position::new_initial(latest), latest.id, Vec::new(), Vec::new())
-            }
-            (None, None) => {
-                return Err(
-                    Error::Unavailable("the application is still being deployed".into()).into()
-                );
-            }
-        };
+        let WorkloadInfo { position: committed, initial_deployment, boundaries, skips, .. } = info;
 
         let last = committed.next_input_offset;
         let resolve_point = |first, point, input_count: Option<InputOffset>| match point {

@@ -32,6 +32,21 @@ impl StatePoint {
             _ => text.parse().ok().map(|offset| Self::Offset(InputOffset(offset))),
         }
     }
+
+    /// Like [`Self::parse_offset`], and passes any other text to `parse_time`.
+    pub fn parse<E>(
+        text: &str,
+        parse_time: impl FnOnce(&str) -> Result<Timestamp, E>,
+    ) -> Result<Self, E> {
+        Self::parse_offset(text).map_or_else(|| parse_time(text).map(Self::Time), Ok)
+    }
+
+    pub fn get_time(self) -> Option<Timestamp> {
+        match self {
+            Self::Time(time) => Some(time),
+            _ => None,
+        }
+    }
 }
 
 /// The inputs that lead from the state at `from` to the state at `to`.
@@ -57,6 +72,13 @@ pub(crate) fn serialize_time<S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     serializer.collect_str(time)
+}
+
+fn serialize_optional_time<S: Serializer>(
+    time: &Option<Timestamp>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    time.map(|time| time.to_string()).serialize(serializer)
 }
 
 /// Record bytes. Serializes as `{"encoding": "utf8" | "base64", "data": TEXT}`.
@@ -100,6 +122,9 @@ impl From<OutputBody<'_>> for Output {
 /// A workload's state after `offset` inputs.
 #[derive(Clone, Debug, Serialize)]
 pub struct StateReport {
+    /// The requested time, if a time selected the state.
+    #[serde(serialize_with = "serialize_optional_time", skip_serializing_if = "Option::is_none")]
+    pub time: Option<Timestamp>,
     pub offset: InputOffset,
     /// The hash of the guest's memory and globals.
     pub digest: Digest,
@@ -114,6 +139,11 @@ pub struct StateReport {
 /// The inputs of a period, each with its outputs and its effect on the state.
 #[derive(Clone, Debug, Serialize)]
 pub struct Explanation {
+    /// The requested bounds of the period, if they are times.
+    #[serde(serialize_with = "serialize_optional_time", skip_serializing_if = "Option::is_none")]
+    pub from_time: Option<Timestamp>,
+    #[serde(serialize_with = "serialize_optional_time", skip_serializing_if = "Option::is_none")]
+    pub to_time: Option<Timestamp>,
     pub from_offset: InputOffset,
     /// The end of the period. If `inputs` stops earlier, continue from `next_offset`.
     pub to_offset: InputOffset,

@@ -35,6 +35,7 @@ impl StateReport {
         let (position, digest) = (workload.get_position(), workload.compute_state_digest());
         let deployment = workload.get_program().get_deployment();
         Ok(Self {
+            time: None,
             offset: position.next_input_offset,
             digest,
             state,
@@ -61,7 +62,7 @@ impl History {
 impl Auditor {
     /// Replays the state at `point`. Before its first input, a workload has the initial state of the
     /// deployment that was the latest at that time. The latest state follows every input that was
-    /// acknowledged before the call.
+    /// acknowledged before the call. Fails with `NotFound` for a key that has no input.
     pub async fn fetch_state(
         &self,
         client: &Client,
@@ -76,7 +77,8 @@ impl Auditor {
             wait_until_processed(client, app, key, None, LATEST_STATE_TIMEOUT).await?;
         }
         let (auditor, source, _admission) = self.admit_query(client, app, key).await?;
-        auditor.replay_state(&source, point, query_argument).await
+        let report = auditor.replay_state(&source, point, query_argument).await?;
+        Ok(StateReport { time: point.get_time(), ..report })
     }
 
     pub(crate) async fn replay_state(

@@ -32,20 +32,24 @@ pub struct StateSelection<'a> {
 #[derive(Debug, Serialize)]
 pub struct KeyedState {
     pub key: String,
+    /// The prefix to which the scan was limited.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub key_prefix: String,
     #[serde(flatten)]
     pub report: StateReport,
 }
 
 impl KeyedState {
     /// Keeps the state on one line. JSON has line breaks only between its tokens.
-    fn new(key: String, mut report: StateReport) -> Self {
+    fn new(key: String, mut report: StateReport, scan: &ScanParameters) -> Self {
         const LINE_BREAKS: [char; 2] = ['\n', '\r'];
         if let Some(state) = report.state.as_mut().filter(|state| state.get().contains(LINE_BREAKS))
         {
             *state = RawValue::from_string(state.get().replace(LINE_BREAKS, " "))
                 .expect("only whitespace changed");
         }
-        Self { key, report }
+        report.time = Some(scan.time);
+        Self { key, key_prefix: scan.key_prefix.clone(), report }
     }
 }
 
@@ -86,6 +90,7 @@ impl Auditor {
         finalize_time(client, app, key_prefix, time).await?;
         let parameters = Arc::new(ScanParameters {
             time,
+            key_prefix: key_prefix.to_owned(),
             query_argument: query_argument.to_vec(),
             deployments: client.list_deployments(GroupId(0), app).await?,
             processing_deadline: Instant::now() + PROCESSING_TIMEOUT,
@@ -119,6 +124,7 @@ async fn finalize_time(
 
 struct ScanParameters {
     time: Timestamp,
+    key_prefix: String,
     query_argument: Vec<u8>,
     deployments: Vec<Deployment>,
     /// Shared, so that the waits for stalled workloads do not add up.
@@ -132,7 +138,7 @@ impl ScanParameters {
     ) -> Result<ScannedState, AuditError> {
         let key = workload.info.key.clone();
         match self.replay_workload(workload).await {
-            Ok(Some(report)) => Ok(ScannedState::Found(KeyedState::new(key, report))),
+            Ok(Some(report)) => Ok(ScannedState::Found(KeyedState::new(key, report, &self))),
             Ok(None) => Ok(ScannedState::NoInput),
             Err(AuditError::Cluster(error)) if !matches!(error, Error::WorkloadPaused { .. }) => {
                 Err(error.into())

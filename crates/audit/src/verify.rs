@@ -2,7 +2,6 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_client::Client;
-use tailfold_protocol::{AppId, Error};
 
 use crate::{
     AuditError, Auditor, Mismatch, Period, Verification, history::History, source::WorkloadSource,
@@ -23,7 +22,7 @@ impl Auditor {
         let app = client.find_application(app).await?;
         let admission = &self.admit_scan(app).await?;
         let keys = match key {
-            Some(key) => vec![check_key(client, app, key).await?],
+            Some(key) => vec![key.to_owned()],
             None => {
                 client.list_workloads(app, "").await?.into_iter().map(|info| info.key).collect()
             }
@@ -70,10 +69,4 @@ impl Auditor {
             ..Verification::default()
         })
     }
-}
-
-/// Refuses a key without inputs, so that a mistyped key is never reported as verified.
-pub(crate) async fn check_key(client: &Client, app: AppId, key: &str) -> Result<String, Error> {
-    let info = client.describe_workload(app, key).await?;
-    info.map(|info| info.key).ok_or_else(|| Error::NotFound(format!("workload {key:?}")))
 }

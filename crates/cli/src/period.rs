@@ -3,14 +3,14 @@
 use tailfold_audit::{Period, StatePoint};
 use tailfold_protocol::{Error, InputOffset};
 
-use crate::time::TimezoneArguments;
+use crate::{output::print_note, time::TimezoneArguments};
 
 #[derive(clap::Args)]
 pub struct PeriodArguments {
     /// Only the input at this offset
     #[arg(long, value_name = "N", conflicts_with_all = ["from", "to"])]
     offset: Option<u64>,
-    /// Start with the input at this offset, or the first input after this time
+    /// Start with the input at this offset, the first input after this time, or the first of this date
     #[arg(long, value_name = "OFFSET|TIME", default_value = "earliest")]
     from: String,
     /// End before the input at this offset, or with the last input at or before this time
@@ -21,14 +21,18 @@ pub struct PeriodArguments {
 }
 
 impl PeriodArguments {
+    /// Prints the instant to which each time resolves.
     pub fn parse_period(&self) -> Result<Period, Error> {
-        let parse_point = |text: &str| match StatePoint::parse_offset(text) {
-            Some(point) => Ok(point),
-            None => self.timezone.parse_time(text).map(StatePoint::Time),
-        };
-        Ok(match self.offset {
-            Some(offset) => Period::from_input(InputOffset(offset)),
-            None => Period { from: parse_point(&self.from)?, to: parse_point(&self.to)? },
-        })
+        if let Some(offset) = self.offset {
+            return Ok(Period::from_input(InputOffset(offset)));
+        }
+        let from = StatePoint::parse(&self.from, |time| self.timezone.parse_period_start(time))?;
+        let to = StatePoint::parse(&self.to, |time| self.timezone.parse_time(time))?;
+        for (point, relation) in [(from, "starts after"), (to, "ends at")] {
+            if let Some(time) = point.get_time() {
+                print_note(&format!("the period {relation} {time}"));
+            }
+        }
+        Ok(Period { from, to })
     }
 }

@@ -13,4 +13,12 @@ impl TimezoneArguments {
     pub fn parse_time(&self, time: &str) -> Result<Timestamp, Error> {
         text::parse_time(time, self.timezone.as_deref())
     }
+
+    pub fn parse_start_time(&self, time: &str) -> Result<Timestamp, Error> {
+        text::parse_start_time(time, self.timezone.as_deref())
+    }
+
+    pub fn parse_period_start(&self, time: &str) -> Result<Timestamp, Error> {
+        text::parse_period_start(time, self.timezone.as_deref())
+    }
 }

@@ -18,6 +18,16 @@ function readState() {
   return page.locator("#state").innerText();
 }
 
+async function dismissDownloads() {
+  const buttons = page.getByRole("button", { name: "Dismiss" });
+  while ((await buttons.count()) > 0) await buttons.first().click();
+  assert.equal(await page.locator("#downloads").innerText(), "");
+}
+
+async function downloadStates() {
+  return readFileSync(await downloadFile("All states as CSV"), "utf8").trimEnd().split("\r\n");
+}
+
 before(async () => {
   await startCluster("--shards", "4");
   await deployExample("counter");
@@ -125,6 +135,7 @@ test("finds a payment and jumps to an offset", async () => {
   await clickButton("Find");
   await page.getByRole("link", { name: "Input 283" }).click();
   await waitForText("Inputs 264 to 283");
+  await waitUntil("the page scrolls to the match", async () => (await page.locator("#inputs").boundingBox()).y < 10);
   await checkLayout("find");
   await page.getByLabel("Input offset").fill("4000");
   await clickButton("Go");
@@ -152,9 +163,12 @@ test("downloads an export that ends with the state on the page", async () => {
   const rows = readFileSync(await downloadFile("Download CSV"), "utf8").split("\r\n");
   const offsets = rows.filter((row) => row.includes(',"Input",')).map((row) => Number(row.split(",")[1]));
   assert.deepEqual(offsets, Array.from({ length: 2500 }, (_, index) => 500 + index));
+  const readFees = (kind) => Number(rows.find((row) => row.includes(`,"${kind}","'/balances/fees",`)).split(",").at(-1));
+  assert.deepEqual([readFees("Opening state"), readFees("Closing state")], [5 * 500, 5 * 3000]);
   await page.getByLabel("From (").fill("4000");
   await clickButton("Download export");
-  await waitForText(/Nothing was saved.*ends before it starts/, "#error");
+  await waitForText(/Nothing was saved.*ends before it starts/, "#downloads");
+  await dismissDownloads();
 });
 
 test("keeps users' text as text in CSV", async () => {
@@ -168,12 +182,47 @@ test("keeps users' text as text in CSV", async () => {
 
 test("downloads every state at a time", async () => {
   await clickButton("All states as CSV");
-  await waitForText("Enter the time", "#error");
+  await waitForText("Enter the time", "#downloads");
+  await page.getByLabel("Time (").fill(pastTime.slice(0, 10));
+  await clickButton("All states as CSV");
+  await waitForText("has no time of day", "#downloads");
+  await dismissDownloads();
   await page.getByLabel("Time (").fill(pastTime);
-  const rows = readFileSync(await downloadFile("All states as CSV"), "utf8").trimEnd().split("\r\n");
-  await waitForText("63 rows from 66 of 66 workloads");
+  const rows = await downloadStates();
+  await waitForText(`Saved ledger_states_${pastTime.replaceAll(":", "")}_Europe-Berlin.csv: 63 states at`);
   assert.equal(rows.length, 64);
+  assert.match(rows[0], /"application","time","timezone","key_prefix",.*"'\/balances\/fees"/);
+  assert.match(rows.at(-1), new RegExp(`,"'ledger","[-\\d :]+${pastTime.slice(19, 26)} \\+0[12]:00","'Europe/Berlin","",.*,15000,`));
   for (const start of ['"\'007",2,', '"\'=HYPERLINK(""x""),\n1",2,', `"'${BAKERY}",3000,`]) assert.ok(rows.some((row) => row.startsWith(start)), start);
+});
+
+test("marks a file that lacks states, until the notice is dismissed", async () => {
+  await dismissDownloads();
+  await sendRequest("POST", "/v1/apps/ledger/pause?key=paused");
+  const [{ timestamp }] = await appendPayments("paused", createFees(77, 1), "");
+  await page.getByLabel("Time (").fill(timestamp);
+  assert.ok((await downloadStates()).some((row) => /^"'paused","","","","'.*paused/.test(row)));
+  await checkLayout("incomplete-states");
+  await page.goto(`${cluster.url}/#workload?app=ledger&key=paused`);
+  await waitForText('"payment_id":77', "#workload");
+  assert.equal(await page.title(), "ledger / paused · Workload · Tailfold");
+  assert.match(await page.locator("#downloads").innerText(), /incomplete: the states of 1 workloads are missing.*_INCOMPLETE\.csv: 66 states/);
+  await dismissDownloads();
+  await sendRequest("POST", "/v1/apps/ledger/resume");
+});
+
+test("keeps the state when only the zone changes, and hides it while another one loads", async () => {
+  await page.goto(`${cluster.url}/#audit?app=ledger&key=007&offset=1`);
+  await waitForText("State after 1 of 2 inputs");
+  await page.getByLabel("Time zone").fill("Asia/Tokyo");
+  await clickButton("Show state");
+  await waitForText("+09:00", "#state-card");
+  await waitForText("State after 1 of 2 inputs");
+  await page.route("**/state?*", () => {});
+  await page.getByLabel("Time (").fill(pastTime);
+  await clickButton("Show state");
+  await page.locator("#state").waitFor({ state: "detached" });
+  await page.unroute("**/state?*");
 });
 
 test("keeps every digit of a number that a double cannot hold", async () => {
@@ -212,6 +261,9 @@ test("gives a scoped auditor the audit page and its own keys, and explains a rev
   assert.deepEqual([await page.locator("#error").isVisible(), await page.locator("#cluster-link").isVisible()], [false, false]);
   await showState("bakery");
   assert.deepEqual(await page.locator("#workloads td:first-child").allInnerTexts(), [BAKERY]);
+  await page.getByLabel("Time (").fill(pastTime);
+  assert.deepEqual((await downloadStates()).map((row) => row.includes(`,"'eu/",`)), [false, true]);
+  await waitForText(/_prefix-eu=2f\.csv: 1 states .* keys that start with "eu\/"/, "#downloads");
   await sendRequest("DELETE", "/v1/tokens/eu");
   await showState(BAKERY);
   await waitForText("wrong, expired or revoked", "#error");

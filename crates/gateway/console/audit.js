@@ -13,6 +13,8 @@ const { selection: selectionForm, find: findForm, jump: jumpForm, evidence: evid
 const result = document.getElementById("audit-result");
 /** The view that `result` shows, and the offset of its state. */
 let shown = {};
+/** Whether the view that is loading was opened from a match. */
+let scrollsToInputs = false;
 
 export async function showAuditPage(signal, view) {
   const { app, key, search } = view;
@@ -23,6 +25,11 @@ export async function showAuditPage(signal, view) {
   if (app !== shown.view?.app || key !== shown.view?.key) {
     result.hidden = true;
     [jumpForm, evidenceForm].forEach((form) => form.reset());
+  }
+  // A gateway that does not answer must not leave the previous state under the new time.
+  if (view.time !== shown.view?.time || String(view.offset) !== String(shown.view?.offset)) {
+    ["state-card", "inputs"].forEach((id) => replaceContent(id, createNote("Replaying…")));
+    [shown.offset, evidenceForm.inert] = [null, true];
   }
   if (key || !app) replaceContent("workloads");
   try {
@@ -80,22 +87,24 @@ async function showWorkload(signal, view) {
   if (result.hidden || state.offset !== shown.offset) replaceContent("inputs", createNote("Replaying…"));
   if (result.hidden || view.find !== shown.view.find) replaceContent("matches", view.find && createNote("Searching…"));
   jumpForm.elements.offset.max = Math.max(state.offset, workload.input_tail) - 1;
-  [shown, result.hidden] = [{ view, offset: state.offset }, false];
+  [shown, result.hidden, evidenceForm.inert] = [{ view, offset: state.offset }, false, false];
   const showErrorIn = (id) => (error) => signal.aborted || replaceContent(id, createElement("p.notice.failure", { role: "alert" }, error.message));
   await Promise.all([
     showInputs(signal, view, state.offset, Math.max(state.offset, workload.next_input_offset)).catch(showErrorIn("inputs")),
     view.find && showMatches(signal, view, workload).catch(showErrorIn("matches")),
   ]);
+  if (scrollsToInputs) document.getElementById("inputs").scrollIntoView();
+  scrollsToInputs = false;
 }
 
-function createState({ app, key, time, timezone }, workload, state, inputTime) {
+function createState({ app, key, timezone }, workload, state, inputTime) {
   const waitingCount = workload.input_tail - workload.next_input_offset;
   const title = state.offset > 0 ? `State after ${formatCount(state.offset)} of ${formatCount(Math.max(state.offset, workload.input_tail))} inputs`
-    : time ? "No inputs at that time" : "No processed inputs";
+    : state.time ? "No inputs at that time" : "No processed inputs";
   return [
     createElement("h2", {}, title),
     createElement("p", {}, createLink("workload", { app, key, timezone }, `${app} / ${key}`)),
-    time && createElement("p", {}, `At ${time}`),
+    state.time && createElement("p", {}, `At ${formatTime(state.time, timezone)}`),
     inputTime && createNote(`Its ${state.offset > 0 ? "last" : "first"} input was at `, createElement("time", {}, inputTime)),
     (waitingCount > 0 || workload.pause) && createElement("p.notice.warning", {},
       `Saved inputs that wait to be processed: ${formatCount(waitingCount)}. `, workload.problems[0]?.cause),
@@ -121,12 +130,16 @@ function handleSubmit(form, handle) {
 }
 
 handleSubmit(selectionForm, ({ app, key, time, timezone }, action) => {
+  const previous = shown.view;
+  const changesOnlyZone = !result.hidden && app === previous.app && key === previous.key && time === (previous.time ?? "") && timezone !== previous.timezone;
   if (action === "states") downloadFile("states", { app, time, timezone });
+  else if (!action && changesOnlyZone) openView({ ...previous, timezone });
   else openView({ app, [action === "search" ? "search" : "key"]: key, time, timezone });
 });
 handleSubmit(findForm, ({ find }) => openView({ ...shown.view, find, find_from: null }));
 handleSubmit(jumpForm, ({ offset }) => openView({ ...shown.view, offset: Number(offset) + 1, time: null, end: null }));
 handleSubmit(evidenceForm, ({ from, to }, kind) => downloadFile(kind, { ...shown.view, from, to: to || shown.offset }));
+document.getElementById("matches").addEventListener("click", ({ target }) => (scrollsToInputs = target.matches("td a")));
 addEventListener("tokenchange", () => {
   result.hidden = true;
   replaceContent("workloads");

@@ -83,7 +83,9 @@ function showReport(report) {
   drawPlot(document.getElementById("rate-plot"), samples, { inputs: "Inputs/s", outputs: "Outputs/s" }, formatCount);
   drawPlot(document.getElementById("latency-plot"), samples, { p50: "p50", p99: "p99" }, formatMilliseconds);
 
-  const workloads = [...report.lagging_workloads, ...report.paused_workloads];
+  // Sorted by name, because an order by lag would move the rows at each refresh.
+  const workloads = [...report.lagging_workloads, ...report.paused_workloads]
+    .sort((left, right) => left.app.localeCompare(right.app) || left.key.localeCompare(right.key, "en", { numeric: true }));
   const waitingCount = report.totals.waiting_input_count;
   const note = silentShardCount > 0 ? `Unknown for the ${silentShardCount} of ${report.shards.length} shards that do not answer.`
     : workloads.length === 0 && (waitingCount === 0 ? "No input is waiting." : `${formatCount(waitingCount)} inputs are waiting.`);

@@ -34,7 +34,7 @@ export function listFacts(input, timezone) {
   ].filter(Boolean);
 }
 
-function createRecord([label, text]) {
+export function createRecord([label, text]) {
   return createElement("pre", {}, label !== "" && [createElement("span.chip", {}, label), " "], text);
 }
 

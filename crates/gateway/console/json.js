@@ -14,6 +14,10 @@ export function parseJson(text) {
   return JSON.parse(text.replace(STRING_OR_NUMBER, (token) => (token[0] === '"' || isExact(token) ? token : `"${NUMBER_PREFIX}${token}"`)));
 }
 
+export function isNumber(value) {
+  return typeof value === "number" || (typeof value === "string" && value.startsWith(NUMBER_PREFIX));
+}
+
 export function formatJson(value, indentation) {
   return JSON.stringify(value, null, indentation).replace(PREFIXED_NUMBER, "$1");
 }

@@ -9,6 +9,7 @@ import { showWorkloadPage } from "./workload.js";
 
 const tokenField = document.getElementById("token");
 const PAGES = { "sign-in": () => tokenField.focus(), cluster: showClusterPage, audit: showAuditPage, workload: showWorkloadPage };
+const PAGE_TITLES = { "sign-in": "Sign in", cluster: "Cluster", audit: "Audit", workload: "Workload" };
 /** Cancels the requests of the current page, so that a late response cannot change the next one. */
 let navigation = new AbortController();
 
@@ -22,6 +23,8 @@ async function showCurrentPage(message = null) {
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${page}` ? "page" : null;
   const view = Object.fromEntries([...new URLSearchParams(query)].filter(([, value]) => value !== ""));
   view.timezone ??= LOCAL_TIMEZONE;
+  const subject = [view.app, view.key].filter(Boolean).join(" / ");
+  document.title = [page !== "sign-in" && subject, PAGE_TITLES[page], "Tailfold"].filter(Boolean).join(" · ");
   showError(message);
   document.getElementById("audit").ariaBusy = true;
   try {

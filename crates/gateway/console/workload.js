@@ -2,7 +2,8 @@
 
 import { collectLines, createPath, fetchJson, readWithinHorizon, streamLines } from "./api.js";
 import { createCard, createElement, createLink, createNote, createProblem, createTable, replaceContent } from "./dom.js";
-import { formatCount, formatMilliseconds, formatTime } from "./format.js";
+import { formatCount, formatMilliseconds, formatPayload, formatTime } from "./format.js";
+import { createRecord } from "./inputs.js";
 import { pollPage } from "./polling.js";
 
 const MAX_REJECTION_COUNT = 20;
@@ -14,6 +15,8 @@ export function showWorkloadPage(pageSignal, { app, key, timezone }) {
   return pollPage(document.getElementById("workload"), pageSignal, async (signal) => {
     const workload = await fetchJson(signal, createPath(app, key));
     const deployments = await fetchJson(signal, `${createPath(app)}/deployments`, { key });
+    const [pausingInput] = !workload.pause ? []
+      : await collectLines(streamLines(signal, `${createPath(app, key)}/inputs`, { from: workload.pause.offset, limit: 1, encoding: "text" })).catch(() => []);
     const version = JSON.stringify([workload.output_tail, workload.problems]);
     if (version !== rejections.version) {
       rejections = await fetchRejections(signal, view, workload.output_tail).then(
@@ -26,14 +29,14 @@ export function showWorkloadPage(pageSignal, { app, key, timezone }) {
       workload.input_tail === 0 ? createElement("p.notice.warning", {}, `The key "${key}" has no inputs in ${app}.`) : [
         createElement("div.stack", {}, workload.problems.map(createProblem),
           workload.problems.length === 0 && createElement("p.notice.healthy.live", {}, "No problem.")),
-        createSummary(workload, timezone),
+        createSummary(workload, pausingInput, timezone),
         createCard("Rejections", rejections.create()),
         createCard("Deployments", createDeployments(deployments, timezone)),
       ]);
   });
 }
 
-function createSummary(workload, timezone) {
+function createSummary(workload, pausingInput, timezone) {
   const tiles = {
     Owner: workload.owner ?? "none",
     "Saved inputs": formatCount(workload.input_tail),
@@ -51,6 +54,7 @@ function createSummary(workload, timezone) {
       ["Since", (pause) => formatTime(pause.paused_at, timezone)],
       ["Cause", (pause) => pause.cause],
       ["Reason", (pause) => pause.reason],
+      ["Next input", () => (pausingInput ? createRecord(formatPayload(pausingInput)) : "None")],
     ], [workload.pause])));
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jiff::{
     SignedDuration, Span, SpanRelativeTo,
-    civil::DateTime,
+    civil::{Date, DateTime},
     fmt::temporal::Pieces,
     tz::{AmbiguousOffset, Offset, TimeZone},
 };
@@ -57,8 +57,35 @@ pub fn format_duration(duration: Duration) -> String {
 /// Parses an RFC 3339 time, or a local time such as `2027-01-07 10:31` in `timezone`.
 ///
 /// An offset in `text` takes precedence over `timezone`. A local time that a daylight saving
-/// transition skips or repeats is an error.
+/// transition skips or repeats is an error. So is a date without a time, which can mean the start
+/// or the end of that day.
 pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
+    match parse_time_or_date(text, timezone)? {
+        (time, None) => Ok(time),
+        (_, Some(date)) => Err(Error::InvalidRequest(format!(
+            "invalid time {text:?}: it has no time of day; pass \"{date} 23:59:59.999999\" for the \
+             end of that day, or \"{date} 00:00\" for its start"
+        ))),
+    }
+}
+
+/// Like [`parse_time`], for an inclusive lower bound. A date means its first microsecond.
+pub fn parse_start_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
+    Ok(parse_time_or_date(text, timezone)?.0)
+}
+
+/// Like [`parse_time`], for the exclusive lower bound of a period. A date means the last
+/// microsecond before it, so that the period includes the whole day.
+pub fn parse_period_start(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
+    let (time, date) = parse_time_or_date(text, timezone)?;
+    Ok(Timestamp(time.0 - i64::from(date.is_some())))
+}
+
+/// If `text` has no time of day, returns the start of its date, and that date.
+fn parse_time_or_date(
+    text: &str,
+    timezone: Option<&str>,
+) -> Result<(Timestamp, Option<Date>), Error> {
     let create_error =
         |reason: String| Error::InvalidRequest(format!("invalid time {text:?}: {reason}"));
     let (normalized, abbreviation) = normalize_time(text);
@@ -70,6 +97,8 @@ pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error
                 .into(),
         )
     })?;
+    // As in 2027-01-07T10:31[Europe/Berlin].
+    let zone = pieces.to_time_zone().map_err(|error| create_error(error.to_string()))?.or(zone);
     let local_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
     let resolve_abbreviation = |name| {
         let offset = zone.as_ref().and_then(|zone| find_abbreviated_offset(zone, local_time, name));
@@ -99,7 +128,7 @@ pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error
     };
     let timestamp =
         offset.to_timestamp(local_time).map_err(|error| create_error(error.to_string()))?;
-    Ok(Timestamp(timestamp.as_microsecond()))
+    Ok((Timestamp(timestamp.as_microsecond()), pieces.time().is_none().then(|| pieces.date())))
 }
 
 /// Joins the words of a time, and attaches a separate offset such as `+02`, `UTC` or `GMT-5`. Any
@@ -180,6 +209,7 @@ mod tests {
             ("2027-01-07 04:31 GMT\u{2212}5", None),
             ("2027-01-07 15:01 GMT+5:30", None),
             ("2027-01-07 10:31 CET", Some("Europe/Berlin ")),
+            ("2027-01-07T10:31[Europe/Berlin]", Some("UTC")),
             (" 2027-01-07t09:31:00.000000z ", None),
         ] {
             assert_eq!(
@@ -190,8 +220,18 @@ mod tests {
     }
 
     #[test]
+    fn lower_bounds_include_the_whole_date() {
+        let zone = Some("Europe/Berlin");
+        let midnight = parse_time("2026-12-01 00:00", zone).unwrap();
+        assert_eq!(parse_start_time("2026-12-01", zone).unwrap(), midnight);
+        assert_eq!(parse_period_start("2026-12-01", zone).unwrap(), Timestamp(midnight.0 - 1));
+        assert_eq!(parse_period_start("2026-12-01 00:00", zone).unwrap(), midnight);
+    }
+
+    #[test]
     fn rejects_ambiguous_times() {
         for (text, timezone, expected_reason) in [
+            ("2026-12-31", Some("UTC"), "\"2026-12-31 23:59:59.999999\" for the end"),
             ("2027-01-07 10:31", None, "no time zone"),
             ("2027-03-28 02:30", Some("Europe/Berlin"), "skips or repeats"),
             ("2027-10-31 02:30", Some("Europe/Berlin"), "skips or repeats"),

@@ -271,7 +271,12 @@ class Client:
     def get_state(
         self, app: str, key: str, *, offset: int | None = None, time: datetime | None = None
     ) -> State:
-        """Returns the latest state, the state after `offset` inputs, or the state at `time`."""
+        """Returns the latest state, the state after `offset` inputs, or the state at `time`.
+
+        A key without inputs raises an error with the code "not_found".
+        """
+        if time is not None and not isinstance(time, datetime):
+            raise TypeError(f"time={time!r} is not a datetime: pass a time of day and a time zone")
         if time is not None and time.utcoffset() is None:
             raise ValueError(f"time={time} has no time zone")
         time_text = time and time.astimezone(UTC).isoformat()

@@ -17,7 +17,7 @@ use crate::{
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example: tailfold export ledger 4711 december.tfx --from 2026-12-01 --to 2027-01-01 --timezone UTC"
+    after_help = "Example: tailfold export ledger 4711 december.tfx --from 2026-12-01 --to '2026-12-31 23:59:59.999999' --timezone UTC"
 )]
 pub struct Arguments {
     app: String,

@@ -182,8 +182,11 @@ impl LogReader<'_> {
     /// otherwise returns `tail`.
     async fn find_offset_at_time(&self, time: &str, tail: u64) -> anyhow::Result<u64> {
         // The inputs stamped before a time are those stamped at or before its previous microsecond.
-        let time =
-            self.arguments.timezone.parse_time(time)?.saturating_sub(Duration::from_micros(1));
+        let time = self
+            .arguments
+            .timezone
+            .parse_start_time(time)?
+            .saturating_sub(Duration::from_micros(1));
         let key = &self.arguments.key;
         let from = self.client.find_offset_at_time(self.app, key, Some(time)).await?;
         if self.arguments.inputs {

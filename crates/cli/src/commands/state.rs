@@ -49,9 +49,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
     let report = auditor.fetch_state(&client, app, key, point, argument.as_bytes()).await?;
     drop(spinner);
-    if report.offset.0 == 0 && matches!(point, StatePoint::Latest | StatePoint::Time(_)) {
+    if report.offset.0 == 0 && report.time.is_some() {
         print_note(&format!(
-            "workload {key:?} has no processed input at that time, so this is the initial state"
+            "workload {key:?} has no input at that time, so this is the initial state"
         ));
     }
     arguments.output.print_result(&report, format_state)
@@ -61,8 +61,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 pub fn format_state(report: &StateReport) -> String {
     let state =
         report.state.as_ref().map_or("(the module does not export `query`)", |state| state.get());
+    let time = report.time.map(|time| format!("time        {time}\n")).unwrap_or_default();
     format!(
-        "offset      {}\ndigest      {}\nchain hash  {}\ndeployment  {} (module {:.16})\nstate       {}",
+        "{time}offset      {}\ndigest      {}\nchain hash  {}\ndeployment  {} (module {:.16})\nstate       {}",
         report.offset,
         report.digest,
         report.chain_hash,

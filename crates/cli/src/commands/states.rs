@@ -72,9 +72,18 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     drop(progress);
     write_stdout(&lines)?;
-    ensure!(failed_count == 0, "the states of {failed_count} workloads are missing");
-    if state_count == 0 {
-        print_note(&format!("no workload has an input at or before {time}"));
-    }
+    let scope = match key_prefix {
+        "" => String::new(),
+        _ => format!(" with key prefix {key_prefix:?}"),
+    };
+    ensure!(
+        failed_count == 0,
+        "the output is incomplete: the states of {failed_count} workloads are missing, of the {} at {time}{scope}",
+        state_count + failed_count
+    );
+    print_note(&match state_count {
+        0 => format!("no workload{scope} has an input at or before {time}"),
+        _ => format!("printed the states of {state_count} workloads{scope} at {time}"),
+    });
     Ok(())
 }

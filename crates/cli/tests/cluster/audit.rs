@@ -308,7 +308,6 @@ async fn dry_run_reports_differences_and_deploys_nothing() -> Result<()> {
 
     let state = merchant.run_command("state ledger 4711 --offset 1").await?;
     assert_eq!(state["state"]["balances"]["holds"], Payment::generate(1, 0).amount);
-    assert_eq!(merchant.run_command("state ledger unused").await?["offset"], 0);
     assert!(
         merchant
             .run_command("verify ledger unused")

@@ -12,9 +12,9 @@ use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tailfold_audit::{Explanation, Period, StatePoint, StateReport, Verification};
 use tailfold_protocol::{
-    InputOffset, Timestamp,
+    Error, InputOffset, Timestamp,
     access::{Action, Scope},
-    text::parse_time,
+    text::{parse_period_start, parse_time},
 };
 
 use super::{
@@ -31,8 +31,18 @@ const DEFAULT_EXPLAINED_INPUT_COUNT: u32 = 100;
 const MAX_EXPLAINED_INPUT_COUNT: u32 = 1000;
 const EXPORT_CHUNK_BYTES: usize = 256 << 10;
 
-/// Accepts an offset whose `+` was not percent-encoded, and so was decoded as a space.
+type TimeParser = fn(&str, Option<&str>) -> Result<Timestamp, Error>;
+
 pub(super) fn parse_query_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, ApiError> {
+    parse_query_time_with(parse_time, text, timezone)
+}
+
+/// Accepts an offset whose `+` was not percent-encoded, and so was decoded as a space.
+fn parse_query_time_with(
+    parse_time: TimeParser,
+    text: &str,
+    timezone: Option<&str>,
+) -> Result<Timestamp, ApiError> {
     let restore_plus_sign = |text: &str| {
         let (start, offset) = text.trim_end().rsplit_once(' ')?;
         let is_offset = offset.starts_with(|first: char| first.is_ascii_digit());
@@ -65,6 +75,7 @@ pub(super) struct StateParameters {
     get, path = "/v1/apps/{app}/workloads/{key}/state", tag = "audit", params(WorkloadPath, StateParameters),
     responses(
         (status = 200, body = Object, description = "`offset`, `digest` and the `state` that the guest's `query` emits"),
+        (status = 404, body = ApiError, description = "The key has no inputs"),
         (status = 410, body = ApiError, description = "Before the audit horizon"),
         (status = 416, body = ApiError, description = "Past the last processed input, or in the future"),
     )
@@ -104,7 +115,7 @@ pub(super) async fn get_state(
 pub(super) struct PeriodParameters {
     /// Selects the one input at this offset.
     offset: Option<u64>,
-    /// The state that the period starts from: an offset or a time (default `earliest`).
+    /// The state that the period starts from: an offset, a time or the start of a date (default `earliest`).
     from: Option<String>,
     /// The state that the period ends with: an offset or a time (default `latest`).
     to: Option<String>,
@@ -116,16 +127,16 @@ pub(super) struct PeriodParameters {
 
 impl PeriodParameters {
     fn parse_period(&self) -> Result<Period, ApiError> {
-        let parse_point = |text: &Option<String>, default| -> Result<StatePoint, ApiError> {
+        let parse_point = |text: &Option<String>, parser: TimeParser, default| {
             let Some(text) = text else { return Ok(default) };
-            let parse_as_time =
-                || parse_query_time(text, self.timezone.as_deref()).map(StatePoint::Time);
-            StatePoint::parse_offset(text).map_or_else(parse_as_time, Ok)
+            StatePoint::parse(text, |time| {
+                parse_query_time_with(parser, time, self.timezone.as_deref())
+            })
         };
         match self.offset {
             None => Ok(Period {
-                from: parse_point(&self.from, StatePoint::Earliest)?,
-                to: parse_point(&self.to, StatePoint::Latest)?,
+                from: parse_point(&self.from, parse_period_start, StatePoint::Earliest)?,
+                to: parse_point(&self.to, parse_time, StatePoint::Latest)?,
             }),
             Some(offset) if self.from.is_none() && self.to.is_none() => {
                 Ok(Period::from_input(InputOffset(offset)))

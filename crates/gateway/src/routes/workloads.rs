@@ -114,7 +114,7 @@ pub(super) struct StatesParameters {
     /// The argument of the guest's `query`.
     #[serde(default)]
     argument: String,
-    /// Adds lines of `{"progress": {"scanned_count", "workload_count"}}`.
+    /// Adds lines of `{"progress": {"scanned_count", "workload_count", "time", "key_prefix"}}`.
     #[serde(default)]
     progress: bool,
 }
@@ -143,15 +143,14 @@ pub(super) async fn list_states(
     let (client, auditor) = (caller.gateway.audit_client.clone(), caller.get_auditor());
     let chunks = spawn_chunk_producer(|sender| async move {
         let (key_prefix, query_argument) = (&*key_prefix, parameters.argument.as_bytes());
-        let scan = auditor
-            .scan_states(&client, StateSelection { app, key_prefix, time, query_argument })
-            .await?;
+        let selection = StateSelection { app, key_prefix, time, query_argument };
+        let scan = auditor.scan_states(&client, selection).await?;
         sender.send_chunk(Vec::new()).await?;
         let workload_count = match parameters.progress {
             true => Some(client.count_workloads(app, key_prefix).await?),
             false => None,
         };
-        send_states(scan, workload_count, sender).await
+        send_states(scan, selection, workload_count, sender).await
     });
     Ok(stream_lines(caller, chunks.await?))
 }
@@ -166,6 +165,7 @@ struct FailureLine {
 /// Ends each chunk with a progress line if there is a `workload_count`.
 async fn send_states(
     mut scan: StateScan<'_>,
+    StateSelection { time, key_prefix, .. }: StateSelection<'_>,
     workload_count: Option<u64>,
     sender: ChunkSender,
 ) -> Result<(), ApiError> {
@@ -190,9 +190,12 @@ async fn send_states(
         if let Some(count) = workload_count {
             // Workloads can be created between the count and the scan.
             let count = if is_complete { scanned_count } else { count.max(scanned_count) };
-            encoder.write_object(
-                &json!({"progress": {"scanned_count": scanned_count, "workload_count": count}}),
-            );
+            encoder.write_object(&json!({"progress": {
+                "scanned_count": scanned_count,
+                "workload_count": count,
+                "time": time.to_string(),
+                "key_prefix": key_prefix,
+            }}));
         }
         if encoder.get_size_bytes() > 0 {
             sender.send_chunk(encoder.take_lines()).await?;

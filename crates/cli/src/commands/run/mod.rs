@@ -202,7 +202,7 @@ struct KeyedState<'a> {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let start_time = arguments.timezone.parse_time(&arguments.start_time)?;
+    let start_time = arguments.timezone.parse_start_time(&arguments.start_time)?;
     let program = load_program(&arguments)?;
     let Deployment { app_name, limits, .. } = program.get_deployment().clone();
     let default_key = arguments.key_field.is_none().then(|| arguments.key.clone());

@@ -9,9 +9,6 @@ use crate::support::wait_until;
 async fn answers_for_past_states_and_explains_them() {
     let fixture = Fixture::start().await;
     let get_state = async |query: &str| fixture.get(&format!("{WORKLOAD}/state?{query}")).await;
-    let initial = get_state("").await.parse_json();
-    assert_eq!((&initial["offset"], &initial["state"]), (&json!(0), &json!({"count": 0})));
-
     let time = fixture.append("a").await["timestamp"].as_str().unwrap().to_owned();
     fixture.wait_until_processed().await;
     let first = get_state("").await.parse_json();
@@ -19,9 +16,12 @@ async fn answers_for_past_states_and_explains_them() {
     fixture.append("!").await;
     fixture.append("b").await;
     fixture.wait_until_processed().await;
-    assert_eq!(get_state("offset=0").await.parse_json(), initial);
+    let initial = get_state("offset=0").await.parse_json();
+    assert_eq!((&initial["offset"], &initial["state"]), (&json!(0), &json!({"count": 0})));
     assert_eq!(get_state("offset=1").await.parse_json(), first);
-    assert_eq!(get_state(&format!("time={time}")).await.parse_json(), first);
+    let mut first_at_time = first.clone();
+    first_at_time["time"] = json!(time);
+    assert_eq!(get_state(&format!("time={time}")).await.parse_json(), first_at_time);
     assert_eq!(get_state("offset=2").await.parse_json()["digest"], first["digest"]);
 
     let refusal = fixture.get(&format!("{WORKLOAD}/explain?offset=3")).await;
@@ -73,25 +73,78 @@ async fn answers_for_past_states_and_explains_them() {
 async fn state_at_a_time_before_the_first_input_never_changes() {
     let fixture = Fixture::start().await;
     let get_state = async |query: &str| fixture.get(&format!("{WORKLOAD}/state?{query}")).await;
-    let mut past_states = Vec::new();
+    let mut queries = Vec::new();
     for deployment in 1..=2 {
-        let live_state = get_state("").await.parse_json();
-        assert_eq!(live_state["deployment"], deployment);
-        let query = format!("time={:.6}", jiff::Timestamp::now());
-        wait_until("the time is past", async || get_state(&query).await.status == 200)
-            .await
-            .unwrap();
-        past_states.push((query, live_state));
+        queries.push(format!("time={:.6}", jiff::Timestamp::now()));
         let module = ECHO_MODULE.replace("count\\\"", &format!("coun{deployment}\\\""));
         fixture.send("PUT /v1/apps/echo", module).await.parse_json();
     }
-    past_states.push(("offset=0".into(), get_state("").await.parse_json()));
+    queries.push("offset=0".into());
     for _ in 0..2 {
-        for (query, expected_state) in &past_states {
-            assert_eq!(get_state(query).await.parse_json(), *expected_state, "{query}");
-        }
         fixture.append("a").await;
+        for ((query, field), deployment) in queries.iter().zip(["count", "coun1", "coun2"]).zip(1..)
+        {
+            let report = get_state(query).await.parse_json();
+            assert_eq!(
+                [&report["offset"], &report["deployment"], &report["state"]],
+                [&json!(0), &json!(deployment), &json!({field: 0})],
+                "{query}"
+            );
+        }
     }
+}
+
+#[tokio::test]
+async fn key_without_inputs_has_no_state() {
+    let fixture = Fixture::start().await;
+    let time = fixture.append("a").await["timestamp"].as_str().unwrap().to_owned();
+    for resource in ["state", "state?offset=0", &format!("state?time={time}"), "explain", "export"]
+    {
+        let reply = fixture.get(&format!("/v1/apps/echo/workloads/m2/{resource}")).await;
+        reply.assert_error(404, "not_found", "workload \"m2\"");
+    }
+    for command in ["state echo m2", "explain echo m2", "export echo m2 m2.tfx"] {
+        let reply = fixture.run_command(command, "").await;
+        reply.assert_command_failure("workload \"m2\"");
+        assert_eq!(reply.text, "", "{command}");
+    }
+}
+
+#[tokio::test]
+async fn refuses_an_ambiguous_date_and_names_each_resolved_time() {
+    let fixture = Fixture::start().await;
+    let time = fixture.append("a").await["timestamp"].as_str().unwrap().to_owned();
+    let (date, refusal) = (&time[..10], "no time of day");
+    for path in [
+        "workloads/m1/state?time",
+        "states?time",
+        "workloads/m1/explain?to",
+        "workloads/m1/export?to",
+    ] {
+        let reply = fixture.get(&format!("/v1/apps/echo/{path}={date}&timezone=UTC")).await;
+        reply.assert_error(400, "invalid_request", refusal);
+    }
+    for command in [
+        "state echo m1 --time",
+        "states echo --time",
+        "explain echo m1 --to",
+        "export echo m1 m1.tfx --to",
+    ] {
+        let reply = fixture.run_command(&format!("{command} {date} --timezone UTC"), "").await;
+        reply.assert_command_failure(refusal);
+        let local_time = time.trim_end_matches('Z');
+        let reply =
+            fixture.run_command(&format!("{command} {local_time} --timezone UTC"), "").await;
+        assert!(format!("{}{}", reply.get_text(), reply.stderr).contains(&time), "{reply:?}");
+    }
+
+    let path = format!("{WORKLOAD}/explain?from={date}&to={time}&timezone=UTC");
+    let explanation = fixture.get(&path).await.parse_json();
+    assert!(explanation["from_time"].as_str().unwrap().ends_with("T23:59:59.999999Z"));
+    assert_eq!((&explanation["to_time"], &explanation["next_offset"]), (&json!(time), &json!(1)));
+    let states = fixture.get(&format!("/v1/apps/echo/states?time={time}&key_prefix=m")).await;
+    let [state] = &states.parse_lines()[..] else { panic!("{states:?}") };
+    assert_eq!((&state["time"], &state["key_prefix"]), (&json!(time), &json!("m")));
 }
 
 #[tokio::test]

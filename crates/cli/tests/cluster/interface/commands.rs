@@ -154,7 +154,7 @@ async fn reading_an_unknown_key_prints_a_note() {
     let fixture = Fixture::start().await;
     fixture.append("a").await;
     fixture.wait_until_processed().await;
-    for command in ["read", "state"] {
+    for command in ["read", "query"] {
         let reply = fixture.run_command(&format!("{command} echo m2"), "").await;
         assert!(reply.status == 0 && reply.stderr.contains("\"m2\" has no"), "{reply:?}");
         let reply = fixture.run_command(&format!("{command} echo m1"), "").await;

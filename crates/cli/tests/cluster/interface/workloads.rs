@@ -95,7 +95,9 @@ async fn states_equal_those_of_single_requests() {
         .get(&format!("/v1/apps/echo/states?time={}&progress=true", times[0]))
         .await
         .parse_lines();
-    assert_eq!(lines.last(), Some(&json!({"progress": {"scanned_count": 3, "workload_count": 3}})));
+    let progress =
+        json!({"scanned_count": 3, "workload_count": 3, "time": times[0], "key_prefix": ""});
+    assert_eq!(lines.last(), Some(&json!({"progress": progress})));
     fixture.get("/v1/apps/echo/states?time=2999-01-01T00:00Z").await.assert_error(
         416,
         "out_of_range",
