@@ -354,10 +354,8 @@ impl ClusterOptions {
         settings.archive = self.archive_url.clone().map(|url| ArchiveConfig {
             url,
             endpoint: self.archive_endpoint.clone(),
-            region: None,
-            restore_window_seconds: None,
-            instance_role: false,
             after_seconds: Some(60),
+            ..ArchiveConfig::default()
         });
         local
     }

@@ -35,6 +35,9 @@ pub struct SettingsArguments {
     /// The region of the archive's bucket
     #[arg(long, value_name = "REGION", requires = "object_store")]
     archive_region: Option<String>,
+    /// Encrypt the archive's objects with this KMS key (SSE-KMS) [default: as the bucket does]
+    #[arg(long, value_name = "KEY_ID", requires = "archive_url")]
+    archive_kms_key_id: Option<String>,
     /// Take S3 credentials from the machine's instance role
     #[arg(long, requires = "object_store")]
     archive_instance_role: bool,
@@ -55,6 +58,7 @@ impl SettingsArguments {
             url: self.archive_url.clone().unwrap_or_default(),
             endpoint: self.archive_endpoint.clone(),
             region: self.archive_region.clone(),
+            kms_key_id: self.archive_kms_key_id.clone(),
             instance_role: self.archive_instance_role,
             after_seconds: self.archive_after.map(|age| age.as_secs()),
             restore_window_seconds: self.restore_window.map(|window| window.as_secs()),

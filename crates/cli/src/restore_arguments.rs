@@ -38,6 +38,7 @@ impl RestoreArguments {
         let Some(url) = self.restore_from.clone() else { return Ok(None) };
         let mut archive = ArchiveConfig {
             url,
+            kms_key_id: None,
             after_seconds: None,
             restore_window_seconds: None,
             ..defaults.clone()

@@ -20,6 +20,10 @@ pub struct ArchiveConfig {
     pub endpoint: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
+    /// The id or the ARN of the KMS key with which S3 encrypts new objects. The bucket's default
+    /// encryption applies if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kms_key_id: Option<String>,
     /// The age at which a segment moves to the archive. [`DEFAULT_ARCHIVE_AFTER`] if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after_seconds: Option<u64>,

@@ -1,8 +1,11 @@
-//! A log node's use of S3 without `s3:ListBucket` and with rotating credentials, against a mock.
+//! A log node's use of S3, against a mock that refuses listings and, like a bucket with Object Lock
+//! on AWS, uploads without a checksum.
 
 use std::{
     collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -27,6 +30,36 @@ struct Mock {
     issued_key_count: usize,
     /// The credential of each signed request: the key id, the date and the region.
     credentials: Vec<Vec<String>>,
+    /// Whether a conditional write that takes effect answers 500.
+    loses_responses: bool,
+    /// Starts with the next read of a shard's batch.
+    outage_duration: Option<Duration>,
+    outage_end: Option<Instant>,
+}
+
+fn compute_entity_tag(content: &[u8]) -> String {
+    format!("\"{}\"", BuildHasherDefault::<DefaultHasher>::default().hash_one(content))
+}
+
+impl Mock {
+    fn put_object(&mut self, path: &str, headers: &HeaderMap, content: Bytes) -> Response {
+        let stored_tag = self.objects.get(path).map(|stored| compute_entity_tag(stored));
+        let expected_tag = match (headers.get("if-match"), headers.get("if-none-match")) {
+            (None, None) => None,
+            (tag, _) => Some(tag.map(|tag| tag.to_str().unwrap().to_owned())),
+        };
+        if !headers.contains_key("x-amz-checksum-sha256") {
+            return StatusCode::BAD_REQUEST.into_response();
+        } else if expected_tag.as_ref().is_some_and(|tag| *tag != stored_tag) {
+            return StatusCode::PRECONDITION_FAILED.into_response();
+        }
+        let tag = compute_entity_tag(&content);
+        self.objects.insert(path.into(), content);
+        match self.loses_responses && expected_tag.is_some() {
+            true => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+            false => [("etag", tag)].into_response(),
+        }
+    }
 }
 
 /// Serves the instance metadata service and S3.
@@ -50,14 +83,21 @@ async fn serve_request(
     }
     let credential = headers["authorization"].to_str().unwrap().split('=').nth(1).unwrap();
     mock.credentials.push(credential.split('/').take(3).map(str::to_owned).collect());
-    let metadata = [("etag", "\"1\""), ("last-modified", "Fri, 08 Jan 2027 00:00:00 GMT")];
-    if method == Method::PUT {
-        mock.objects.insert(uri.path().into(), body);
-        return metadata.into_response();
+    if uri.path().contains("/shard-0/batches/")
+        && let Some(duration) = mock.outage_duration.take()
+    {
+        mock.outage_end = Some(Instant::now() + duration);
+    }
+    if mock.outage_end > Some(Instant::now()) {
+        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+    } else if method == Method::PUT {
+        return mock.put_object(uri.path(), &headers, body);
     }
     let Some(object) = mock.objects.get(uri.path()) else {
         return StatusCode::FORBIDDEN.into_response();
     };
+    let modified_at = "Fri, 08 Jan 2027 00:00:00 GMT".to_owned();
+    let metadata = [("etag", compute_entity_tag(object)), ("last-modified", modified_at)];
     let Some(range) = headers.get("range") else {
         return (metadata, object.clone()).into_response();
     };
@@ -69,7 +109,8 @@ async fn serve_request(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn uses_an_unlistable_bucket_with_an_instance_role_and_the_region_variable() -> Result<()> {
+async fn backs_up_with_an_instance_role_and_restores_despite_an_outage_and_lost_responses()
+-> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let (mock, directory) = (Arc::<Mutex<Mock>>::default(), tempfile::tempdir()?);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
@@ -122,7 +163,12 @@ async fn uses_an_unlistable_bucket_with_an_instance_role_and_the_region_variable
         cluster.describe_cluster().nodes[0].address
     ))
     .await;
+    {
+        let mut mock = mock.lock().unwrap();
+        (mock.loses_responses, mock.outage_duration) = (true, Some(Duration::from_secs(3)));
+    }
     let _restored_cluster = LocalCluster::start(&directory.path().join("new"), options)?;
     run_command("backup verify --cluster new").await;
+    ensure!(mock.lock().unwrap().outage_end.is_some());
     Ok(())
 }

@@ -7,7 +7,7 @@ use tailfold_consensus::HardState;
 use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
 use tailfold_storage::wal::{Recovery, Wal, WalError};
 
-use super::restore::restore_group;
+use super::restore::restore_groups;
 use crate::{
     lane::Lane,
     node::{DataDirectory, LogConfig, NodeError, NodeState, Resources},
@@ -76,11 +76,11 @@ pub(super) fn open_node(
 
     let mut groups: BTreeMap<_, _> =
         directory.list_groups()?.into_iter().map(|group| (group, None)).collect();
-    let (mut initial_records, mut restored_groups) = (Vec::new(), Vec::new());
+    let (mut initial_records, mut initial_groups) = (Vec::new(), Vec::new());
     if recovery.groups.is_empty() && directory.has_bootstrap_marker()? {
         for (group, stored) in list_initial_groups(&config) {
             initial_records.push(stored.build_record(group));
-            restored_groups.extend(resources.storage.get_restore_time().map(|_| group));
+            initial_groups.push(group);
             groups.insert(group, Some((stored, Vec::new())));
         }
     }
@@ -94,6 +94,9 @@ pub(super) fn open_node(
     node.publish_map(&map);
     node.record_stored_map(&map);
     node.measure_disk_space()?;
+    // The initial records make the stores count as replicas, so every store is complete and durable
+    // first. A start that ends before those records are durable restores all groups again.
+    restore_groups(&node, &initial_groups)?;
     let mut random = Xoshiro256PlusPlus::seed_from_u64(resources.seed);
     let mut lanes = Vec::new();
     for (id, executor) in (0..).map(LaneId).zip(resources.executors) {
@@ -101,13 +104,7 @@ pub(super) fn open_node(
         let lane_groups = groups.extract_if(.., |group, _| is_assigned(*group)).collect();
         let records = is_assigned(GroupId::METADATA).then(|| std::mem::take(&mut initial_records));
         let (node, seed) = (node.clone(), random.random());
-        let restored_groups: Vec<_> =
-            restored_groups.extract_if(.., |group| is_assigned(*group)).collect();
         lanes.push(move || {
-            for group in restored_groups {
-                restore_group(&node, group)
-                    .map_err(|cause| NodeError::Restore { group, cause: cause.into() })?;
-            }
             let mut lane = Lane::open(id, node, executor, lane_groups, seed)?;
             records.into_iter().for_each(|records| lane.submit_initial_records(records));
             Ok(lane)

@@ -20,7 +20,7 @@ use tailfold_storage::{
 };
 
 use crate::{
-    node::{NodeState, encode_versioned},
+    node::{NodeError, NodeState, encode_versioned},
     replica::build_initial_membership,
     server::replay::ReplayedState,
 };
@@ -78,17 +78,25 @@ pub fn read_source_shard(
         .map(|replay| (replay.state, replay.store))
 }
 
-/// Replaces the store of an initial replica with the group's restored state. Blocks.
-pub(super) fn restore_group(node: &NodeState, group: GroupId) -> Result<(), RestoreError> {
-    match group {
-        GroupId::METADATA => restore_store::<ReplicatedState>(node, group),
-        _ => restore_store::<ShardState>(node, group),
-    }
+/// Replaces the stores of `groups` with their restored states, if the node has a source. Blocks.
+pub(super) fn restore_groups(node: &NodeState, groups: &[GroupId]) -> Result<(), NodeError> {
+    let thread_count = usize::from(node.config.initial_map.lane_count) + 1;
+    node.storage.restore_groups(groups, thread_count, |storage, group| {
+        let result = match group {
+            GroupId::METADATA => restore_store::<ReplicatedState>(node, storage, group),
+            _ => restore_store::<ShardState>(node, storage, group),
+        };
+        result.map_err(|cause| NodeError::Restore { group, cause: cause.into() })
+    })
 }
 
-fn restore_store<S: ReplayedState>(node: &NodeState, group: GroupId) -> Result<(), RestoreError> {
+fn restore_store<S: ReplayedState>(
+    node: &NodeState,
+    storage: &Storage,
+    group: GroupId,
+) -> Result<(), RestoreError> {
     let path = node.directory.get_group_path(group);
-    let mut replay = Replay::<S>::replay_backup(&node.storage, &path, group)?;
+    let mut replay = Replay::<S>::replay_backup(storage, &path, group)?;
     let time = node.storage.get_restore_time().expect("the node has a source");
     let override_count =
         replay.state.adopt_cluster(&node.config.initial_map, time, &mut replay.store);

@@ -87,10 +87,8 @@ impl Arguments {
         let archive = ArchiveConfig {
             url,
             endpoint: self.archive_endpoint.clone(),
-            region: None,
-            restore_window_seconds: None,
-            instance_role: false,
             after_seconds: Some(120),
+            ..ArchiveConfig::default()
         };
         Ok(Storage::with_archive_config(
             config,

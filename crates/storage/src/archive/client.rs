@@ -14,8 +14,8 @@ use url::Url;
 
 use super::{
     Archive, ObjectUpdate,
+    directory::ArchiveDirectory,
     identity::{MARKER_NAME, PROBE_NAME},
-    local_update::update_file,
     s3::configure_s3,
     skip_missing,
 };
@@ -30,8 +30,8 @@ const MIN_READ_BYTES_PER_SECOND: u64 = 512 << 10;
 pub(crate) struct ObjectStoreArchive {
     store: Box<dyn ObjectStore>,
     prefix: Path,
-    /// The directory of a `file:` URL. It is never created, because it can be a mount point.
-    local_root: Option<PathBuf>,
+    /// Writes the objects of a `file:` URL, because `store` cannot set their permissions.
+    directory: Option<ArchiveDirectory>,
     /// The error of the last read, if it failed.
     read_failure: Mutex<Option<String>>,
     /// Held by the one read that contacts the store after a failure.
@@ -53,11 +53,14 @@ impl ObjectStoreArchive {
             .ok()
             .filter(|url| url.username().is_empty() && url.password().is_none());
         let url = url.ok_or(URL_ERROR)?;
-        let (store, local_root): (Box<dyn ObjectStore>, _) = match (url.scheme(), url.host_str()) {
+        let (store, directory): (Box<dyn ObjectStore>, _) = match (url.scheme(), url.host_str()) {
             ("s3", Some(bucket)) => (Box::new(configure_s3(config, bucket)?.build()?), None),
             ("file", None) => {
+                if config.kms_key_id.is_some() {
+                    return Err("kms_key_id needs an s3:// URL".into());
+                }
                 let root = url.to_file_path().map_err(|()| URL_ERROR)?;
-                (Box::new(LocalFileSystem::new().with_fsync(true)), Some(root))
+                (Box::new(LocalFileSystem::new().with_fsync(true)), Some(ArchiveDirectory { root }))
             }
             _ => return Err(URL_ERROR.into()),
         };
@@ -68,16 +71,11 @@ impl ObjectStoreArchive {
             .enable_all()
             .build()?;
         let (read_failure, probe_lock) = Default::default();
-        Ok(Self { store, prefix, local_root, read_failure, probe_lock, runtime: Some(runtime) })
+        Ok(Self { store, prefix, directory, read_failure, probe_lock, runtime: Some(runtime) })
     }
 
     fn get_path(&self, name: &str) -> io::Result<Path> {
-        if let Some(root) = self.local_root.as_ref().filter(|root| !root.is_dir()) {
-            return Err(io::Error::other(format!(
-                "{} is not a directory; create or mount it",
-                root.display()
-            )));
-        }
+        self.directory.as_ref().map(ArchiveDirectory::require_root).transpose()?;
         Ok(self.prefix.parts().chain(Path::from(name).parts()).collect())
     }
 
@@ -92,6 +90,40 @@ impl ObjectStoreArchive {
         Ok(if is_missing { io::ErrorKind::NotFound } else { io::ErrorKind::PermissionDenied })
     }
 
+    /// Returns the entity tag and the content of an object, unless it is missing.
+    fn read_version(&self, path: &Path) -> io::Result<Option<(Option<String>, Bytes)>> {
+        let read = async {
+            let object = self.store.get(path).await?;
+            Ok((object.meta.e_tag.clone(), object.bytes().await?))
+        };
+        skip_missing(match self.wait_for(async { Ok(read.await) })? {
+            Err(error @ object_store::Error::PermissionDenied { .. }) => {
+                Err(io::Error::new(self.classify_refusal(path)?, error))
+            }
+            result => result.map_err(io::Error::from),
+        })
+    }
+
+    /// Fails with `AlreadyExists` if the condition of `mode` fails and the object has other content.
+    ///
+    /// The client repeats a request whose response is lost. The condition then fails on the effect
+    /// of the first request, which only the object's content shows.
+    fn put_conditionally(&self, path: &Path, content: Bytes, mode: PutMode) -> io::Result<()> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        let request = self.store.put_opts(path, content.clone().into(), mode.into());
+        match self.wait_for(async { Ok(request.await) })? {
+            Err(error @ (AlreadyExists { .. } | Precondition { .. })) => {
+                match self.read_version(path)? {
+                    Some((_, stored)) if stored == content => Ok(()),
+                    Some(_) => Err(io::Error::new(io::ErrorKind::AlreadyExists, error)),
+                    // S3 also reports a conflict with a request that then fails.
+                    None => Err(io::Error::other(error)),
+                }
+            }
+            result => Ok(result.map(drop)?),
+        }
+    }
+
     fn wait_for<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
         Ok(self.runtime.as_ref().expect("the archive is not being dropped").block_on(request)?)
     }
@@ -104,6 +136,9 @@ impl Archive for ObjectStoreArchive {
         pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
         let path = self.get_path(name)?;
+        if let Some(directory) = &self.directory {
+            return directory.put_file(&get_file_path(&path)?, pieces);
+        }
         let mut read_part = || -> io::Result<PutPayload> {
             let (mut part, mut size_bytes) = (Vec::new(), 0);
             while size_bytes < PART_SIZE_BYTES
@@ -131,35 +166,22 @@ impl Archive for ObjectStoreArchive {
 
     fn create_object(&self, name: &str, content: Bytes) -> io::Result<()> {
         let path = self.get_path(name)?;
-        let request = self.store.put_opts(&path, content.into(), PutMode::Create.into());
-        match self.wait_for(async { Ok(request.await) })? {
-            Err(object_store::Error::AlreadyExists { .. }) => {
-                Err(io::ErrorKind::AlreadyExists.into())
-            }
-            result => Ok(result.map(drop)?),
+        match &self.directory {
+            Some(directory) => directory.create_file(&get_file_path(&path)?, content),
+            None => self.put_conditionally(&path, content, PutMode::Create),
         }
     }
 
     fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
         let path = self.get_path(name)?;
-        if self.local_root.is_some() {
-            return update_file(&LocalFileSystem::new().path_to_filesystem(&path)?, update);
+        if let Some(directory) = &self.directory {
+            return directory.update_file(&get_file_path(&path)?, update);
         }
-        let read = async {
-            let object = self.store.get(&path).await?;
-            Ok((object.meta.e_tag.clone(), object.bytes().await?))
-        };
-        let stored = skip_missing(match self.wait_for(async { Ok(read.await) })? {
-            Err(error @ object_store::Error::PermissionDenied { .. }) => {
-                Err(io::Error::new(self.classify_refusal(&path)?, error))
-            }
-            result => result.map_err(io::Error::from),
-        })?;
-        let (e_tag, content) = stored.unzip();
+        let (e_tag, content) = self.read_version(&path)?.unzip();
         let mode = e_tag.map_or(PutMode::Create, |e_tag| {
             PutMode::Update(UpdateVersion { e_tag, version: None })
         });
-        self.wait_for(self.store.put_opts(&path, update(content)?.into(), mode.into())).map(drop)
+        self.put_conditionally(&path, update(content)?, mode)
     }
 
     /// After a failure, one read at a time contacts the store and the others fail at once. Reads
@@ -203,6 +225,10 @@ impl Archive for ObjectStoreArchive {
     }
 }
 
+fn get_file_path(path: &Path) -> io::Result<PathBuf> {
+    Ok(LocalFileSystem::new().path_to_filesystem(path)?)
+}
+
 impl Drop for ObjectStoreArchive {
     /// A plain drop of a runtime panics within another runtime.
     fn drop(&mut self) {
@@ -243,7 +269,41 @@ mod tests {
     #[ignore = "needs an S3 server; run it through scripts/with-minio"]
     fn refuses_an_outdated_update_in_s3() {
         let get_variable = |name| std::env::var(name).expect(name);
-        let endpoint = get_variable("TAILFOLD_TEST_S3_ENDPOINT");
-        check_overlapping_updates(get_variable("TAILFOLD_TEST_S3_URL"), Some(endpoint));
+        for url in ["TAILFOLD_TEST_S3_URL", "TAILFOLD_TEST_S3_LOCKED_URL"].map(get_variable) {
+            check_overlapping_updates(url, Some(get_variable("TAILFOLD_TEST_S3_ENDPOINT")));
+        }
+    }
+
+    #[test]
+    #[ignore = "needs an S3 server; run it through scripts/with-minio"]
+    fn encrypts_every_kind_of_upload_to_s3_with_the_configured_key() {
+        let get_variable = |name| std::env::var(name).expect(name);
+        let content = Bytes::from(vec![7; PART_SIZE_BYTES]);
+        for (key_id, is_known) in
+            [(get_variable("TAILFOLD_TEST_KMS_KEY_ID"), true), ("unknown".into(), false)]
+        {
+            let config = ArchiveConfig {
+                url: get_variable("TAILFOLD_TEST_S3_LOCKED_URL"),
+                endpoint: Some(get_variable("TAILFOLD_TEST_S3_ENDPOINT")),
+                kms_key_id: Some(key_id.clone()),
+                ..ArchiveConfig::default()
+            };
+            let archive = ObjectStoreArchive::new(&config, &key_id).unwrap();
+            let put_parts = |name, count| {
+                archive.put_object(name, &mut std::iter::repeat_n(content.clone(), count).map(Ok))
+            };
+            let results = [
+                ("multipart", put_parts("multipart", 2)),
+                ("created", archive.create_object("created", content.clone())),
+                ("updated", archive.update_object("updated", &mut |_| Ok(content.clone()))),
+            ];
+            for (name, result) in results {
+                assert_eq!(result.is_ok(), is_known, "name={name}: {result:?}");
+                assert_eq!(
+                    archive.read_range(name, 0..1).ok(),
+                    is_known.then(|| content.slice(..1))
+                );
+            }
+        }
     }
 }

@@ -10,8 +10,8 @@
 //!   later input. So a takeover and the search for an offset never need the archive.
 
 mod client;
+mod directory;
 mod identity;
-mod local_update;
 mod memory;
 mod s3;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use object_store::{
     ClientOptions, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, Checksum},
 };
 use tailfold_protocol::archive::ArchiveConfig;
 use url::Url;
@@ -59,7 +59,14 @@ pub(super) fn configure_s3(
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(bucket)
         .with_client_options(options)
-        .with_retry(retry);
+        .with_retry(retry)
+        // A bucket with Object Lock refuses an upload without a checksum. The signature needs
+        // SHA-256 too, so it is computed once.
+        .with_checksum_algorithm(Checksum::SHA256);
+    if let Some(key_id) = &config.kms_key_id {
+        // Without a bucket key, each request to S3 causes one to KMS.
+        builder = builder.with_sse_kms_encryption(key_id).with_bucket_key(true);
+    }
     let settings = (credentials.into_iter().flatten())
         .chain(OPTIONAL_VARIABLES.into_iter().filter_map(read_setting))
         .chain(config.region.clone().map(|region| (Key::Region, region)));

@@ -10,6 +10,7 @@ use super::{
     chain::{Chain, Index},
     checkpoint::StoredCheckpoint,
     object::{WHOLE_OBJECT, create_damage_error},
+    sources::add_retries,
 };
 use crate::{
     Archive, Storage, StorageError,
@@ -146,7 +147,7 @@ impl RestorePlan {
         requested_time: Option<Timestamp>,
     ) -> Result<Self, RestoreError> {
         let groups: Vec<_> = (0..shard_count).map(GroupId).chain([GroupId::METADATA]).collect();
-        let coverages = map_in_parallel(archive, &groups, |&group| {
+        let coverages = map_in_parallel(archive, PLANNING_THREAD_COUNT, &groups, |&group| {
             Coverage::read_coverage(Chain { archive, group })
         })?;
         let times = coverages.iter().map(|coverage| coverage.last.time);
@@ -156,7 +157,9 @@ impl RestorePlan {
         let mut time = ends.fold(requested, Timestamp::min);
         let restores = loop {
             let restores =
-                map_in_parallel(archive, &coverages, |coverage| coverage.find_restore(time))?;
+                map_in_parallel(archive, PLANNING_THREAD_COUNT, &coverages, |coverage| {
+                    coverage.find_restore(time)
+                })?;
             let Some(restores) = restores.into_iter().collect::<Option<Vec<_>>>() else {
                 let periods = coverages.iter().map(|coverage| Some(coverage.period));
                 return Err(match Period::intersect_all(periods) {
@@ -172,32 +175,49 @@ impl RestorePlan {
         if requested_time.is_some() && requested != time {
             return Err(RestoreError::NotCovered { requested, nearest: time });
         }
-        let needs_ancestors = map_in_parallel(archive, &restores, |restore| {
-            restore.probe_objects().map_err(|cause| restore.explain_error(cause))
-        })?;
+        let needs_ancestors =
+            map_in_parallel(archive, PLANNING_THREAD_COUNT, &restores, |restore| {
+                restore.probe_objects().map_err(|cause| restore.explain_error(cause))
+            })?;
         Ok(Self { time, source_time, needs_ancestors: needs_ancestors.contains(&true) })
     }
 }
 
+/// Each thread stops at its first error.
 fn map_in_parallel<T: Sync, U: Send, E: Send>(
     archive: &dyn Archive,
+    thread_count: usize,
     items: &[T],
     map: impl Fn(&T) -> Result<U, E> + Sync,
 ) -> Result<Vec<U>, E> {
-    if !archive.has_request_latency() {
-        return items.iter().map(map).collect();
+    let map_items = &|items: &[T]| items.iter().map(&map).collect::<Result<Vec<_>, _>>();
+    if !archive.has_request_latency() || items.is_empty() {
+        return map_items(items);
     }
     std::thread::scope(|scope| {
-        let chunks = items.chunks(items.len().div_ceil(PLANNING_THREAD_COUNT));
-        let map = &map;
-        let spawn_thread =
-            |chunk| scope.spawn(move || <[T]>::iter(chunk).map(map).collect::<Vec<_>>());
-        let threads: Vec<_> = chunks.map(spawn_thread).collect();
-        threads
-            .into_iter()
-            .flat_map(|thread| thread.join().expect("`map` does not panic"))
-            .collect()
+        let chunks = items.chunks(items.len().div_ceil(thread_count));
+        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || map_items(chunk))).collect();
+        let results =
+            threads.into_iter().map(|thread| thread.join().expect("`map` does not panic"));
+        Ok(results.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
     })
+}
+
+impl Storage {
+    /// Calls `restore` for each group, with a storage whose reads outlast a short outage of the
+    /// source. Does nothing without a source. Blocks.
+    pub fn restore_groups<E: Send>(
+        &self,
+        groups: &[GroupId],
+        thread_count: usize,
+        restore: impl Fn(&Self, GroupId) -> Result<(), E> + Sync,
+    ) -> Result<(), E> {
+        let Some(time) = self.sources.time else { return Ok(()) };
+        let archives = self.sources.archives.iter().map(|archive| add_retries(archive.0.clone()));
+        let storage = self.clone().with_sources(time, archives.collect());
+        let archive = &*self.sources.archives[0].0;
+        map_in_parallel(archive, thread_count, groups, |group| restore(&storage, *group)).map(drop)
+    }
 }
 
 /// The checkpoint and the batches that restore one group. Every method blocks.

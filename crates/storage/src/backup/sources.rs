@@ -2,7 +2,7 @@
 //!
 //! An inherited object keeps its name when it is copied, so every archive that has it is equivalent.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tailfold_protocol::{GroupId, Timestamp, backup::RestoreSource};
@@ -32,7 +32,16 @@ pub(crate) enum SearchOrder {
 }
 
 /// Refuses every change, so that no defect elsewhere can damage a source.
-pub(super) struct ReadOnlyArchive(Arc<dyn Archive>);
+pub(super) struct ReadOnlyArchive(pub Arc<dyn Archive>, Duration);
+
+/// The time for which a restore repeats a failed read.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+pub(super) fn add_retries(archive: Arc<dyn Archive>) -> Arc<dyn Archive> {
+    Arc::new(ReadOnlyArchive(archive, RETRY_TIMEOUT))
+}
 
 impl ReadOnlyArchive {
     /// Tells a directory that is not mounted from an archive that has lost an object.
@@ -63,7 +72,24 @@ impl Archive for ReadOnlyArchive {
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.0.read_range(name, range)
+        use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+        let mut total_delay = Duration::ZERO;
+        loop {
+            let result = self.0.read_range(name, range.clone());
+            let Err(error) = &result else { return result };
+            if total_delay >= self.1
+                || matches!(error.kind(), NotFound | PermissionDenied | NotADirectory)
+            {
+                return result;
+            } else if total_delay.is_zero() {
+                tracing::warn!(name, %error, "repeating a read from the source of the restore");
+            }
+            let delay = total_delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            total_delay += delay;
+            if self.0.has_request_latency() {
+                std::thread::sleep(delay);
+            }
+        }
     }
 
     fn delete_object(&self, _: &str) -> io::Result<()> {
@@ -84,7 +110,8 @@ pub fn open_source_archives(
 impl Storage {
     /// Makes this the storage of a cluster that is restored to `time` from the first of `archives`.
     pub fn with_sources(self, time: Timestamp, archives: Vec<Arc<dyn Archive>>) -> Self {
-        let archives = archives.into_iter().map(ReadOnlyArchive).collect();
+        let archives =
+            archives.into_iter().map(|archive| ReadOnlyArchive(archive, Duration::ZERO)).collect();
         Self { sources: Arc::new(Sources { time: Some(time), archives }), ..self }
     }
 

@@ -129,6 +129,15 @@ async fn restores_from_s3_to_the_same_url() {
 }
 
 #[tokio::test]
+#[ignore = "needs an S3 server; run it through scripts/with-minio"]
+async fn restores_from_s3_with_object_lock_and_a_kms_key() {
+    let [url, key_id] = ["TAILFOLD_TEST_S3_LOCKED_URL", "TAILFOLD_TEST_KMS_KEY_ID"]
+        .map(|name| std::env::var(name).expect(name));
+    let archive = ArchiveConfig { url, kms_key_id: Some(key_id), ..create_s3_archive("") };
+    check_restore_of_everything(archive.clone(), archive).await;
+}
+
+#[tokio::test]
 async fn an_earlier_restore_refuses_lost_cursors_and_is_isolated_from_its_source() {
     let (mut fixture, archive) = start_fixture().await;
     append_keyed(&fixture, "a").await;

@@ -1,0 +1,133 @@
+//! The writes of a `file:` archive. Each stages its content in a file, and then renames it.
+//!
+//! Only the owner can read an object, unless the root is a group's shared directory (mode `g+ws`).
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use tempfile::NamedTempFile;
+
+use super::{ObjectUpdate, skip_missing};
+
+/// The set-group-id bit and the group's write permission.
+const SHARED_DIRECTORY_MODE: u32 = 0o2020;
+
+pub(super) struct ArchiveDirectory {
+    /// It is never created, because it can be a mount point.
+    pub root: PathBuf,
+}
+
+impl ArchiveDirectory {
+    pub fn require_root(&self) -> io::Result<fs::Metadata> {
+        fs::metadata(&self.root).ok().filter(fs::Metadata::is_dir).ok_or_else(|| {
+            let message = format!("{} is not a directory; create or mount it", self.root.display());
+            io::Error::new(io::ErrorKind::NotADirectory, message)
+        })
+    }
+
+    pub fn put_file(
+        &self,
+        path: &Path,
+        pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        let staged = self.create_staging_file(path, "#")?;
+        write_pieces(staged, pieces)?.persist(path)?;
+        sync_parent(path)
+    }
+
+    pub fn create_file(&self, path: &Path, content: Bytes) -> io::Result<()> {
+        let staged = self.create_staging_file(path, "#")?;
+        write_pieces(staged, [Ok(content)])?.persist_noclobber(path)?;
+        sync_parent(path)
+    }
+
+    /// Replaces a file conditionally, without a lock that a frozen process could hold.
+    ///
+    /// A writer creates its staging file, removes those of all other writers, reads the file, and
+    /// then renames its staging file. Of two overlapping writers, at least one loses its staging
+    /// file, so no other rename succeeds between a successful writer's read and its rename.
+    pub fn update_file(&self, path: &Path, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
+        const INFIX: &str = ".staged-";
+        let staged = self.create_staging_file(path, INFIX)?;
+        let (directory, prefix) = (get_parent(path), get_staging_prefix(path, INFIX));
+        for entry in fs::read_dir(directory)? {
+            let name = entry?.file_name();
+            if name.to_string_lossy().starts_with(&prefix) && !staged.path().ends_with(&name) {
+                skip_missing(fs::remove_file(directory.join(name)))?;
+            }
+        }
+        let content = update(skip_missing(fs::read(path))?.map(Into::into));
+        write_pieces(staged, [content])?.persist(path)?;
+        sync_parent(path)
+    }
+
+    fn create_staging_file(&self, path: &Path, infix: &str) -> io::Result<NamedTempFile> {
+        let root_mode = self.require_root()?.permissions().mode();
+        let is_shared = root_mode & SHARED_DIRECTORY_MODE == SHARED_DIRECTORY_MODE;
+        let directory_mode = if is_shared { 0o770 } else { 0o700 };
+        self.create_directory(get_parent(path), directory_mode)?;
+        (tempfile::Builder::new().prefix(&get_staging_prefix(path, infix)).rand_bytes(16))
+            .permissions(fs::Permissions::from_mode(directory_mode & 0o666))
+            .tempfile_in(get_parent(path))
+    }
+
+    /// Durably creates `path` and its ancestors below the root.
+    fn create_directory(&self, path: &Path, mode: u32) -> io::Result<()> {
+        if path == self.root || path.is_dir() {
+            return Ok(());
+        }
+        self.create_directory(get_parent(path), mode)?;
+        match fs::DirBuilder::new().mode(mode).create(path) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => sync_parent(path),
+        }
+    }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().expect("an object is below the root")
+}
+
+fn get_staging_prefix(path: &Path, infix: &str) -> String {
+    format!("{}{infix}", path.file_name().expect("an object has a name").display())
+}
+
+fn write_pieces(
+    mut file: NamedTempFile,
+    pieces: impl IntoIterator<Item = io::Result<Bytes>>,
+) -> io::Result<NamedTempFile> {
+    pieces.into_iter().try_for_each(|piece| file.write_all(&piece?))?;
+    file.as_file().sync_data().map(|()| file)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    fs::File::open(get_parent(path))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn permits_reads_only_to_the_owner_or_to_the_group_of_a_shared_root() {
+        for (root_mode, expected_bits) in [(0o755, 0o400), (0o777, 0o400), (0o2775, 0o440)] {
+            let root = tempfile::tempdir().unwrap();
+            fs::set_permissions(&root, fs::Permissions::from_mode(root_mode)).unwrap();
+            let directory = ArchiveDirectory { root: root.path().into() };
+            let paths = ["a/b/put", "a/b/created", "a/b/updated", "a/b", "a"]
+                .map(|name| root.path().join(name));
+            directory.put_file(&paths[0], &mut [Ok("x".into())].into_iter()).unwrap();
+            directory.create_file(&paths[1], "x".into()).unwrap();
+            directory.update_file(&paths[2], &mut |_| Ok("x".into())).unwrap();
+            for path in paths {
+                let mode = fs::metadata(&path).unwrap().permissions().mode();
+                assert_eq!(mode & 0o447, expected_bits, "path={path:?}, root_mode={root_mode:o}");
+            }
+        }
+    }
+}
