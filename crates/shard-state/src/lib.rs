@@ -39,7 +39,7 @@ pub use self::{
     entry_compression::{compress_entry, measure_entry},
     input_digests::MAX_DIGEST_COUNT,
     keys::{FileSearch, FoundKeys, KeyLookup, fingerprint_key, fingerprint_workload},
-    logged_step::shorten_steps,
+    logged_step::{LoggedStep, shorten_steps},
     prediction::SpeculativeInputs,
     state::ShardState,
     workload::{SnapshotRefusal, Workload},

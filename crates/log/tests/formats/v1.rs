@@ -1,49 +1,32 @@
-//! Checks that version 1's encodings never change, and that it receives nothing that it lacks.
-//!
-//! Release 0.1.0 wrote `samples.txt`. Each line is a type, an encoding in hexadecimal and the value
-//! in JSON, and together they cover every variant and field. Edit it only to follow a renamed
-//! field or variant in the JSON.
-
-mod fuzz;
+//! Version 1, which is still stored and hashed.
 
 use std::{path::Path, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tailfold_protocol::{
-    Error, GroupId, InputOffset, RequestId, Timestamp, WorkloadIndex,
-    agent::{AgentMessage, FeedBatch, FeedItem},
+    GroupId, InputOffset, Timestamp, WorkloadIndex,
+    agent::FeedItem,
     cluster::ClusterMap,
     codec::{self, DecodeError},
     deployment::Deployment,
     input_digest::InputDigest,
-    message::{Message, Request, UnsupportedMessage},
-    metadata::{Change, MetadataRequest},
+    message::Message,
     records::{AppendRecord, InputRecord, KeyQuery, KeyedOutput, OutputRecord},
-    step::{Step, StepBatch, StepOutput, StepVerdict},
+    step::{Step, StepBatch, StepOutput},
     version::FormatVersion::{V1, V2},
 };
 use tailfold_shard_state::{Command, ShardState};
 use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
 
-fn list_samples() -> impl Iterator<Item = (&'static str, Vec<u8>, Value)> {
-    include_str!("samples.txt").lines().map(|line| {
-        let [name, hex, json] = line.splitn(3, ' ').collect::<Vec<_>>()[..] else {
-            panic!("{line}")
-        };
-        let parse_byte = |index| u8::from_str_radix(&hex[index..index + 2], 16).unwrap();
-        (name, (0..hex.len()).step_by(2).map(parse_byte).collect(), json.parse().unwrap())
-    })
+use crate::{Sample, encode_in, parse_samples, retain_fields};
+
+pub fn list_samples() -> impl Iterator<Item = Sample> {
+    parse_samples(include_str!("samples_v1.txt"))
 }
 
 fn find_sample(name: &str) -> Vec<u8> {
     list_samples().find(|sample| sample.0 == name).unwrap().1
-}
-
-fn encode_v1(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    codec::encode_into_in(V1, value, &mut bytes).unwrap();
-    bytes
 }
 
 /// Returns the stored encoding and the JSON of the value that `bytes` encode.
@@ -64,22 +47,6 @@ fn recode_checkpoint(bytes: &[u8]) -> (Vec<u8>, Value) {
     (state.encode_checkpoint(&mut store.unwrap()), json)
 }
 
-/// Removes the fields that later versions added.
-fn retain_fields(actual: &mut Value, expected: &Value) {
-    match actual {
-        Value::Object(fields) => fields.retain(|name, field| {
-            expected.get(name).inspect(|expected| retain_fields(field, expected)).is_some()
-        }),
-        Value::Array(items) => {
-            items
-                .iter_mut()
-                .enumerate()
-                .for_each(|(index, item)| retain_fields(item, &expected[index]));
-        }
-        _ => {}
-    }
-}
-
 #[test]
 fn samples_of_the_release_keep_their_values_and_their_bytes() {
     for (name, bytes, expected) in list_samples() {
@@ -97,7 +64,10 @@ fn samples_of_the_release_keep_their_values_and_their_bytes() {
             "ShardCheckpoint" => recode_checkpoint(&bytes),
             "DeploymentDigest" => {
                 let deployment: Deployment = codec::decode_stored(&bytes).unwrap();
-                (encode_v1(&deployment), serde_json::to_value(deployment.compute_digest()).unwrap())
+                (
+                    encode_in(V1, &deployment),
+                    serde_json::to_value(deployment.compute_digest()).unwrap(),
+                )
             }
             _ => panic!("unknown type {name}"),
         };
@@ -109,9 +79,9 @@ fn samples_of_the_release_keep_their_values_and_their_bytes() {
 
 #[test]
 fn a_stored_value_states_the_oldest_version_that_holds_it() {
-    let new_map = ClusterMap::new(1, 3, Default::default());
+    let new_map = ClusterMap { active_version: V2, ..ClusterMap::new(1, 3, Default::default()) };
     let old_map = ClusterMap { active_version: V1, ..new_map.clone() };
-    assert_eq!(codec::encode_stored(&old_map), encode_v1(&new_map));
+    assert_eq!(codec::encode_stored(&old_map), encode_in(V1, &new_map));
     assert!(codec::encode_stored_in(V1, &new_map).is_err());
     let mut bytes = codec::encode_stored(&new_map);
     assert_eq!(bytes[..4], [0x80, 0, b'V', 2]);
@@ -132,43 +102,9 @@ fn a_batch_is_transcoded_up_to_its_first_malformed_item() {
     };
     let mut batch = StepBatch::default();
     batch.push(&Step { input_digest: InputDigest::from_input(&input), ..old_step.clone() });
-    assert_eq!(encode_v1(&batch), encode_v1(&sample));
+    assert_eq!(encode_in(V1, &batch), encode_in(V1, &sample));
 
-    let truncated = encode_v1(&[&sample[..], &sample[..5]].concat());
+    let truncated = encode_in(V1, &[&sample[..], &sample[..5]].concat());
     let batch: StepBatch = codec::decode_value_in(V1, &truncated).unwrap();
     assert_eq!(batch.iter().map(Result::ok).collect::<Vec<_>>(), [Some(old_step), None]);
-}
-
-#[test]
-fn a_new_error_keeps_its_text() {
-    let error = V1.require(V2, "the feature").unwrap_err();
-    let mut bytes = Vec::new();
-    let response = Message::Response { id: RequestId(7), result: Err(error.clone()) };
-    response.encode_for_peer(V1, &mut bytes).unwrap();
-    let result = Err(Error::InvalidRequest(error.to_string()));
-    assert_eq!(bytes, codec::encode_value(&Message::Response { id: RequestId(7), result }));
-}
-
-#[test]
-fn a_new_request_is_refused_without_being_sent() {
-    let change = Change::ActivateVersion { version: V2, map_version: 1 };
-    let request = Request::Metadata(MetadataRequest::Change { change_id: 1, actor: None, change });
-    let (id, mut bytes) = (RequestId(7), Vec::new());
-    let result =
-        Message::Request { id, group: GroupId::METADATA, request }.encode_for_peer(V1, &mut bytes);
-    let error = V1.require(V2, "Change::ActivateVersion").unwrap_err();
-    assert_eq!((result, bytes.len()), (Err(UnsupportedMessage::Request { id, error }), 0));
-}
-
-#[test]
-fn a_new_variant_inside_a_batch_is_not_sent() {
-    let position = codec::decode_value_in::<Step<'_>>(V1, &find_sample("Step")).unwrap().expected;
-    let (workload, verdict, end) = (WorkloadIndex(0), StepVerdict::InputMismatch, InputOffset(1));
-    let mut feed = FeedBatch::default();
-    feed.push(&FeedItem::StepRefused { workload, verdict, end, position });
-    let message = Message::Agent { shard: GroupId(0), message: AgentMessage::Feed(feed) };
-    let Err(UnsupportedMessage::Other(error)) = message.encode_for_peer(V1, &mut Vec::new()) else {
-        panic!("the feed was encoded");
-    };
-    assert_eq!(error.to_string(), "StepVerdict::InputMismatch");
 }

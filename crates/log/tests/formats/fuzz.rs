@@ -1,4 +1,4 @@
-//! Mutates the messages of wire frames, the commands of entries, and checkpoints, in both versions.
+//! Mutates the messages of wire frames, the commands of entries, and checkpoints, in every version.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use tailfold_fuzz::fuzz_parser;
 use tailfold_protocol::{codec, message::Message, version::FormatVersion};
 use tailfold_shard_state::{Command, ShardState};
 
-use crate::list_samples;
+use crate::v1::list_samples;
 
 fn list_encodings(type_name: &str) -> Vec<Vec<u8>> {
     list_samples().filter(|sample| sample.0 == type_name).map(|sample| sample.1).collect()
