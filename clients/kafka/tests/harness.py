@@ -14,7 +14,10 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).parent
 ECHO_MODULE = DIRECTORY.parents[2] / "crates/cli/tests/cluster/interface/echo.wat"
-LIBRARIES = ["confluent-kafka", "kafka-python", "aiokafka", "kafkajs", "kcat"]
+LIBRARIES = ["java", "confluent-kafka", "kafka-python", "aiokafka", "kafkajs", "kcat"]
+# The other libraries need `enable.idempotence`, their only setting that differs from the default.
+IDEMPOTENT_LIBRARIES = ["java", "kafka-python"]
+JAVA_COMMAND = ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "Driver"]
 KEY_COUNT = 16
 TIMEOUT_S = 150
 
@@ -31,23 +34,36 @@ def build_lines(indexes: Iterable[int]) -> str:
     return "".join(f"m{index % KEY_COUNT}:{index // KEY_COUNT:040}\n" for index in indexes)
 
 
-def build_command(library: str, mode: str, options: dict) -> list:
-    if library == "kafkajs":
-        return ["node", DIRECTORY / "driver.js", mode, json.dumps(options)]
-    if library != "kcat":
-        return [sys.executable, DIRECTORY / "driver.py", library, mode, json.dumps(options)]
-    templates = {
+def build_settings(options: dict, **library_templates: str) -> list[str]:
+    templates = library_templates | {
         "address": "bootstrap.servers={}",
         "codec": "compression.type={}",
         "is_idempotent": "enable.idempotence={}",
         "group": "group.id={}",
-        "token": "sasl.username=any\nsasl.password={}",
-        "ca_file": "ssl.ca.location={}",
     }
     protocol = "SASL_SSL" if "ca_file" in options else "SASL_PLAINTEXT"
     settings = ["sasl.mechanism=PLAIN", f"security.protocol={protocol}"]
     for name in templates.keys() & options.keys():
         settings += templates[name].format(options[name]).splitlines()
+    return settings
+
+
+def build_command(library: str, mode: str, options: dict) -> list:
+    if library == "kafkajs":
+        return ["node", DIRECTORY / "driver.js", mode, json.dumps(options)]
+    if library == "java":
+        module = "org.apache.kafka.common.security.plain.PlainLoginModule"
+        settings = build_settings(
+            options,
+            token=f'sasl.jaas.config={module} required username="any" password="{{}}";',
+            ca_file="ssl.truststore.type=PEM\nssl.truststore.location={}",
+        )
+        return [*JAVA_COMMAND, mode, options["topic"], *settings]
+    if library != "kcat":
+        return [sys.executable, DIRECTORY / "driver.py", library, mode, json.dumps(options)]
+    settings = build_settings(
+        options, token="sasl.username=any\nsasl.password={}", ca_file="ssl.ca.location={}"
+    )
     command = ["kcat", "-E", *(f"-X{setting}" for setting in settings)]
     if mode == "produce":
         return [*command, "-PZ", "-K:", "-t", options["topic"]]
@@ -81,6 +97,13 @@ class Client:
         lines = self.output_path.read_text().split("\n")[:-1]
         return [line.split(":", 2) for line in lines]
 
+    def request_line(self, line: str) -> str:
+        """Returns an administrator's answer to a command."""
+        answer_count = len(self.read_records())
+        self.send_lines(line + "\n")
+        wait_until(lambda: len(self.read_records()) > answer_count)
+        return self.read_records()[answer_count][0]
+
     def count_distinct_records(self) -> int:
         """Asserts that each record of `build_lines` has its offset and that none is skipped."""
         counts = defaultdict(int)
@@ -99,6 +122,8 @@ class Cluster:
         self.directory, self.processes = directory, processes
         size = ["--gateways=2", "--agents=2", "--shards=6", "--lanes=1"]
         command = [os.environ["TAILFOLD_BINARY"], "dev", "--data-dir", directory, *size]
+        if "TAILFOLD_BASE_PORT" in os.environ:
+            command += ["--base-port", os.environ["TAILFOLD_BASE_PORT"]]
         process = self.start_process(command)
         wait_until(lambda: process.poll() is not None or (directory / "cluster.json").exists())
         self.description = json.loads((directory / "cluster.json").read_bytes())
@@ -121,6 +146,10 @@ class Cluster:
         command = [os.environ["TAILFOLD_BINARY"], *arguments, "--cluster", self.directory]
         return subprocess.check_output(command, text=True)
 
+    def count_inputs(self, app: str) -> int:
+        workloads = json.loads(self.run_command("status", app, "--json"))
+        return sum(workload["input_tail"] for workload in workloads)
+
     def deploy_echo(self) -> str:
         name = f"echo-{secrets.token_hex(4)}"
         self.run_command("deploy", name, ECHO_MODULE)
@@ -128,6 +157,8 @@ class Cluster:
 
     def start_client(self, library: str, mode: str, topic: str, **options: object) -> Client:
         access = {"address": self.description["kafka_address"], "token": self.description["token"]}
+        if mode == "produce" and library not in IDEMPOTENT_LIBRARIES:
+            options.setdefault("is_idempotent", True)
         command = build_command(library, mode, access | options | {"topic": topic})
         path = self.directory / f"{library}-{secrets.token_hex(4)}.txt"
         with path.open("w") as output:
@@ -140,4 +171,8 @@ class Cluster:
         return producer.wait_for_exit()
 
     def start_consumer(self, library: str, app: str, **options: object) -> Client:
-        return self.start_client(library, "consume", f"{app}.outputs", group=app, **options)
+        options.setdefault("group", app)
+        return self.start_client(library, "consume", f"{app}.outputs", **options)
+
+    def start_administrator(self, app: str, **options: object) -> Client:
+        return self.start_client("java", "administer", f"{app}.outputs", **options)

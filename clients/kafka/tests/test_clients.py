@@ -24,7 +24,7 @@ def test_saves_every_codec_and_resumes_from_committed_offsets(
 ) -> None:
     app, other_app = cluster.deploy_echo(), cluster.deploy_echo()
     codecs = ["gzip"] if library == "kafkajs" else ["gzip", "snappy", "lz4", "zstd"]
-    variants = [{}, {"is_idempotent": True}, *({"codec": codec} for codec in codecs)]
+    variants = [{}, *({"codec": codec} for codec in codecs)]
     bounds = range(0, 1000 * len(variants) + 1, 1000)
     for options, (start, end) in zip(variants, pairwise(bounds), strict=True):
         assert cluster.produce_lines(library, app, build_lines(range(start, end)), **options) == 0
@@ -103,3 +103,19 @@ def test_an_administrator_lists_describes_and_deletes_a_group(cluster: Cluster) 
     assert list_groups().count(app) == 1
     admin.delete_consumer_groups([app])[app].result()
     assert app not in list_groups()
+
+
+def test_the_java_administrator_sees_the_lag_and_deletes_a_group(cluster: Cluster) -> None:
+    app = cluster.deploy_echo()
+    admin, consumer = cluster.start_administrator(app), cluster.start_consumer("java", app)
+    assert cluster.produce_lines("java", app, build_lines(range(100))) == 0
+    wait_until(lambda: consumer.count_distinct_records() == 100)
+    assert admin.request_line(f"count_members {app}") == "1"
+    consumer.stop_consumer()
+    assert admin.request_line(f"count_members {app}") == "0"
+    assert admin.request_line(f"measure_lag {app}") == "0"
+    assert cluster.produce_lines("java", app, build_lines(range(100, 130))) == 0
+    wait_until(lambda: admin.request_line(f"measure_lag {app}") == "30")
+    assert admin.request_line(f"is_listed {app}") == "true"
+    assert admin.request_line(f"delete {app}") == "true"
+    assert admin.request_line(f"is_listed {app}") == "false"
