@@ -23,10 +23,12 @@ def test_pauses_skips_and_redrives_an_input(client: Client) -> None:
     client.resume(app, "a", skip_input=True)
     expected = Fault("a", pause.offset, "skip", f"skipped by an operator: {reason}", is_open=True)
     wait_until(lambda: list(client.list_faults(app)) == [expected])
-    assert client.rollback(app) == 3
+    rollback = client.rollback(app)
+    assert (rollback, rollback.pausing_workload_count, rollback.incomplete_reason) == (3, 0, None)
     client.pause(app)
     assert (client.redrive(app), client.redrive(app), client.dismiss_faults(app)) == (1, 0, 0)
     client.resume(app)
     assert client.query(app, "a").offset == 11
     assert client.deploy(app, module, on_limit="reject", canary_percent=0.5) == 4
-    assert client.promote(app) == 5
+    assert client.promote(app, allow_new_traps=True) == 5
+    assert client.rollback(app, allow_state_change=True) == 6

@@ -44,7 +44,7 @@ pub struct History {
     pub committed: Position,
     pub boundaries: Vec<Boundary>,
     pub skips: Vec<Skip>,
-    initial_deployment: DeploymentId,
+    pub initial_deployment: DeploymentId,
     deployments: Vec<Deployment>,
     /// `false` saves the search for a snapshot.
     may_have_snapshots: bool,

@@ -81,7 +81,7 @@ impl Replay {
         while let Some(migration) = self.migrations.pop_front_if(|next| next.input_offset == offset)
         {
             let (deployment, committed) = (migration.target.get_deployment().id, migration.verdict);
-            let replayed = self.workload.migrate_to(&migration.target)?;
+            let replayed = self.workload.replay_migration(&migration.target)?;
             if replayed != committed {
                 let description = format!(
                     "migration to deployment {deployment}: committed={committed:?}, replayed={replayed:?}"
@@ -212,7 +212,7 @@ impl Replay {
 
 pub fn get_failure(verdict: MigrationVerdict) -> Option<String> {
     match verdict {
-        MigrationVerdict::Migrated => None,
+        MigrationVerdict::Migrated | MigrationVerdict::ChangedState { .. } => None,
         MigrationVerdict::Failed { reason } => Some(reason),
     }
 }

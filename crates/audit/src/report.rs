@@ -252,6 +252,7 @@ pub struct DeploymentReport {
     pub on_limit: FaultAction,
     pub on_trap: FaultAction,
     pub send_to: Vec<String>,
+    pub allows_state_change: bool,
     /// Present if the deployment governs only these workloads.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<Canary>,

@@ -128,6 +128,7 @@ impl Auditor {
                 on_limit: deployment.get_fault_action(FaultKind::Limit),
                 on_trap: deployment.get_fault_action(FaultKind::Trap),
                 send_to: deployment.send_to.iter().cloned().collect(),
+                allows_state_change: deployment.allows_state_change,
                 canary: deployment.canary.clone(),
                 withdrawn_by: Releases(&deployments).find_withdrawal(deployment.id),
                 input_offset: boundary

@@ -69,6 +69,7 @@ pub use listing::WorkloadFilter;
 pub use live_query::{LiveState, QueryError};
 pub use portable_producer::PortableProducer;
 pub use producer::{PendingAppend, Producer};
+pub use releases::CopyOptions;
 pub use subscription::{Start, SubscribeOptions, Subscription};
 
 pub use self::core::OutputChunk;

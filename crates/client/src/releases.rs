@@ -16,6 +16,15 @@ use crate::Client;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The settings of a promotion or a rollback.
+#[derive(Clone, Debug, Default)]
+pub struct CopyOptions {
+    /// See [`Deployment::allows_state_change`]. Needs format version 3.
+    pub allows_state_change: bool,
+    /// The name of the token that a gateway acts for.
+    pub actor: Option<String>,
+}
+
 impl Client {
     /// Deploys an instrumented module and waits until every shard has installed it, so that it
     /// governs every input appended afterward. The cluster refuses any other module. This is the
@@ -58,28 +67,42 @@ impl Client {
     }
 
     /// Deploys the application's canary to every workload, and returns the new deployment.
+    /// `tailfold_deploy::promote_canary` first runs the dry run.
     pub async fn promote_canary(
         &self,
         app_name: &str,
         actor: Option<String>,
     ) -> Result<Deployment, Error> {
-        Ok(self
-            .install_deployment(app_name, Change::Promote { app: app_name.to_owned() }, actor)
-            .await?
-            .1)
+        self.promote_canary_with(app_name, CopyOptions { actor, allows_state_change: false }).await
+    }
+
+    pub async fn promote_canary_with(
+        &self,
+        app_name: &str,
+        CopyOptions { allows_state_change, actor }: CopyOptions,
+    ) -> Result<Deployment, Error> {
+        let change = Change::Promote { app: app_name.to_owned(), allows_state_change };
+        Ok(self.install_deployment(app_name, change, actor).await?.1)
     }
 
     /// Withdraws the application's canaries, or else its latest deployment. Returns the new
-    /// deployment, which copies the one before them.
+    /// deployment, which copies the one before them. A workload that would lose a value pauses.
     pub async fn roll_back(
         &self,
         app_name: &str,
         actor: Option<String>,
     ) -> Result<Deployment, Error> {
-        Ok(self
-            .install_deployment(app_name, Change::Rollback { app: app_name.to_owned() }, actor)
-            .await?
-            .1)
+        self.roll_back_with(app_name, CopyOptions { actor, allows_state_change: false }).await
+    }
+
+    /// With `allows_state_change` directly after a rollback without it, repeats that rollback.
+    pub async fn roll_back_with(
+        &self,
+        app_name: &str,
+        CopyOptions { allows_state_change, actor }: CopyOptions,
+    ) -> Result<Deployment, Error> {
+        let change = Change::Rollback { app: app_name.to_owned(), allows_state_change };
+        Ok(self.install_deployment(app_name, change, actor).await?.1)
     }
 
     /// Applies `change` and waits until every shard has the application's latest deployment.

@@ -1,30 +1,37 @@
-//! Deploys a module from its binary or text form, after a dry run on the application's workloads.
+//! Deploys, promotes and rolls back modules, and checks them on the application's workloads.
 //!
-//! The command line, the HTTP API and Rust programs all call [`deploy_source`].
+//! The command line, the HTTP API and Rust programs all call [`deploy_source`], [`promote_canary`]
+//! and [`roll_back`].
 
 mod limits;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::Serialize;
-use tailfold_audit::{AuditError, Auditor, DryRunOptions, DryRunReport};
-use tailfold_client::Client;
+pub use tailfold_audit::Allowances;
+use tailfold_audit::{AuditError, Auditor, DryRunOptions, DryRunReport, PauseForecast};
+use tailfold_client::{Client, CopyOptions};
 use tailfold_protocol::{
-    DeploymentId, Digest, Error,
+    DeploymentId, Digest, Error, GroupId,
     deployment::{Deployment, GuestLimits},
     fault::{FaultAction, FaultKind},
     release::{Canary, ReleaseOptions},
+    version::FormatVersion,
 };
 
 pub use crate::limits::LimitOverrides;
-use crate::limits::{find_latest_deployment, has_lower_limit};
+use crate::limits::find_latest_deployment;
 
 /// The settings of [`deploy_source`].
 #[derive(Clone, Debug, Default)]
 pub struct DeployOptions {
     pub limits: LimitOverrides,
     pub release: ReleaseOptions,
-    /// Skips the dry run, and so accepts lost values, failed migrations and new traps.
+    /// Accepts lost values and failed migrations, in the dry run and when each workload migrates.
     pub allow_state_change: bool,
+    /// Accepts the traps and the exceeded limits that the dry run finds.
+    pub allow_new_traps: bool,
     /// The name of the token that a gateway acts for.
     pub actor: Option<String>,
 }
@@ -32,16 +39,27 @@ pub struct DeployOptions {
 /// Why a module was not deployed.
 #[derive(Debug, thiserror::Error)]
 pub enum DeployError {
-    #[error(
-        "{}\nTo deploy anyway, pass --allow-state-change (in an API: allow_state_change).",
-        .0.describe_findings()
-    )]
+    #[error("{}", describe_refusal(.0))]
     Refused(Box<DryRunReport>),
     /// Includes an invalid module.
     #[error(transparent)]
     Audit(#[from] AuditError),
     #[error(transparent)]
     Cluster(#[from] Error),
+}
+
+/// Returns the findings, and the options with which they are accepted.
+pub fn describe_refusal(report: &DryRunReport) -> String {
+    let needed = report.find_missing_allowances(Allowances::default());
+    let (options, parameters) = match (needed.state_change, needed.new_traps) {
+        (true, true) => {
+            ("--allow-state-change --allow-new-traps", "allow_state_change and allow_new_traps")
+        }
+        (true, false) => ("--allow-state-change", "allow_state_change"),
+        (false, _) => ("--allow-new-traps", "allow_new_traps"),
+    };
+    let findings = report.describe_findings();
+    format!("{findings}\nTo deploy anyway, pass {options} (in an API: {parameters}).")
 }
 
 /// A deployment that every shard has installed.
@@ -70,6 +88,16 @@ pub struct DeployReport {
     pub withdrawn: Vec<DeploymentId>,
     /// The other applications that the module may send messages to.
     pub send_to: Vec<String>,
+    /// Whether a workload migrates even if it loses or changes values, instead of pausing.
+    pub allows_state_change: bool,
+    /// What the dry run found and omitted, if one ran. It lists no differing outputs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub dry_run: Option<Box<DryRunReport>>,
+    /// After a rollback: how many workloads will pause, and why.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub forecast: Option<PauseForecast>,
 }
 
 impl DeployReport {
@@ -89,7 +117,16 @@ impl DeployReport {
             canary,
             withdrawn: withdraws,
             send_to: send_to.into_iter().collect(),
+            allows_state_change: deployment.allows_state_change,
+            dry_run: None,
+            forecast: None,
         }
+    }
+
+    /// Sets `forecast`, for which it replays workloads for at most `timeout`.
+    pub async fn add_forecast(&mut self, client: &Client, auditor: &Auditor, timeout: Duration) {
+        self.forecast =
+            Some(auditor.forecast_pauses(client, &self.app, self.deployment, timeout).await);
     }
 }
 
@@ -101,33 +138,94 @@ pub async fn deploy_source(
     source: Bytes,
     options: DeployOptions,
 ) -> Result<DeployReport, DeployError> {
-    let limits = options.limits.resolve_limits(client, app).await?;
-    let module = auditor.prepare_module(source.clone(), limits).await?;
-    // The same module keeps its memory, and higher limits cause no new fault.
-    let can_change_state = find_latest_deployment(client, app).await?.is_some_and(|latest| {
-        latest.canary.is_some()
-            || latest.module_hash != module.module_hash
-            || has_lower_limit(&limits, &latest.limits)
-            || options
-                .release
-                .send_to
-                .as_ref()
-                .is_some_and(|names| !names.is_superset(&latest.send_to))
-    });
-    if can_change_state && !options.allow_state_change {
-        let options = DryRunOptions {
-            limits,
-            send_to: options.release.send_to.clone(),
-            ..DryRunOptions::default()
+    let DeployOptions { limits, mut release, allow_state_change, allow_new_traps, actor } = options;
+    let state_change = allow_state_change || release.allows_state_change;
+    let allowances = Allowances { state_change, new_traps: allow_new_traps };
+    let limits = limits.resolve_limits(client, app).await?;
+    let module = auditor.prepare_module(source, limits).await?;
+    let mut dry_run = None;
+    if let Some(latest) = find_latest_deployment(client, app).await? {
+        let candidate = Deployment {
+            canary: release.canary.clone(),
+            send_to: release.send_to.clone().unwrap_or_else(|| latest.send_to.clone()),
+            ..module.create_deployment(latest.id + 1, limits)
         };
-        let report = auditor.run_candidate(client, app, source, options).await?;
-        if !report.is_safe() {
-            return Err(DeployError::Refused(report.into()));
+        if latest.canary.is_some() || !candidate.is_relaxation_of(&latest) {
+            let module = module.bytes.clone();
+            dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
         }
     }
-    let DeployOptions { release, actor, .. } = options;
+    release.allows_state_change = state_change && checks_migrations(client);
     let (_, deployment) = client
         .release_module(app, module.bytes, module.source_hash, limits, release, actor)
         .await?;
-    Ok(DeployReport::new(app, deployment))
+    Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
+}
+
+/// Deploys the canary of `app` to every workload, after a dry run. A state change
+/// that the canary allows stays allowed.
+pub async fn promote_canary(
+    client: &Client,
+    auditor: &Auditor,
+    app: &str,
+    mut allowances: Allowances,
+    actor: Option<String>,
+) -> Result<DeployReport, DeployError> {
+    let mut dry_run = None;
+    if let Some(latest) = find_latest_deployment(client, app).await?
+        && latest.canary.is_some()
+    {
+        allowances.state_change |= latest.allows_state_change;
+        let app_id = client.find_application(app).await?;
+        let module = client.read_module(GroupId(0), app_id, latest.id).await?;
+        let limits = latest.limits.adopt_rules(client.get_cluster_map().active_version);
+        let candidate = Deployment { canary: None, limits, ..latest };
+        dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
+    }
+    let allows_state_change = allowances.state_change && checks_migrations(client);
+    let options = CopyOptions { allows_state_change, actor };
+    let deployment = client.promote_canary_with(app, options).await?;
+    Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
+}
+
+/// Rolls `app` back without a dry run. [`DeployReport::add_forecast`] then counts the pauses.
+pub async fn roll_back(
+    client: &Client,
+    app: &str,
+    mut options: CopyOptions,
+) -> Result<DeployReport, Error> {
+    options.allows_state_change &= checks_migrations(client);
+    Ok(DeployReport::new(app, client.roll_back_with(app, options).await?))
+}
+
+/// Before format version 3, every deployment allows state changes and none can say so.
+fn checks_migrations(client: &Client) -> bool {
+    client.get_cluster_map().active_version >= FormatVersion::V3
+}
+
+/// Runs the dry run unless `allowances` accept every finding.
+async fn check_candidate(
+    client: &Client,
+    auditor: &Auditor,
+    app: &str,
+    candidate: Deployment,
+    module: Bytes,
+    allowances: Allowances,
+) -> Result<Option<Box<DryRunReport>>, DeployError> {
+    if allowances.state_change && allowances.new_traps {
+        return Ok(None);
+    }
+    let options = DryRunOptions {
+        limits: candidate.limits,
+        send_to: Some(candidate.send_to.clone()),
+        canary: candidate.canary.clone(),
+        stops_unless: Some(allowances),
+        ..DryRunOptions::default()
+    };
+    let report =
+        auditor.run_instrumented_candidate(client, app, candidate, module, options).await?;
+    if !report.is_acceptable(allowances) {
+        return Err(DeployError::Refused(report.into()));
+    }
+    Ok(Some(DryRunReport { differences: Vec::new(), ..report }.into()))
 }

@@ -54,14 +54,6 @@ pub(crate) async fn find_latest_deployment(
     }
 }
 
-pub(crate) fn has_lower_limit(new: &GuestLimits, old: &GuestLimits) -> bool {
-    new.gas_per_input < old.gas_per_input
-        || new.memory_bytes < old.memory_bytes
-        || new.stack_size < old.stack_size
-        || new.output_bytes_per_input < old.output_bytes_per_input
-        || new.output_count_per_input < old.output_count_per_input
-}
-
 /// Replaces the defaults of release 0.1, which are too low for ordinary code, with the present ones.
 fn inherit_limits(mut limits: GuestLimits) -> GuestLimits {
     let (old, new) = (GuestLimits::SMALL, GuestLimits::default());

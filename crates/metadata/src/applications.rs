@@ -94,6 +94,7 @@ impl Applications {
             let earlier = releases.0.last().and_then(|last| last.fault_policy).unwrap_or_default();
             deployment.fault_policy = Some(options.fault_policy.inherit_from(earlier));
             deployment.canary = options.canary.clone();
+            deployment.allows_state_change = options.allows_state_change;
             deployment.app_name = name.to_owned();
             let earlier = releases.0.last().map(|last| &last.send_to);
             deployment.send_to = options.send_to.as_ref().or(earlier).cloned().unwrap_or_default();
@@ -101,8 +102,19 @@ impl Applications {
             deployment.withdraws = releases.select_withdrawals(&deployment);
         }
         let is_unchanged = releases.0.last().is_some_and(|last| {
-            let Deployment { id, source_hash, created_at, withdraws, .. } = last.clone();
-            *last == Deployment { id, source_hash, created_at, withdraws, ..deployment.clone() }
+            let Deployment { id, source_hash, created_at, withdraws, is_rollback, .. } =
+                last.clone();
+            let allows_state_change = last.allows_state_change || deployment.allows_state_change;
+            *last
+                == Deployment {
+                    id,
+                    source_hash,
+                    created_at,
+                    withdraws,
+                    allows_state_change,
+                    is_rollback,
+                    ..deployment.clone()
+                }
         });
         Ok(if is_unchanged { String::new() } else { self.add_deployment(map, app, deployment) })
     }
@@ -111,6 +123,7 @@ impl Applications {
         &mut self,
         map: &mut ClusterMap,
         name: &str,
+        allows_state_change: bool,
         created_at: Timestamp,
     ) -> Result<String, Error> {
         let app = map.find_application(name)?;
@@ -122,6 +135,7 @@ impl Applications {
             )));
         };
         let (id, mut copy) = (canary.id, copy_deployment(canary, map, name, created_at));
+        copy.allows_state_change = canary.allows_state_change || allows_state_change;
         copy.withdraws = releases.select_withdrawals(&copy);
         Ok(format!("promoted deployment {id}: {}", self.add_deployment(map, app, copy)))
     }
@@ -130,20 +144,22 @@ impl Applications {
         &mut self,
         map: &mut ClusterMap,
         name: &str,
+        allows_state_change: bool,
         created_at: Timestamp,
     ) -> Result<String, Error> {
         let app = map.find_application(name)?;
         let releases = self.get_releases(app);
-        let source = releases.find_rollback_source(map.active_version).ok_or_else(|| {
+        let unfinished = releases.find_restricted_rollback().filter(|_| allows_state_change);
+        let source = unfinished.or_else(|| releases.find_rollback_source(map.active_version));
+        let source = source.ok_or_else(|| {
             Error::InvalidRequest(format!("{name:?} has no earlier deployment to roll back to"))
         })?;
-        let (id, withdraws) = (source.id, releases.list_remaining_after(source.id).collect());
-        let fault_policy = Some(source.fault_policy.unwrap_or_default());
-        let copy = Deployment {
-            fault_policy,
-            withdraws,
-            ..copy_deployment(source, map, name, created_at)
-        };
+        let (id, mut copy) = (source.id, copy_deployment(source, map, name, created_at));
+        copy.fault_policy = Some(source.fault_policy.unwrap_or_default());
+        copy.withdraws = releases.list_remaining_after(id).collect();
+        copy.is_rollback = copy.has_v3_rules();
+        // The source's allowance was given for another migration.
+        copy.allows_state_change = allows_state_change;
         Ok(format!("rolled back to deployment {id}: {}", self.add_deployment(map, app, copy)))
     }
 
@@ -204,6 +220,9 @@ impl Applications {
         if !deployment.send_to.is_empty() {
             description += &format!("; it may send to {:?}", deployment.send_to);
         }
+        if deployment.allows_state_change {
+            description += "; it allows state changes";
+        }
         for withdrawn in &deployment.withdraws {
             description += &format!("; withdrew deployment {withdrawn}");
         }
@@ -219,7 +238,7 @@ fn copy_deployment(
     name: &str,
     created_at: Timestamp,
 ) -> Deployment {
-    let mut copy = Deployment { canary: None, created_at, ..source.clone() };
+    let mut copy = Deployment { canary: None, created_at, is_rollback: false, ..source.clone() };
     copy.limits = copy.limits.adopt_rules(map.active_version);
     if copy.has_v3_rules() {
         // A source of format version 1 has no name.
@@ -293,22 +312,24 @@ mod tests {
             self.get_latest()
         }
 
-        fn roll_back(&mut self) -> Option<Deployment> {
-            self.applications.roll_back(&mut self.map, "app", Timestamp(0)).ok()?;
+        fn roll_back(&mut self, allows_state_change: bool) -> Option<Deployment> {
+            self.applications
+                .roll_back(&mut self.map, "app", allows_state_change, Timestamp(0))
+                .ok()?;
             Some(self.get_latest())
         }
     }
 
     #[test]
     fn every_deployment_after_the_activation_has_its_rules() {
-        assert!(TestApplication::start_upgraded().roll_back().unwrap().has_v3_rules());
+        assert!(TestApplication::start_upgraded().roll_back(false).unwrap().has_v3_rules());
 
         let mut application = TestApplication::start_upgraded();
         let repeated = application.deploy_module(2, ReleaseOptions::default());
         assert_eq!((repeated.id, repeated.has_v3_rules()), (DeploymentId(3), true));
         assert_eq!(application.deploy_module(2, ReleaseOptions::default()), repeated);
         // Deployment 2 differs from deployment 3 only in its rules.
-        assert_eq!(application.roll_back().unwrap().module_hash, Digest([1; 32]));
+        assert_eq!(application.roll_back(false).unwrap().module_hash, Digest([1; 32]));
 
         application.map.active_version = FormatVersion::V2;
         let canary = Canary::parse(Some("1%"), &[]).unwrap();
@@ -316,13 +337,29 @@ mod tests {
         assert!(!application.deploy_module(3, options).has_v3_rules());
         let TestApplication { applications, map } = &mut application;
         map.active_version = FormatVersion::V3;
-        applications.promote_canary(map, "app", Timestamp(0)).unwrap();
+        applications.promote_canary(map, "app", false, Timestamp(0)).unwrap();
         assert!(application.get_latest().has_v3_rules());
     }
 
     #[test]
+    fn a_rollback_allows_state_changes_only_on_request() {
+        let mut application = TestApplication::start_upgraded();
+        let options = ReleaseOptions { allows_state_change: true, ..ReleaseOptions::default() };
+        let allowing = application.deploy_module(3, options);
+        assert_eq!(application.deploy_module(3, ReleaseOptions::default()), allowing);
+        assert!(!application.deploy_module(4, ReleaseOptions::default()).allows_state_change);
+        // The second request repeats the first one, and each other one goes further back.
+        for (allows_state_change, expected_module) in [(false, 3), (true, 3), (true, 2), (false, 1)]
+        {
+            let copy = application.roll_back(allows_state_change).unwrap();
+            assert_eq!(copy.module_hash, Digest([expected_module; 32]));
+            assert_eq!(copy.allows_state_change, allows_state_change);
+        }
+    }
+
+    #[test]
     fn an_older_client_can_list_a_deployment_and_cannot_replay_it() {
-        let deployment = TestApplication::start_upgraded().roll_back().unwrap();
+        let deployment = TestApplication::start_upgraded().roll_back(false).unwrap();
         let mut bytes = Vec::new();
         encode_into_in(FormatVersion::V2, &deployment, &mut bytes).unwrap();
         let listed: Deployment = decode_value_in(FormatVersion::V2, &bytes).unwrap();

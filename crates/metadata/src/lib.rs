@@ -238,8 +238,8 @@ fn authorize_request(
                     }
                 }
                 Change::Deploy { app, .. }
-                | Change::Promote { app }
-                | Change::Rollback { app }
+                | Change::Promote { app, .. }
+                | Change::Rollback { app, .. }
                 | Change::IssueDirective { app, .. }
                 | Change::RecordRedrive { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;

@@ -56,8 +56,12 @@ impl MetadataState {
                 };
                 self.applications.deploy_module(&mut map, app, deployment, options)?
             }
-            Change::Promote { app } => self.applications.promote_canary(&mut map, app, time)?,
-            Change::Rollback { app } => self.applications.roll_back(&mut map, app, time)?,
+            Change::Promote { app, allows_state_change } => {
+                self.applications.promote_canary(&mut map, app, *allows_state_change, time)?
+            }
+            Change::Rollback { app, allows_state_change } => {
+                self.applications.roll_back(&mut map, app, *allows_state_change, time)?
+            }
             Change::IssueDirective { app, directive } => {
                 self.applications.add_directive(&mut map, app, directive, time)?
             }

@@ -91,6 +91,12 @@ pub struct Deployment {
     /// The other applications that the module may send messages to. They need not exist yet.
     #[serde(default, with = "crate::version::since_v2")]
     pub send_to: BTreeSet<String>,
+    /// Whether a workload enters the deployment even if its migration loses or changes values.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub allows_state_change: bool,
+    /// Whether a rollback made it. `false` before format version 3.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub is_rollback: bool,
 }
 
 impl Deployment {
@@ -114,8 +120,26 @@ impl Deployment {
         self.limits.sandbox_version >= FormatVersion::V3
     }
 
+    /// Returns whether a migration to this deployment that loses a value pauses its workload.
+    pub fn pauses_on_state_change(&self) -> bool {
+        self.has_v3_rules() && !self.allows_state_change
+    }
+
     pub fn can_send_to(&self, app: &str) -> bool {
         app == self.app_name || self.send_to.contains(app)
+    }
+
+    /// Returns whether this deployment keeps the memory of a workload on `running`, and accepts every
+    /// input that `running` accepts.
+    pub fn is_relaxation_of(&self, running: &Self) -> bool {
+        let (new, old) = (&self.limits, &running.limits);
+        self.module_hash == running.module_hash
+            && self.send_to.is_superset(&running.send_to)
+            && new.gas_per_input >= old.gas_per_input
+            && new.memory_bytes >= old.memory_bytes
+            && new.stack_size >= old.stack_size
+            && new.output_bytes_per_input >= old.output_bytes_per_input
+            && new.output_count_per_input >= old.output_count_per_input
     }
 
     /// Returns the deployment without the fields that no replay depends on, so that an older
@@ -154,6 +178,11 @@ pub enum MigrationVerdict {
     Migrated,
     /// The workload continues on the module that it ran before.
     Failed {
+        reason: String,
+    },
+    /// The workload runs the new module, and has lost a part of its state. Only a step has this
+    /// verdict: the shard refuses it and pauses the workload.
+    ChangedState {
         reason: String,
     },
 }

@@ -99,10 +99,16 @@ pub enum Change {
     /// Deploys the latest deployment, a canary, to every workload.
     Promote {
         app: String,
+        /// Adds to the canary's own allowance.
+        #[serde(default, with = "crate::version::since_v3")]
+        allows_state_change: bool,
     },
     /// Withdraws the canaries or else the stable deployment, and deploys what preceded them.
     Rollback {
         app: String,
+        /// If the latest deployment is a rollback without this allowance, repeats that rollback.
+        #[serde(default, with = "crate::version::since_v3")]
+        allows_state_change: bool,
     },
     IssueDirective {
         app: String,

@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{DeploymentId, DirectiveId, Error, InputOffset, Timestamp, fault::FaultKind};
+use crate::{
+    DeploymentId, DirectiveId, Error, InputOffset, Timestamp, codec::scope::Scope,
+    fault::FaultKind, version::FormatVersion,
+};
 
 /// Counts the changes to how a workload's unprocessed inputs are to be folded. It is part of a
 /// step's condition, so a step that was in flight during such a change cannot commit.
@@ -15,6 +18,7 @@ pub struct Revision(pub u32);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pause {
     pub offset: InputOffset,
+    #[serde(serialize_with = "serialize_cause")]
     pub cause: PauseCause,
     /// The deployment that governed the input at `offset` when the workload paused.
     pub deployment: DeploymentId,
@@ -26,6 +30,19 @@ impl Pause {
     pub fn build_error(&self) -> Error {
         Error::WorkloadPaused { offset: self.offset, reason: self.cause.to_string() }
     }
+}
+
+/// A version 2 peer receives the text of a cause that it lacks as that of a trap.
+fn serialize_cause<S: Serializer>(cause: &PauseCause, serializer: S) -> Result<S::Ok, S::Error> {
+    let scope = Scope::get_current();
+    if matches!(cause, PauseCause::StateChange { .. })
+        && scope.version < FormatVersion::V3
+        && !scope.is_lossless
+    {
+        let (kind, reason) = (FaultKind::Trap, cause.to_string());
+        return PauseCause::Fault { kind, reason, migration_failure: None }.serialize(serializer);
+    }
+    cause.serialize(serializer)
 }
 
 /// A newer deployment ends a pause of any cause but `Operator`.
@@ -48,6 +65,11 @@ pub enum PauseCause {
         deployment: DeploymentId,
         reason: String,
     },
+    /// The migration to `deployment` would lose a part of the state, which it does not allow.
+    StateChange {
+        deployment: DeploymentId,
+        reason: String,
+    },
 }
 
 impl PauseCause {
@@ -57,6 +79,7 @@ impl PauseCause {
             Self::Fault { kind, .. } => kind.as_str(),
             Self::Migration { .. } => "migration",
             Self::Module { .. } => "module",
+            Self::StateChange { .. } => "state_change",
         }
     }
 
@@ -82,6 +105,9 @@ impl fmt::Display for PauseCause {
                     formatter,
                     "it cannot migrate out of withdrawn deployment {withdrawn}: {reason}"
                 )
+            }
+            Self::StateChange { deployment, reason } => {
+                write!(formatter, "deployment {deployment} would change its state: {reason}")
             }
             Self::Module { deployment, reason } => {
                 write!(
@@ -151,6 +177,9 @@ pub struct ApplicationStatus {
     /// The workloads with [`Incident::FailedMigration`].
     pub unmigrated_workload_count: u64,
     pub effects: crate::relay::EffectStatus,
+    /// Whether the stable deployment lacks the rules of the shard's active version.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub has_old_rules: bool,
 }
 
 impl ApplicationStatus {
@@ -167,5 +196,6 @@ impl ApplicationStatus {
         self.redriven_input_count += shard.redriven_input_count;
         self.unmigrated_workload_count += shard.unmigrated_workload_count;
         self.effects.add_shard(&shard.effects);
+        self.has_old_rules |= shard.has_old_rules;
     }
 }

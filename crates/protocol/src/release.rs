@@ -87,6 +87,9 @@ pub struct ReleaseOptions {
     pub canary: Option<Canary>,
     /// The other applications that the module may send to. `None` keeps the latest deployment's.
     pub send_to: Option<BTreeSet<String>>,
+    /// See [`Deployment::allows_state_change`]. Needs format version 3.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub allows_state_change: bool,
 }
 
 impl ReleaseOptions {
@@ -194,6 +197,12 @@ impl<'a> Releases<'a> {
     /// Returns the deployments after `id` that are not withdrawn.
     pub fn list_remaining_after(self, id: DeploymentId) -> impl Iterator<Item = DeploymentId> {
         self.list_after(id).iter().map(|later| later.id).filter(move |id| !self.is_withdrawn(*id))
+    }
+
+    /// Returns the latest deployment if it is a rollback that pauses on a state change. A rollback
+    /// that allows the change copies it, and does not go further back.
+    pub fn find_restricted_rollback(self) -> Option<&'a Deployment> {
+        self.0.last().filter(|latest| latest.is_rollback && !latest.allows_state_change)
     }
 
     /// Returns the deployment that a rollback copies: the stable one while canaries follow it,

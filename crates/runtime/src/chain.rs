@@ -78,7 +78,7 @@ pub fn hash_migration(
     verdict: &MigrationVerdict,
 ) -> Digest {
     let (tag, reason) = match verdict {
-        MigrationVerdict::Migrated => (Tag::Migration, ""),
+        MigrationVerdict::Migrated | MigrationVerdict::ChangedState { .. } => (Tag::Migration, ""),
         MigrationVerdict::Failed { reason } => (Tag::FailedMigration, reason.as_str()),
     };
     hash_link(

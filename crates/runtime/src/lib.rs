@@ -37,6 +37,9 @@ use tailfold_module::WASM_PAGE_BYTES;
 pub use crate::{
     engine::{PreparedModule, Runtime, RuntimeConfig},
     error::{ModuleError, QueryError, RuntimeError},
+    migration::{
+        Excerpt, LossCheck, LostValue, MigrationFailure, StateLoss, is_empty_value, list_losses,
+    },
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot},
     timers::PendingTimers,

@@ -27,7 +27,7 @@ use crate::{
     chain,
     effects::WorkloadKey,
     instance::Instance,
-    migration::Migration,
+    migration::{LossCheck, Migration, MigrationFailure, StateLoss, Transfer},
     program::{compute_input_budget, compute_state_budget},
     snapshot::{Capture, restore_instance},
 };
@@ -310,18 +310,37 @@ impl Workload {
     /// Passes the deployment boundary of `target` and advances the chain hash. A capture in
     /// progress is completed first, and `continue_snapshot` then returns it.
     pub fn migrate_to(&mut self, target: &Program) -> Result<MigrationVerdict, RuntimeError> {
+        self.pass_boundary(target, LossCheck::from_target(target))
+    }
+
+    /// Like [`Self::migrate_to`] for a boundary that has committed, which needs no check for a loss.
+    pub fn replay_migration(&mut self, target: &Program) -> Result<MigrationVerdict, RuntimeError> {
+        self.pass_boundary(target, LossCheck::Skip)
+    }
+
+    fn pass_boundary(
+        &mut self,
+        target: &Program,
+        check: LossCheck,
+    ) -> Result<MigrationVerdict, RuntimeError> {
         if let Some(capture) = &mut self.capture {
             capture.scan_pages(self.instance.get_memory(), usize::MAX);
         }
-        let verdict = match self.transfer_state(target)? {
-            Ok(instance) => {
+        self.fault_detail = None;
+        let verdict = match self.transfer_state(target, check)? {
+            Ok(Transfer { instance, loss }) => {
                 if let Some(instance) = instance {
                     self.instance = instance;
                 }
                 self.program = target.clone();
-                MigrationVerdict::Migrated
+                loss.map_or(MigrationVerdict::Migrated, |loss| MigrationVerdict::ChangedState {
+                    reason: loss.to_string(),
+                })
             }
-            Err(reason) => MigrationVerdict::Failed { reason },
+            Err(MigrationFailure { reason, detail }) => {
+                self.fault_detail = detail.map(Into::into);
+                MigrationVerdict::Failed { reason }
+            }
         };
         let deployment = target.get_deployment();
         self.position.chain_hash =
@@ -330,16 +349,23 @@ impl Workload {
         Ok(verdict)
     }
 
-    /// Returns a workload that runs `target` on this state, or the reason why the migration fails.
-    /// The copy keeps this position, so its chain hash belongs to no history.
-    pub fn migrate_copy(&mut self, target: &Program) -> Result<Result<Self, String>, RuntimeError> {
-        let instance = match self.transfer_state(target)? {
-            Ok(Some(instance)) => instance,
-            Ok(None) => target.copy_instance(&mut self.instance)?,
-            Err(reason) => return Ok(Err(reason)),
+    /// Returns a workload that runs `target` on this state, and what it has lost. The copy keeps
+    /// this position, so its chain hash belongs to no history.
+    pub fn migrate_copy(
+        &mut self,
+        target: &Program,
+        check: LossCheck,
+    ) -> Result<Result<(Self, Option<StateLoss>), MigrationFailure>, RuntimeError> {
+        let (instance, loss) = match self.transfer_state(target, check)? {
+            Ok(Transfer { instance: Some(instance), loss }) => (instance, loss),
+            Ok(Transfer { instance: None, loss }) => {
+                (target.copy_instance(&mut self.instance)?, loss)
+            }
+            Err(failure) => return Ok(Err(failure)),
         };
-        let (key, timers) = (self.key.clone(), self.timers.clone());
-        Ok(Ok(Self { key, timers, ..Self::from_instance(instance, target, self.position) }))
+        let (key, timers, skips) = (self.key.clone(), self.timers.clone(), self.skips.clone());
+        let copy = Self::from_instance(instance, target, self.position);
+        Ok(Ok((Self { key, timers, skips, ..copy }, loss)))
     }
 
     /// Drops the workload and lets its program reuse the instance, which saves the system calls
@@ -348,46 +374,15 @@ impl Workload {
         self.program.recycle_instance(self.instance)
     }
 
-    /// Returns the instance for `target`, which is `None` if that has the same module, or the
-    /// deterministic reason why there is none.
     fn transfer_state(
         &mut self,
         target: &Program,
-    ) -> Result<Result<Option<Instance>, String>, RuntimeError> {
-        let key = self.key.clone();
-        let migration = Migration {
-            source_limits: self.program.get_deployment().limits,
-            source_memory_bytes: self.get_memory_bytes(),
-            key: &key,
-            target,
-        };
-        self.fault_detail = None;
-        if target.get_deployment().module_hash == self.program.get_deployment().module_hash {
-            if !migration.is_within_memory_limit() {
-                return Ok(Err(
-                    Fault::Memory(target.get_deployment().limits.memory_bytes).to_string()
-                ));
-            }
-            return Ok(Ok(None));
-        }
-        if !self.program.get_module().has_entry(Entry::ExportState) {
-            return Ok(Err("the running module does not export `export_state`".into()));
-        }
-        if !target.get_module().has_entry(Entry::ImportState) {
-            return Ok(Err("the new module does not export `import_state`".into()));
-        }
-        let budget = migration.compute_export_budget();
-        let state = match self.run_and_roll_back(Entry::ExportState, &[], budget)? {
-            Ok(state) => state,
-            Err(fault) => return Ok(Err(format!("export_state failed: {fault}"))),
-        };
-        let import = migration.import_state(&state)?;
-        self.replay_cost.gas += import.result.gas_used;
-        if let Some(fault) = import.result.fault {
-            self.fault_detail = import.fault_detail.map(Into::into);
-            return Ok(Err(format!("import_state failed: {fault}")));
-        }
-        Ok(Ok(Some(import.instance)))
+        check: LossCheck,
+    ) -> Result<Result<Transfer, MigrationFailure>, RuntimeError> {
+        let mut migration = Migration::new(&self.program, target, &self.key);
+        let result = migration.transfer_state(&mut self.instance, self.timers.get_count(), check);
+        self.replay_cost.gas += migration.get_gas_used();
+        result
     }
 
     /// Calls `entry`, undoes its writes, and returns the concatenation of its outputs.

@@ -38,7 +38,7 @@ fn build_options(on_trap: FaultAction, canary: Option<Canary>) -> ReleaseOptions
     ReleaseOptions {
         fault_policy: FaultPolicy { on_limit: None, on_trap: Some(on_trap) },
         canary,
-        send_to: None,
+        ..ReleaseOptions::default()
     }
 }
 
@@ -63,8 +63,8 @@ impl Simulation {
             }
             2 => build_directive(key, DirectiveAction::Resume),
             3..5 => build_directive(key, DirectiveAction::SkipInput { expected_offset: None }),
-            5 => Change::Rollback { app: APP_NAME.into() },
-            6 => Change::Promote { app: APP_NAME.into() },
+            5 => Change::Rollback { app: APP_NAME.into(), allows_state_change: false },
+            6 => Change::Promote { app: APP_NAME.into(), allows_state_change: false },
             _ => {
                 let canary = Canary { parts_per_million: 300_000, keys: key.into_iter().collect() };
                 let canary = scheduler.random.random_bool(0.5).then_some(canary);
@@ -112,7 +112,9 @@ impl Simulation {
             PauseCause::Migration { .. } => {
                 deployments.iter().any(|later| later.withdraws.contains(&running))
             }
-            PauseCause::Module { .. } => fail!(Liveness, "a valid module paused {info:?}"),
+            PauseCause::Module { .. } | PauseCause::StateChange { .. } => {
+                fail!(Liveness, "a valid module paused {info:?}")
+            }
         };
         ensure!(has_cause, Liveness, "workload {workload} is paused without a cause: {info:?}");
         let change = match pause.cause {

@@ -44,6 +44,8 @@ pub struct ApplicationHealth {
     pub redriven_input_count: u64,
     /// The workloads that run an earlier module because their migration failed.
     pub unmigrated_workload_count: u64,
+    /// Whether it runs under the rules of an earlier release, until its next deployment.
+    pub has_old_rules: bool,
     pub pending_timer_count: u64,
     /// The messages that the application has sent and whose receipt has not committed.
     pub pending_message_count: u64,
@@ -64,6 +66,7 @@ impl From<ApplicationStatus> for ApplicationHealth {
             open_fault_count: status.open_fault_count,
             redriven_input_count: status.redriven_input_count,
             unmigrated_workload_count: status.unmigrated_workload_count,
+            has_old_rules: status.has_old_rules,
             pending_timer_count: status.effects.pending_timer_count,
             pending_message_count: status.effects.pending_message_count,
             undelivered_messages: status.effects.undelivered.into_iter().map(Into::into).collect(),
@@ -104,7 +107,7 @@ impl From<UndeliveredMessage> for UndeliveredReport {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct PauseReport {
     pub offset: u64,
-    /// `operator`, `limit`, `trap`, `panic`, `migration` or `module`.
+    /// `operator`, `limit`, `trap`, `panic`, `migration`, `state_change` or `module`.
     pub cause: &'static str,
     pub reason: String,
     pub paused_at: String,
@@ -173,6 +176,19 @@ format!("They are kept and retried. `tailfold explain {name} {sender_key:?} --fr
     problems
 }
 
+pub(super) fn diagnose_old_rules(report: &ApplicationReport) -> Option<Problem> {
+    let name = &report.name;
+    report.health.as_ref()?.has_old_rules.then(|| {
+        Problem::new(
+            format!(
+                "{name} runs under the rules of an earlier release: its timers depend on processing \
+                 lag, and a rejected message is not a fault."
+            ),
+            format!("Deploy it again, with the same module or another: `tailfold deploy {name} MODULE`."),
+        )
+    })
+}
+
 pub(super) fn diagnose_faults(app_name: &str, open_count: u64) -> Option<Problem> {
     (open_count > 0).then(|| {
         Problem::new(
@@ -197,6 +213,11 @@ pub(super) fn diagnose_pause(info: &WorkloadInfo) -> Option<Problem> {
         }
         PauseCause::Migration { .. } => {
             "Deploy a module that can import this state. `--canary-key KEY` limits it to this workload."
+        }
+        PauseCause::StateChange { .. } => {
+            "To keep the state, deploy a module that imports all of it, such as the one that the \
+             workload runs, with `--canary-key KEY`. To accept the change, repeat the `deploy` or \
+             the `rollback` with `--allow-state-change`."
         }
         PauseCause::Module { .. } => "Deploy a valid module, or run `tailfold rollback APP`.",
     };

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::{
     ApplicationReport, BackupReport, GatewayReport, Observations, Problem, VersionReport,
     WorkloadReport,
-    applications::{describe_applications, diagnose_application},
+    applications::{describe_applications, diagnose_application, diagnose_old_rules},
     backup::{count_remote_files, diagnose_absence, diagnose_unknown_age},
     degradation::{diagnose_degradation, find_degradations},
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
@@ -179,7 +179,8 @@ impl ClusterReport {
         let format_version = VersionReport::new(&status);
         problems.extend(format_version.diagnose_refusals());
         let are_nodes_healthy = problems.is_empty();
-        let warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
+        let mut warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
+        warnings.extend(applications.iter().filter_map(diagnose_old_rules));
         if status.shards.iter().all(Result::is_ok) {
             problems.extend(backup.as_ref().err().and_then(diagnose_unknown_age));
         }

@@ -13,6 +13,7 @@ from ._types import (
     Pause,
     Receipt,
     Record,
+    Rollback,
     State,
     WorkloadInfo,
 )
@@ -32,6 +33,7 @@ __all__ = [
     "Producer",
     "Receipt",
     "Record",
+    "Rollback",
     "State",
     "TailfoldError",
     "WorkloadInfo",

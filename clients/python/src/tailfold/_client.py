@@ -25,6 +25,7 @@ from ._types import (
     Pause,
     Receipt,
     Record,
+    Rollback,
     State,
     WorkloadInfo,
     parse_exact_json,
@@ -53,6 +54,14 @@ def _build_path(app: str, key: str | None = None, resource: str = "", /, **query
     query |= {name: str(value).lower() for name, value in query.items() if isinstance(value, bool)}
     parameters = urlencode({name: value for name, value in query.items() if value is not None})
     return path + resource + (f"?{parameters}" if parameters else "")
+
+
+def _build_allowances(allow_state_change: bool, allow_new_traps: bool) -> dict[str, object]:
+    """Omits the defaults, because an older gateway refuses a parameter that it does not know."""
+    return {
+        "allow_state_change": allow_state_change or None,
+        "allow_new_traps": allow_new_traps or None,
+    }
 
 
 class Client:
@@ -97,6 +106,7 @@ class Client:
         module: bytes,
         *,
         allow_state_change: bool = False,
+        allow_new_traps: bool = False,
         on_limit: FaultAction | None = None,
         on_trap: FaultAction | None = None,
         canary_percent: float | None = None,
@@ -106,30 +116,39 @@ class Client:
     ) -> int:
         """Deploys a WebAssembly module, in binary or text format. Returns the deployment id.
 
-        Unless `allow_state_change` is set, an upgrade that loses or changes a value, fails a
-        migration or causes a new trap raises an error with the code "state_change". `limits` has
-        the HTTP API's names, such as `gas_per_input`.
+        The dry run raises an error with the code "state_change" for a lost or changed value or a
+        failed migration, unless `allow_state_change` is set, and for a new trap, unless
+        `allow_new_traps` is set. `limits` has the HTTP API's names, such as `gas_per_input`.
         """
-        query: dict[str, object] = {"allow_state_change": allow_state_change or None, **limits}
-        query |= {"on_limit": on_limit, "on_trap": on_trap}
+        query = _build_allowances(allow_state_change, allow_new_traps)
+        query |= {"on_limit": on_limit, "on_trap": on_trap, **limits}
         if send_to is not None:
             query["send_to"] = (send_to if isinstance(send_to, str) else ",".join(send_to)) or app
         path = _build_path(app, None, "", canary=canary_percent, canary_key=canary_key, **query)
         response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S)
         return int(json.loads(response)["deployment"])
 
-    def promote(self, app: str) -> int:
-        """Deploys the canary to every workload. Returns the deployment id. Is not retried."""
-        response = self._transport.send_request("POST", _build_path(app, None, "/promote"))
+    def promote(
+        self, app: str, *, allow_state_change: bool = False, allow_new_traps: bool = False
+    ) -> int:
+        """Deploys the canary to every workload, after a dry run. Returns the deployment id.
+
+        It is not retried.
+        """
+        query = _build_allowances(allow_state_change, allow_new_traps)
+        path = _build_path(app, None, "/promote", **query)
+        response = self._transport.send_request("POST", path, None, _SCAN_TIMEOUT_S)
         return int(json.loads(response)["deployment"])
 
-    def rollback(self, app: str) -> int:
+    def rollback(self, app: str, *, allow_state_change: bool = False) -> Rollback:
         """Withdraws the canary, or else the latest deployment. Returns the new deployment id.
 
-        It is not retried, because each request goes one deployment further back.
+        A workload that would lose a value pauses, unless `allow_state_change` is set. It is not
+        retried, because each request goes one deployment further back.
         """
-        response = self._transport.send_request("POST", _build_path(app, None, "/rollback"))
-        return int(json.loads(response)["deployment"])
+        path = _build_path(app, None, "/rollback", allow_state_change=allow_state_change or None)
+        report = json.loads(self._transport.send_request("POST", path, None, _SCAN_TIMEOUT_S))
+        return Rollback(report["deployment"], report.get("forecast"))
 
     def pause(self, app: str, key: str | None = None) -> None:
         """Stops processing the workload `key`, or all of `app`. Inputs are still saved."""

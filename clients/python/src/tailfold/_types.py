@@ -4,7 +4,7 @@ import json
 from binascii import a2b_base64
 from datetime import datetime
 from decimal import Decimal
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, Self
 
 FaultAction = Literal["pause", "reject"]
 
@@ -114,6 +114,26 @@ class WorkloadInfo(NamedTuple):
     input_tail: int
     next_input_offset: int
     output_tail: int
+
+
+class Rollback(int):
+    """The id of a rollback's deployment, with a forecast of the workloads that will pause."""
+
+    pausing_workload_count: int
+    #: The workloads that lose or change values, because the rollback allows it.
+    changed_workload_count: int
+    findings: list[str]
+    #: Why the counts are only lower bounds.
+    incomplete_reason: str | None
+
+    def __new__(cls, deployment: int, forecast: dict[str, Any] | None = None) -> Self:
+        rollback = super().__new__(cls, deployment)
+        forecast = forecast or {"incomplete_reason": "the gateway made no forecast"}
+        rollback.pausing_workload_count = forecast.get("pausing_workload_count", 0)
+        rollback.changed_workload_count = forecast.get("changed_workload_count", 0)
+        rollback.findings = forecast.get("findings", [])
+        rollback.incomplete_reason = forecast["incomplete_reason"]
+        return rollback
 
 
 def _parse_fraction(text: str) -> float | Decimal:

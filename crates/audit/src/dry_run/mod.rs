@@ -1,10 +1,12 @@
-//! Tries a candidate module on every workload of an application, without deploying it.
+//! Tries a candidate module on every workload that it would govern, without deploying it.
 //!
 //! A loss can depend on a value that only one workload has, so every latest state is migrated and
 //! compared. Each workload also folds the inputs since its last snapshot on the candidate, because
 //! they are read anyway. A sample folds more, and reports the outputs that differ.
 
-mod comparison;
+mod forecast;
+mod latest_state;
+mod plan;
 mod report;
 mod trial;
 
@@ -19,36 +21,33 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, DeploymentId, Error, InputOffset, deployment::Deployment, release::Releases,
+    AppId, DeploymentId, Error, GroupId, InputOffset, deployment::Deployment, release::Releases,
     shard::WorkloadInfo,
 };
-use tailfold_runtime::{Program, RuntimeError};
 
-pub use self::report::{
-    ChangedValue, DryRunOptions, DryRunReport, FailedMigration, NewFault, OutputDifference,
+pub use self::{
+    forecast::PauseForecast,
+    report::{
+        Allowances, ChangedValue, DryRunOptions, DryRunReport, FailedMigration, NewFault,
+        OmittedInputs, OutputDifference,
+    },
 };
-use self::trial::Trial;
+use self::{
+    latest_state::LatestState,
+    plan::{Plan, locate_state},
+    trial::Trial,
+};
 use crate::{
     AuditError, Auditor, Period,
     bulk_replay::{BulkReplay, ListedWorkload},
-    deferred_job::DeferredJob,
     history::History,
 };
 
 /// How long the dry run waits for the inputs that were acknowledged before it.
 const PROCESSING_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long the scan looks for more findings after the first one.
+/// How long the scan looks for more findings after the first one that refuses the deployment.
 const SCAN_TIME_AFTER_FINDING: Duration = Duration::from_secs(1);
-
-/// What the workloads of one dry run share.
-struct Scan {
-    candidate: Program,
-    deployments: Vec<Deployment>,
-    /// `deployments`, and then the candidate's.
-    planned_deployments: Vec<Deployment>,
-    input_limit: u64,
-}
 
 impl Auditor {
     /// Migrates each workload's state to the module `source`, and folds recent inputs on it.
@@ -59,56 +58,59 @@ impl Auditor {
         source: Bytes,
         options: DryRunOptions,
     ) -> Result<DryRunReport, AuditError> {
-        let app_name = app.to_owned();
+        let module = self.prepare_module(source, options.limits).await?;
+        let deployment = module.create_deployment(DeploymentId::default(), options.limits);
+        self.run_instrumented_candidate(client, app, deployment, module.bytes, options).await
+    }
+
+    /// Like [`Self::run_candidate`] for the instrumented `module`, whose hashes and limits are those
+    /// of `deployment`.
+    pub async fn run_instrumented_candidate(
+        &self,
+        client: &Client,
+        app: &str,
+        deployment: Deployment,
+        module: Bytes,
+        options: DryRunOptions,
+    ) -> Result<DryRunReport, AuditError> {
+        let mut deployment =
+            Deployment { app_name: app.to_owned(), canary: options.canary, ..deployment };
         let app = client.find_application(app).await?;
         let admission = self.admit_scan(app).await?;
-        let (runtime, limits) = (self.get_runtime(), options.limits);
-        let module = self.prepare_module(source, limits).await?;
-        let mut workloads = list_workloads(client, app, &options.keys).await?;
+        let mut workloads = list_workloads(client, app, &options.keys, &deployment).await?;
         workloads.sort_by_cached_key(|info| {
             (Reverse(info.position.next_input_offset), info.index, info.key.clone())
         });
         let mut total = DryRunReport::default();
-        let Some(newest) = workloads.iter().max_by_key(|info| info.position.deployment) else {
+        if workloads.is_empty() {
             return Ok(total);
-        };
-        let deployments =
-            client.list_deployments(client.locate_shard(app, &newest.key), app).await?;
-        let send_to = options
-            .send_to
-            .or_else(|| Some(deployments.last()?.send_to.clone()))
-            .unwrap_or_default();
-        let deployment = Deployment {
-            app_name,
-            send_to,
-            ..module.create_deployment(DeploymentId(u32::MAX), limits)
-        };
-        let candidate =
-            self.run_job(move || Ok(runtime.load_program(&deployment, &module.bytes)?)).await?;
-        let scan = Arc::new(Scan {
-            planned_deployments: plan_deployments(&deployments, &candidate),
-            deployments,
-            candidate,
-            input_limit: options.input_limit,
-        });
+        }
+        let earlier = list_deployments(client, app, &workloads).await?;
+        deployment.id = DeploymentId(earlier.len() as u32 + 1);
+        deployment.withdraws = Releases(&earlier).select_withdrawals(&deployment);
+        deployment.send_to =
+            options.send_to.or_else(|| Some(earlier.last()?.send_to.clone())).unwrap_or_default();
+        let runtime = self.get_runtime();
+        let program = self.run_job(move || Ok(runtime.load_program(&deployment, &module)?)).await?;
+        let plan = Arc::new(Plan::new(&earlier, program));
+
         total.total_workload_count = workloads.len() as u64;
-        let sample_count = options.workload_limit.max(options.keys.len());
+        let (sample_count, input_limit) =
+            (options.workload_limit.max(options.keys.len()), options.input_limit);
         let mut started_count = 0;
-        let mut check_workload = |workload: ListedWorkload| {
-            let (scan, is_sampled) = (scan.clone(), started_count < sample_count);
+        let mut start_check = |workload: ListedWorkload| {
+            let (plan, is_sampled) = (plan.clone(), started_count < sample_count);
             started_count += 1;
             async move {
-                workload
-                    .source
-                    .retry_after_trim(|| scan.check_workload(&workload, is_sampled))
-                    .await
+                let check = || check_workload(&plan, &workload, input_limit, is_sampled);
+                workload.source.retry_after_trim(check).await
             }
         };
         let mut replays = BulkReplay::new(self, client, admission, stream::iter(workloads).map(Ok));
         let mut first_finding_at = None;
-        while let Some(report) = replays.take_result(&mut check_workload).await? {
+        while let Some(report) = replays.take_result(&mut start_check).await? {
             total.add_report(report);
-            if !total.is_safe()
+            if options.stops_unless.is_some_and(|allowances| !total.is_acceptable(allowances))
                 && first_finding_at.get_or_insert_with(Instant::now).elapsed()
                     > SCAN_TIME_AFTER_FINDING
             {
@@ -119,17 +121,23 @@ impl Auditor {
     }
 }
 
-/// Describes the workloads of `keys`, or all, once their acknowledged inputs are processed.
+/// Describes the workloads of `keys`, or all, that `candidate` includes, once their acknowledged
+/// inputs are processed.
 async fn list_workloads(
     client: &Client,
     app: AppId,
     keys: &[String],
+    candidate: &Deployment,
 ) -> Result<Vec<WorkloadInfo>, Error> {
     let (started_at, mut input_tails) = (Instant::now(), HashMap::new());
     loop {
         let mut workloads =
             if keys.is_empty() { client.list_workloads(app, "").await? } else { Vec::new() };
+        workloads.retain(|info| candidate.includes_key(&info.key));
         for key in keys {
+            if !candidate.includes_key(key) {
+                return Err(Error::InvalidRequest(format!("the canary excludes the key {key:?}")));
+            }
             let info = client.describe_workload(app, key).await?;
             workloads.push(info.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?);
         }
@@ -149,96 +157,69 @@ async fn list_workloads(
     }
 }
 
-impl Scan {
-    async fn check_workload(
-        &self,
-        ListedWorkload { auditor, source, info }: &ListedWorkload,
-        is_sampled: bool,
-    ) -> Result<DryRunReport, AuditError> {
-        let (mut history, first_offset);
-        if is_sampled {
-            history = History::open(auditor, source, Period::HORIZON).await?;
-            first_offset = history.first_offset;
-        } else {
-            history = History::from_description(auditor, source, info, self.deployments.clone());
-            first_offset = info.snapshot_offset;
-        }
-        if history.committed.deployment.0 as usize > self.deployments.len() {
-            let message = "another deployment took effect during the dry run; retry";
-            return Err(Error::Unavailable(message.into()).into());
-        }
-        let end = history.range.end;
-        if end == InputOffset(0)
-            && load_valid_program(&history, info.initial_deployment).await?.is_none()
-        {
-            return Ok(DryRunReport { compared_workload_count: 1, ..DryRunReport::default() });
-        }
-        // Only the inputs that the current deployment processed are comparable.
-        let mut upgrades = history.boundaries.iter().map(|boundary| boundary.input_offset);
-        let last_upgrade = upgrades.rfind(|&offset| offset < end).unwrap_or_default();
-        let offset =
-            InputOffset(end.0.saturating_sub(self.input_limit)).max(first_offset).max(last_upgrade);
-        history.range.start = offset;
-
-        let (key, candidate, committed) =
-            (source.key.clone(), self.candidate.clone(), history.committed);
-        let job = history.prepare_replay().await?;
-        let job = job.add_step(move |replay| Ok(Trial::new(key, replay, candidate, is_sampled)));
-        let reader = history.create_reader(offset..end, false);
-        let mut job = job.add_spans(auditor, reader, Trial::fold_span).await?;
-
-        let mut pending = Vec::new();
-        if (committed.deployment.0 as usize) < self.deployments.len() {
-            let trial = job.run_steps(auditor).await?;
-            let running = trial.get_baseline().workload.get_program().get_deployment().id;
-            for id in self.list_pending_deployments(&history, running) {
-                pending.extend(load_valid_program(&history, id).await?);
-            }
-            job = DeferredJob::new(|| Ok(trial));
-        }
-        let job = job.add_step(move |trial| {
-            trial.get_baseline().check_committed_position(&committed)?;
-            trial.compare_states(&pending)
-        });
-        job.run_steps(auditor).await
-    }
-
-    /// Returns the deployments that the workload has yet to migrate through before the candidate.
-    fn list_pending_deployments(
-        &self,
-        history: &History,
-        running: DeploymentId,
-    ) -> Vec<DeploymentId> {
-        let ids = self.planned_deployments.iter().map(|deployment| deployment.id);
-        let later_ids = ids.filter(|&id| id > history.committed.deployment);
-        let mut path = Releases(&self.planned_deployments).select_path(
-            &history.source.key,
-            running,
-            later_ids,
-        );
-        path.pop();
-        path
-    }
+/// Returns at least the deployments that any of `workloads` has passed.
+async fn list_deployments(
+    client: &Client,
+    app: AppId,
+    workloads: &[WorkloadInfo],
+) -> Result<Vec<Deployment>, Error> {
+    let newest = workloads.iter().max_by_key(|info| info.position.deployment);
+    let shard = newest.map_or(GroupId(0), |info| client.locate_shard(app, &info.key));
+    client.list_deployments(shard, app).await
 }
 
-/// Returns `deployments` as they would be after a deployment of `candidate`.
-fn plan_deployments(deployments: &[Deployment], candidate: &Program) -> Vec<Deployment> {
-    let id = DeploymentId(deployments.len() as u32 + 1);
-    let mut next = Deployment { id, ..candidate.get_deployment().clone() };
-    next.withdraws = Releases(deployments).select_withdrawals(&next);
-    [deployments, &[next]].concat()
-}
-
-/// Returns `None` for a module that no node can start. It holds no state, and must not prevent the
-/// deployment that replaces it.
-async fn load_valid_program(
-    history: &History,
-    id: DeploymentId,
-) -> Result<Option<Program>, AuditError> {
-    match history.load_program(id).await {
-        Err(AuditError::Runtime(RuntimeError::InvalidModule(_) | RuntimeError::StartFailed(_))) => {
-            Ok(None)
-        }
-        result => Ok(Some(result?.program)),
+/// Folds up to `input_limit` of the latest inputs on the candidate, and migrates the latest state.
+async fn check_workload(
+    plan: &Plan,
+    ListedWorkload { auditor, source, info }: &ListedWorkload,
+    input_limit: u64,
+    is_sampled: bool,
+) -> Result<DryRunReport, AuditError> {
+    let earlier = plan.list_earlier_deployments();
+    let mut history = match is_sampled {
+        true => History::open(auditor, source, Period::HORIZON).await?,
+        false => History::from_description(auditor, source, info, earlier.to_vec()),
+    };
+    if history.committed.deployment.0 as usize > earlier.len() {
+        let message = "another deployment took effect during the dry run; retry";
+        return Err(Error::Unavailable(message.into()).into());
     }
+    let end = history.range.end;
+    let requested_start = InputOffset(end.0.saturating_sub(input_limit));
+    let available_start = if is_sampled { history.first_offset } else { info.snapshot_offset };
+    history.range.start = requested_start.max(available_start);
+
+    let mut report = DryRunReport::default();
+    report.omitted_inputs.unprocessed_count = info.input_tail.0.saturating_sub(end.0);
+    if end == InputOffset(0)
+        && plan.load_valid_program(&history, history.initial_deployment).await?.is_none()
+    {
+        return Ok(DryRunReport { compared_workload_count: 1, ..report });
+    }
+    let path = plan.load_path(&history, end).await?;
+    let (key, candidate) = (source.key.clone(), plan.candidate.clone());
+    let job = Trial::prepare_replay(plan, &history).await?.add_step(move |trial| {
+        let (workload, replay) = trial.finish_replay()?;
+        Ok((replay, LatestState::new(key, workload, &path)?.check_migration(&candidate, true)?))
+    });
+    let (mut replay, migration) = job.run_steps(auditor).await?;
+
+    let (_, running) = locate_state(history.initial_deployment, &history.boundaries, end);
+    let running = plan.get_releases().get_deployment(running);
+    if plan.candidate.get_deployment().is_relaxation_of(running) {
+        // The workload runs this code already, whatever it does with an earlier module's inputs.
+        replay.new_faults.clear();
+    }
+    if is_sampled {
+        report.workload_count = 1;
+        report.omitted_inputs.unselected_count = requested_start.0;
+        report.omitted_inputs.before_horizon_count = history.range.start.0 - requested_start.0;
+    } else {
+        report.omitted_inputs.unselected_count = end.0;
+        replay = DryRunReport { new_faults: replay.new_faults, ..DryRunReport::default() };
+    }
+    report.add_report(replay);
+    report.add_report(migration);
+    report.faulted_workload_count = u64::from(!report.new_faults.is_empty());
+    Ok(report)
 }

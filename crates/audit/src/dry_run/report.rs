@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::Serialize;
-use tailfold_protocol::{InputOffset, deployment::GuestLimits};
+use serde_json::value::to_raw_value;
+use tailfold_protocol::{InputOffset, deployment::GuestLimits, release::Canary};
+use tailfold_runtime::{Excerpt, LostValue, StateLoss};
 
 use crate::{EffectReport, Output, Payload, StateChange};
 
@@ -12,18 +14,31 @@ const MAX_LISTED_COUNT: usize = 100;
 /// The lines for each kind of finding in a description.
 const MAX_DESCRIBED_COUNT: usize = 10;
 
+/// The findings that do not refuse a deployment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Allowances {
+    /// Lost or changed values, and failed migrations.
+    pub state_change: bool,
+    /// Traps and exceeded limits.
+    pub new_traps: bool,
+}
+
 /// Selects the inputs that [`crate::Auditor::run_candidate`] replays, and the candidate's limits.
 #[derive(Clone, Debug)]
 pub struct DryRunOptions {
     pub limits: GuestLimits,
     /// `None` keeps the latest deployment's.
     pub send_to: Option<BTreeSet<String>>,
-    /// The workloads to check. If empty, all of them.
+    /// `None` if the candidate would govern every workload.
+    pub canary: Option<Canary>,
+    /// The workloads to check. If empty, all that the candidate would govern.
     pub keys: Vec<String>,
     /// The number of workloads, those with the most inputs, whose outputs are compared.
     pub workload_limit: usize,
     /// The number of latest inputs to replay in each workload.
     pub input_limit: u64,
+    /// Ends the scan soon after a finding that these allowances refuse.
+    pub stops_unless: Option<Allowances>,
 }
 
 impl Default for DryRunOptions {
@@ -31,9 +46,11 @@ impl Default for DryRunOptions {
         Self {
             limits: GuestLimits::default(),
             send_to: None,
+            canary: None,
             keys: Vec::new(),
             workload_limit: 100,
             input_limit: 1000,
+            stops_unless: None,
         }
     }
 }
@@ -48,14 +65,41 @@ pub struct DryRunReport {
     pub failed_migration_count: u64,
     pub faulted_workload_count: u64,
     pub changed_values: Vec<ChangedValue>,
+    /// Pending timers without a handler, and states that the candidate cannot export.
+    pub other_losses: Vec<FailedMigration>,
     pub new_faults: Vec<NewFault>,
     /// The workloads whose outputs were compared.
     pub workload_count: u64,
     pub input_count: u64,
+    pub omitted_inputs: OmittedInputs,
     pub differing_input_count: u64,
     /// The first few differing inputs of each workload.
     pub differences: Vec<OutputDifference>,
     pub failed_migrations: Vec<FailedMigration>,
+}
+
+/// The inputs of the compared workloads whose outputs were not compared, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct OmittedInputs {
+    /// Outside `workload_limit` or `input_limit`.
+    pub unselected_count: u64,
+    pub before_horizon_count: u64,
+    /// They wait in a paused or lagging workload, so they have no outputs yet.
+    pub unprocessed_count: u64,
+    /// The candidate cannot import the state before them.
+    pub unmigrated_count: u64,
+    /// They follow an input at which the candidate exceeded a limit.
+    pub after_limit_count: u64,
+}
+
+impl OmittedInputs {
+    fn add_counts(&mut self, other: Self) {
+        self.unselected_count += other.unselected_count;
+        self.before_horizon_count += other.before_horizon_count;
+        self.unprocessed_count += other.unprocessed_count;
+        self.unmigrated_count += other.unmigrated_count;
+        self.after_limit_count += other.after_limit_count;
+    }
 }
 
 /// An input whose outputs or effects on the candidate module differ from the committed ones.
@@ -72,7 +116,7 @@ pub struct OutputDifference {
     pub candidate_effects: Vec<EffectReport>,
 }
 
-/// A workload whose state cannot move to the candidate module.
+/// A workload whose state cannot move whole to the candidate module.
 #[derive(Clone, Debug, Serialize)]
 pub struct FailedMigration {
     pub key: String,
@@ -103,27 +147,37 @@ fn merge_lists<T>(list: &mut Vec<T>, added: Vec<T>, get_key: fn(&T) -> &str) {
     list.truncate(MAX_LISTED_COUNT);
 }
 
+fn convert_lost_value(key: &str, value: LostValue) -> ChangedValue {
+    let encode_excerpt = |excerpt| match excerpt {
+        Excerpt::Json(value) => value,
+        Excerpt::Bytes(bytes) => to_raw_value(&Payload(bytes)).expect("a payload is JSON"),
+    };
+    let (before, after) = (Some(encode_excerpt(value.before)), value.after.map(encode_excerpt));
+    ChangedValue { key: key.to_owned(), change: StateChange { path: value.path, before, after } }
+}
+
 impl DryRunReport {
-    /// Returns whether `deploy` accepts the module without `allow_state_change`.
+    /// Returns whether `deploy` accepts the module without any allowance.
     pub fn is_safe(&self) -> bool {
-        self.changed_workload_count + self.failed_migration_count + self.faulted_workload_count == 0
+        self.is_acceptable(Allowances::default())
+    }
+
+    pub fn is_acceptable(&self, allowances: Allowances) -> bool {
+        self.find_missing_allowances(allowances) == Allowances::default()
+    }
+
+    /// Returns the allowances that the findings need in addition to `given`.
+    pub fn find_missing_allowances(&self, given: Allowances) -> Allowances {
+        let state_finding_count = self.changed_workload_count + self.failed_migration_count;
+        Allowances {
+            state_change: state_finding_count > 0 && !given.state_change,
+            new_traps: self.faulted_workload_count > 0 && !given.new_traps,
+        }
     }
 
     /// Returns the counts of the findings, and then a line for each of the first few.
     pub fn describe_findings(&self) -> String {
-        let changes = self.changed_values.iter().map(|ChangedValue { key, change }| {
-            let [before, after] = [&change.before, &change.after]
-                .map(|value| value.as_deref().map_or("(absent)", |value| value.get()));
-            format!("{key}: {}: {before} -> {after}", change.path)
-        });
-        let failures = (self.failed_migrations.iter()).map(|FailedMigration { key, reason }| {
-            format!("{key}: the migration would fail: {reason}")
-        });
-        let faults = self.new_faults.iter().map(|NewFault { key, offset, reason }| match offset {
-            Some(offset) => format!("{key}: input {offset} would fail: {reason}"),
-            None => format!("{key}: `query` would fail: {reason}"),
-        });
-        let mut text = format!(
+        let counts = format!(
             "the dry run compared {} of {} workloads: {} states would lose or change values, {} \
              migrations would fail, and {} workloads would have a new trap or exceed a limit",
             self.compared_workload_count,
@@ -132,19 +186,63 @@ impl DryRunReport {
             self.failed_migration_count,
             self.faulted_workload_count
         );
-        let lines = (changes.take(MAX_DESCRIBED_COUNT))
-            .chain(failures.take(MAX_DESCRIBED_COUNT))
-            .chain(faults.take(MAX_DESCRIBED_COUNT));
-        for line in lines {
-            text += "\n  ";
-            text += &line.replace(char::is_control, " ");
-        }
-        text
+        self.list_finding_lines().fold(counts, |text, line| text + "\n  " + &line)
     }
 
-    pub(super) fn add_fault(&mut self, fault: NewFault) {
-        self.faulted_workload_count = 1;
-        self.new_faults.push(fault);
+    /// Says how many inputs were not compared and why, unless there is none.
+    pub fn describe_omissions(&self) -> Option<String> {
+        let omitted = &self.omitted_inputs;
+        let causes = [
+            (omitted.unselected_count, "outside the workload and input limits"),
+            (omitted.before_horizon_count, "before the audit horizon"),
+            (omitted.unprocessed_count, "not processed yet"),
+            (omitted.unmigrated_count, "after a state that the module cannot import"),
+            (omitted.after_limit_count, "after an exceeded limit"),
+        ];
+        let omitted_count: u64 = causes.iter().map(|(count, _)| count).sum();
+        let causes = causes.iter().filter(|(count, _)| *count > 0);
+        let causes: Vec<_> = causes.map(|(count, cause)| format!("{count} {cause}")).collect();
+        (omitted_count > 0).then(|| {
+            let total_count = omitted_count + self.input_count;
+            format!(
+                "the dry run omitted {omitted_count} of {total_count} inputs: {}",
+                causes.join(", ")
+            )
+        })
+    }
+
+    pub(super) fn list_finding_lines(&self) -> impl Iterator<Item = String> {
+        let changes = self.changed_values.iter().map(|ChangedValue { key, change }| {
+            let [before, after] = [&change.before, &change.after]
+                .map(|value| value.as_deref().map_or("(absent)", |value| value.get()));
+            format!("{key}: {}: {before} -> {after}", change.path)
+        });
+        let losses = (self.other_losses.iter())
+            .map(|FailedMigration { key, reason }| format!("{key}: {reason}"));
+        let failures = (self.failed_migrations.iter()).map(|FailedMigration { key, reason }| {
+            format!("{key}: the migration would fail: {reason}")
+        });
+        let faults = self.new_faults.iter().map(|NewFault { key, offset, reason }| match offset {
+            Some(offset) => format!("{key}: input {offset} would fail: {reason}"),
+            None => format!("{key}: `query` would fail: {reason}"),
+        });
+        (changes.take(MAX_DESCRIBED_COUNT))
+            .chain(losses.take(MAX_DESCRIBED_COUNT))
+            .chain(failures.take(MAX_DESCRIBED_COUNT))
+            .chain(faults.take(MAX_DESCRIBED_COUNT))
+            .map(|line| line.replace(char::is_control, " "))
+    }
+
+    /// Adds to the report of the workload `key`.
+    pub(super) fn add_loss(&mut self, key: &str, loss: StateLoss) {
+        self.changed_workload_count = 1;
+        let causes = loss.list_other_causes();
+        self.other_losses.extend(causes.map(|reason| FailedMigration { key: key.into(), reason }));
+        for value in loss.values {
+            if self.changed_values.iter().all(|listed| listed.change.path != value.path) {
+                self.changed_values.push(convert_lost_value(key, value));
+            }
+        }
     }
 
     pub(super) fn add_report(&mut self, other: Self) {
@@ -154,8 +252,10 @@ impl DryRunReport {
         self.faulted_workload_count += other.faulted_workload_count;
         self.workload_count += other.workload_count;
         self.input_count += other.input_count;
+        self.omitted_inputs.add_counts(other.omitted_inputs);
         self.differing_input_count += other.differing_input_count;
         merge_lists(&mut self.changed_values, other.changed_values, |item| &item.key);
+        merge_lists(&mut self.other_losses, other.other_losses, |item| &item.key);
         merge_lists(&mut self.failed_migrations, other.failed_migrations, |item| &item.key);
         merge_lists(&mut self.new_faults, other.new_faults, |item| &item.key);
         merge_lists(&mut self.differences, other.differences, |item| &item.key);

@@ -1,158 +1,163 @@
-//! Runs one workload on its own module and on a candidate, side by side. Performs no I/O.
+//! Replays a period of one workload on its own modules and on a candidate, side by side.
+//!
+//! The candidate starts from the real state at the start of the period, and keeps its own state
+//! across the deployments within it. If it cannot import that state, it tries again after each of
+//! them.
 
-use tailfold_protocol::{fault::FaultKind, records::InputRecord};
-use tailfold_runtime::{Program, QueryError, RuntimeError, Workload};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{
-    ChangedValue, DryRunReport, FailedMigration, NewFault, OutputDifference,
-    comparison::{is_empty_value, list_losses},
-};
+use tailfold_protocol::{InputOffset, fault::FaultKind, records::InputRecord};
+use tailfold_runtime::{LossCheck, Program, RuntimeError, Workload};
+
+use super::{DryRunReport, NewFault, OutputDifference, plan::Plan};
 use crate::{
     AuditError, Output, Payload,
+    deferred_job::DeferredJob,
+    history::History,
     replay::{Replay, visit_inputs},
     span::Span,
 };
 
-const MAX_DIFFERENCES_PER_WORKLOAD: usize = 3;
+/// The differences and the faults that one workload adds to a report.
+const MAX_LISTED_COUNT: usize = 3;
+
+enum Candidate {
+    /// No state of the period has reached the candidate yet.
+    Unmigrated,
+    Running(Box<Replay>),
+    /// It exceeded a limit, which can take seconds for each further input.
+    Stopped,
+}
 
 pub struct Trial {
     key: String,
     baseline: Replay,
     program: Program,
-    /// Absent before the first input, and after a failed migration or a new fault.
-    candidate: Option<Replay>,
-    has_started: bool,
-    /// Whether the report counts and lists the outputs that differ.
-    is_sampled: bool,
+    candidate: Candidate,
+    /// The offsets at which the candidate can start, with the programs between that state and it.
+    paths: BTreeMap<InputOffset, Vec<Program>>,
     report: DryRunReport,
 }
 
 impl Trial {
-    pub fn new(key: String, baseline: Replay, program: Program, is_sampled: bool) -> Self {
-        let report = DryRunReport {
-            compared_workload_count: 1,
-            workload_count: is_sampled.into(),
-            ..DryRunReport::default()
-        };
-        Self { key, baseline, program, candidate: None, has_started: false, is_sampled, report }
-    }
-
-    pub fn get_baseline(&self) -> &Replay {
-        &self.baseline
-    }
-
-    pub fn fold_span(&mut self, span: &Span) -> Result<(), AuditError> {
-        if !std::mem::replace(&mut self.has_started, true) {
-            self.baseline.run_migrations()?;
-            // A deployment migrates only the latest state, so a failure here is no finding.
-            let workload = self.baseline.workload.migrate_copy(&self.program)?.ok();
-            self.candidate = workload.map(|workload| Replay::new(workload, Default::default()));
+    /// Returns the steps that replay `history.range`.
+    pub async fn prepare_replay(
+        plan: &Plan,
+        history: &History,
+    ) -> Result<DeferredJob<Self>, AuditError> {
+        let range = history.range.clone();
+        let upgrades = history.boundaries.iter().map(|boundary| boundary.input_offset);
+        let offsets = upgrades.chain([range.start]).filter(|offset| range.contains(offset));
+        let mut paths = BTreeMap::new();
+        for offset in BTreeSet::from_iter(offsets) {
+            // The migrations at `offset` run before the candidate takes the state.
+            paths.insert(offset, plan.load_path(history, offset + 1).await?);
         }
+        let (key, program) = (history.source.key.clone(), plan.candidate.clone());
+        let job = history.prepare_replay().await?.add_step(move |baseline| {
+            let (candidate, report) = (Candidate::Unmigrated, DryRunReport::default());
+            Ok(Self { key, baseline, program, candidate, paths, report })
+        });
+        let reader = history.create_reader(range, false);
+        let committed = history.committed;
+        let job = job.add_spans(&history.auditor, reader, Self::fold_span).await?;
+        Ok(job.add_step(move |trial| {
+            trial.baseline.check_committed_position(&committed).map(|()| trial)
+        }))
+    }
+
+    /// Returns the real state at the end of the period, and the findings about its inputs.
+    pub fn finish_replay(self) -> Result<(Workload, DryRunReport), RuntimeError> {
+        if let Candidate::Running(candidate) = self.candidate {
+            candidate.workload.recycle_instance()?;
+        }
+        Ok((self.baseline.workload, self.report))
+    }
+
+    fn fold_span(&mut self, span: &Span) -> Result<(), AuditError> {
         visit_inputs(span, |input, committed| {
-            let outcome = self.baseline.apply_input(input, committed)?;
-            self.compare_input(input, outcome.is_rejected).map(|()| true)
+            self.baseline.run_migrations()?;
+            if matches!(self.candidate, Candidate::Unmigrated)
+                && let Some(path) = self.paths.remove(&input.offset)
+            {
+                self.start_candidate(&path)?;
+            }
+            self.baseline.apply_input(input, committed)?;
+            self.compare_input(input).map(|()| true)
         })
     }
 
-    fn compare_input(
-        &mut self,
-        input: &InputRecord<'_>,
-        was_rejected: bool,
-    ) -> Result<(), AuditError> {
-        let Self { key, baseline, candidate: Some(candidate), report, .. } = self else {
-            return Ok(());
-        };
-        let is_rejected = candidate.apply_input(input, None)?.is_rejected;
-        report.input_count += u64::from(self.is_sampled);
-        if self.is_sampled && !candidate.has_same_outputs(baseline) {
-            report.differing_input_count += 1;
-            if report.differences.len() < MAX_DIFFERENCES_PER_WORKLOAD {
-                report.differences.push(OutputDifference {
-                    key: key.clone(),
-                    offset: input.offset,
-                    input: Payload(input.data.to_vec()),
-                    committed: baseline.list_outputs(),
-                    candidate: candidate.list_outputs(),
-                    committed_effects: baseline.list_effects(),
-                    candidate_effects: candidate.list_effects(),
-                });
+    /// A deployment migrates only the latest state, so a failure or a loss here is no finding.
+    fn start_candidate(&mut self, path: &[Program]) -> Result<(), RuntimeError> {
+        let mut state: Option<Workload> = None;
+        let mut has_migrated = false;
+        for program in path.iter().chain([&self.program]) {
+            let source = state.as_mut().unwrap_or(&mut self.baseline.workload);
+            let result = source.migrate_copy(program, LossCheck::Skip)?;
+            has_migrated = result.is_ok();
+            if let Ok((migrated, _)) = result {
+                state.replace(migrated).map(Workload::recycle_instance).transpose()?;
             }
         }
-        if is_rejected
-            && !was_rejected
-            && let Some(Output::Rejected { reason }) = candidate.list_outputs().pop()
-            && FaultKind::from_reason(&reason).is_some()
-        {
-            // A state that fills the memory reaches the limit at another input in each module.
-            let limit_bytes = self.program.get_deployment().limits.memory_bytes;
-            let was_nearly_full = 2 * baseline.workload.get_memory_bytes() as u64 > limit_bytes;
-            if !(was_nearly_full && reason.starts_with("memory limit")) {
-                let reason = candidate.workload.get_fault_detail().map_or(reason, String::from);
-                report.add_fault(NewFault { key: key.clone(), offset: Some(input.offset), reason });
-            }
-            self.candidate = None;
+        if let Some(workload) = state.filter(|_| has_migrated) {
+            self.candidate = Candidate::Running(Replay::new(workload, Default::default()).into());
         }
         Ok(())
     }
 
-    /// Migrates the latest state through `pending` and then to the candidate.
-    pub fn compare_states(self, pending: &[Program]) -> Result<DryRunReport, AuditError> {
-        let Self { key, baseline, program, mut report, candidate, .. } = self;
-        candidate.map(|candidate| candidate.workload.recycle_instance()).transpose()?;
-        let mut before = baseline.workload;
-        for program in pending {
-            if let Ok(migrated) = before.migrate_copy(program)? {
-                std::mem::replace(&mut before, migrated).recycle_instance()?;
+    fn compare_input(&mut self, input: &InputRecord<'_>) -> Result<(), AuditError> {
+        let Self { key, baseline, report, .. } = self;
+        let candidate = match &mut self.candidate {
+            Candidate::Running(candidate) => candidate,
+            Candidate::Unmigrated => {
+                report.omitted_inputs.unmigrated_count += 1;
+                return Ok(());
             }
-        }
-        let migrated = match before.get_timers().get_count() {
-            count @ 1.. if !program.has_timer_handler() => Err(format!(
-                "{count} timers are pending, and the new module does not export `handle_timer`"
-            )),
-            _ => before.migrate_copy(&program)?,
+            Candidate::Stopped => {
+                report.omitted_inputs.after_limit_count += 1;
+                return Ok(());
+            }
         };
-        match migrated {
-            Ok(mut after) => {
-                report_losses(key, &mut before, &mut after, &mut report)?;
-                after.recycle_instance()?;
-            }
-            Err(reason) => {
-                let detail = before.get_fault_detail();
-                let reason =
-                    detail.map_or(reason, |detail| format!("import_state failed: {detail}"));
-                report.failed_migration_count = 1;
-                report.failed_migrations.push(FailedMigration { key, reason });
-            }
-        }
-        before.recycle_instance()?;
-        Ok(report)
-    }
-}
-
-/// Compares the `query` results if both exist, and otherwise the exported states.
-fn report_losses(
-    key: String,
-    before: &mut Workload,
-    after: &mut Workload,
-    report: &mut DryRunReport,
-) -> Result<(), RuntimeError> {
-    let states = match (before.run_query(&[]), after.run_query(&[])) {
-        (Err(QueryError::Runtime(error)), _) | (_, Err(QueryError::Runtime(error))) => {
-            return Err(error);
-        }
-        // A `query` that needs an argument shows nothing without one.
-        (Ok(before), Ok(after)) if !is_empty_value(&before) => Some((before, after)),
-        (Ok(_), Err(QueryError::Failed { reason }))
-            if FaultKind::from_reason(&reason).is_some() =>
-        {
-            report.add_fault(NewFault { key, offset: None, reason });
+        candidate.apply_input(input, None)?;
+        report.input_count += 1;
+        if candidate.has_same_outputs(baseline) {
             return Ok(());
         }
-        _ => before.export_state()?.zip(after.export_state()?),
-    };
-    for change in states.iter().flat_map(|(before, after)| list_losses(before, after)) {
-        report.changed_workload_count = 1;
-        report.changed_values.push(ChangedValue { key: key.clone(), change });
+        let (committed, outputs) = (baseline.list_outputs(), candidate.list_outputs());
+        let was_rejected = committed.iter().any(|output| matches!(output, Output::Rejected { .. }));
+        let fault = outputs.iter().filter(|_| !was_rejected).find_map(|output| match output {
+            Output::Rejected { reason } => Some((FaultKind::from_reason(reason)?, reason.clone())),
+            _ => None,
+        });
+        report.differing_input_count += 1;
+        if report.differences.len() < MAX_LISTED_COUNT {
+            report.differences.push(OutputDifference {
+                key: key.clone(),
+                offset: input.offset,
+                input: Payload(input.data.to_vec()),
+                committed,
+                candidate: outputs,
+                committed_effects: baseline.list_effects(),
+                candidate_effects: candidate.list_effects(),
+            });
+        }
+        let Some((kind, reason)) = fault else { return Ok(()) };
+        // A state that fills the memory reaches the limit at another input in each module.
+        let limit_bytes = self.program.get_deployment().limits.memory_bytes;
+        let was_nearly_full = 2 * baseline.workload.get_memory_bytes() as u64 > limit_bytes;
+        if !(was_nearly_full && reason.starts_with("memory limit"))
+            && report.new_faults.len() < MAX_LISTED_COUNT
+        {
+            let reason = candidate.workload.get_fault_detail().map_or(reason, String::from);
+            report.new_faults.push(NewFault {
+                key: key.clone(),
+                offset: Some(input.offset),
+                reason,
+            });
+        }
+        if kind == FaultKind::Limit {
+            self.candidate = Candidate::Stopped;
+        }
+        Ok(())
     }
-    Ok(())
 }

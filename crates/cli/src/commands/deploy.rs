@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use tailfold_audit::{Auditor, DryRunOptions, DryRunReport, Output};
-use tailfold_deploy::{DeployOptions, deploy_source};
+use tailfold_deploy::{Allowances, DeployOptions, deploy_source, describe_refusal};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::{
     explain::format_effect,
-    releases::{ReleaseArguments, format_deployment},
+    releases::{AllowanceArguments, ReleaseArguments, format_deployment, note_dry_run},
 };
 use crate::{
     connection::ClusterArguments,
@@ -25,9 +25,8 @@ pub struct Arguments {
     app: String,
     /// A WebAssembly module in binary or text format
     module: PathBuf,
-    /// Deploy even if states would lose or change values, migrations would fail or inputs would trap
-    #[arg(long)]
-    allow_state_change: bool,
+    #[command(flatten)]
+    allowances: AllowanceArguments,
     /// Show which states and outputs would differ, without deploying. Exits with status 1 if the
     /// deployment would be refused
     #[arg(long)]
@@ -52,7 +51,8 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { app, module, limits, output, allow_state_change, .. } = arguments;
+    let Arguments { app, module, limits, output, .. } = arguments;
+    let allowances = arguments.allowances.to_allowances();
     let release = arguments.release.to_options()?;
     let source = read_module(&module)?.into();
     let client = arguments.cluster.connect_client().await?;
@@ -63,6 +63,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let options = DryRunOptions {
             limits: limits.resolve_limits(&client, &app).await?,
             send_to: release.send_to,
+            canary: release.canary,
+            stops_unless: None,
             keys: arguments.keys,
             workload_limit: arguments.workloads,
             input_limit: arguments.inputs,
@@ -70,15 +72,20 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let report = auditor.run_candidate(&client, &app, source, options).await?;
         drop(spinner);
         output.print_result(&report, format_dry_run)?;
-        let findings = report.describe_findings();
-        ensure!(report.is_safe() || allow_state_change, "{findings}");
-        eprintln!("note: {findings}");
+        if let Some(omissions) = report.describe_omissions() {
+            eprintln!("note: {omissions}");
+        }
+        ensure!(report.is_acceptable(allowances), "{}", describe_refusal(&report));
+        eprintln!("note: {}", report.describe_findings());
         return Ok(());
     }
-    let options = DeployOptions { limits, release, allow_state_change, actor: None };
+    let Allowances { state_change: allow_state_change, new_traps: allow_new_traps } = allowances;
+    let options =
+        DeployOptions { limits, release, allow_state_change, allow_new_traps, actor: None };
     let deployment = deploy_source(&client, &auditor, &app, source, options).await;
     let report = deployment.with_context(|| format!("cannot deploy {}", module.display()))?;
     drop(spinner);
+    note_dry_run(&report);
     // The deployment has succeeded, so a failed lookup must not fail the command.
     let _ = arguments.release.note_absent_canary_keys(&client, &app).await;
     output.print_result(&report, format_deployment)
@@ -145,6 +152,8 @@ pub async fn list_deployments(arguments: HistoryArguments) -> anyhow::Result<()>
                 } + &format!(", on-limit {}, on-trap {}", deployment.on_limit, deployment.on_trap);
             let release =
                 deployment.send_to.iter().fold(release, |text, app| text + ", send-to " + app);
+            let release =
+                release + if deployment.allows_state_change { ", allow-state-change" } else { "" };
             let [module, source] =
                 [deployment.module_hash, deployment.source_hash].map(|hash| format!("{hash:.16}"));
             [

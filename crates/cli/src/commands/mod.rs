@@ -73,9 +73,9 @@ pub enum Command {
 
     // Handle releases and faults.
     /// Deploy an application's canary to every workload
-    Promote(releases::Arguments),
+    Promote(releases::PromoteArguments),
     /// Withdraw an application's canary, or else its latest deployment
-    Rollback(releases::Arguments),
+    Rollback(releases::RollbackArguments),
     /// Stop processing a workload or an application; inputs are still saved
     Pause(pauses::Arguments),
     /// Continue processing a paused workload or application

@@ -1,16 +1,22 @@
 //! `tailfold promote` and `tailfold rollback`, and the options of `deploy` that stage a release.
 
-use tailfold_client::Client;
-use tailfold_deploy::DeployReport;
+use std::time::Duration;
+
+use tailfold_audit::{Auditor, PauseForecast};
+use tailfold_client::{Client, CopyOptions};
+use tailfold_deploy::{Allowances, DeployReport};
 use tailfold_gateway::status::format_list;
 use tailfold_protocol::{
     Error,
     fault::{FaultAction, FaultPolicy},
     release::{Canary, ReleaseOptions},
 };
+use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::pauses::note_absent_workload;
-use crate::{connection::ClusterArguments, output::OutputArguments};
+use crate::{connection::ClusterArguments, output::OutputArguments, progress::create_spinner};
+
+const FORECAST_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Release")]
@@ -56,27 +62,105 @@ impl ReleaseArguments {
             fault_policy: FaultPolicy { on_limit: self.on_limit, on_trap: self.on_trap },
             canary: Canary::parse(self.canary.as_deref(), &self.canary_keys)?,
             send_to: ReleaseOptions::parse_send_to(&self.send_to)?,
+            ..ReleaseOptions::default()
         })
     }
 }
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct AllowanceArguments {
+    /// Accept lost or changed values and failed migrations. Without it, the dry run refuses them, and
+    /// a workload that would lose a value later pauses
+    #[arg(long)]
+    allow_state_change: bool,
+    /// Accept the traps and the exceeded limits that the dry run finds
+    #[arg(long)]
+    allow_new_traps: bool,
+}
+
+impl AllowanceArguments {
+    pub fn to_allowances(&self) -> Allowances {
+        Allowances { state_change: self.allow_state_change, new_traps: self.allow_new_traps }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PromoteArguments {
     app: String,
+    #[command(flatten)]
+    allowances: AllowanceArguments,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
 
-pub async fn promote_canary(Arguments { app, output, cluster }: Arguments) -> anyhow::Result<()> {
-    let deployment = cluster.connect_client().await?.promote_canary(&app, None).await?;
-    output.print_result(&DeployReport::new(&app, deployment), format_deployment)
+pub async fn promote_canary(arguments: PromoteArguments) -> anyhow::Result<()> {
+    let PromoteArguments { app, allowances, output, cluster } = arguments;
+    let (client, allowances) = (cluster.connect_client().await?, allowances.to_allowances());
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
+    let spinner = create_spinner("Promoting");
+    let report = tailfold_deploy::promote_canary(&client, &auditor, &app, allowances, None).await?;
+    drop(spinner);
+    note_dry_run(&report);
+    output.print_result(&report, format_deployment)
 }
 
-pub async fn roll_back(Arguments { app, output, cluster }: Arguments) -> anyhow::Result<()> {
-    let deployment = cluster.connect_client().await?.roll_back(&app, None).await?;
-    output.print_result(&DeployReport::new(&app, deployment), format_deployment)
+#[derive(clap::Args)]
+pub struct RollbackArguments {
+    app: String,
+    /// Let workloads lose values instead of pausing. Directly after a rollback without this option,
+    /// repeats that rollback and does not go further back
+    #[arg(long)]
+    allow_state_change: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub async fn roll_back(arguments: RollbackArguments) -> anyhow::Result<()> {
+    let RollbackArguments { app, allow_state_change, output, cluster } = arguments;
+    let client = cluster.connect_client().await?;
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
+    let options = CopyOptions { allows_state_change: allow_state_change, actor: None };
+    let mut report = tailfold_deploy::roll_back(&client, &app, options).await?;
+    let spinner =
+        create_spinner("Rolled back; counting the workloads that will pause (Ctrl-C skips this)");
+    report.add_forecast(&client, &auditor, FORECAST_TIMEOUT).await;
+    drop(spinner);
+    output.print_result(&report, format_deployment)
+}
+
+/// Prints what the dry run of a deployment accepted, and the inputs that it could not replay.
+pub fn note_dry_run(report: &DeployReport) {
+    let Some(dry_run) = &report.dry_run else { return };
+    if !dry_run.is_safe() {
+        eprintln!("note: {}", dry_run.describe_findings());
+    }
+    if let Some(omissions) = dry_run.describe_omissions() {
+        eprintln!("note: {omissions}");
+    }
+}
+
+fn format_forecast(app: &str, forecast: &PauseForecast) -> String {
+    let PauseForecast { pausing_workload_count, changed_workload_count, .. } = forecast;
+    let mut text = format!("\n{pausing_workload_count} workloads will pause at their next input");
+    if *changed_workload_count > 0 {
+        text += &format!(", and {changed_workload_count} will lose or change values");
+    }
+    if let Some(reason) = &forecast.incomplete_reason {
+        text += &format!(", or more, because the count is incomplete: {reason}");
+    }
+    text += ".";
+    text.extend(forecast.findings.iter().map(|line| format!("\n  {line}")));
+    if *pausing_workload_count > 0 {
+        text += &format!(
+            "\nTo keep their states, deploy a module that imports them, with --canary-key for single \
+             workloads. To accept lost values, run `tailfold rollback {app} --allow-state-change`."
+        );
+    }
+    text
 }
 
 pub fn format_deployment(report: &DeployReport) -> String {
@@ -90,5 +174,10 @@ pub fn format_deployment(report: &DeployReport) -> String {
     if !withdrawn.is_empty() {
         text += &format!(". Withdrew deployment {}", format_list(withdrawn));
     }
-    text + "."
+    text += ".";
+    if withdrawn.is_empty() && report.forecast.is_some() {
+        text += " It repeats the previous rollback, and allows state changes.";
+    }
+    text.extend(report.forecast.iter().map(|forecast| format_forecast(app, forecast)));
+    text
 }

@@ -13,6 +13,7 @@ use tailfold_protocol::{
     AppId, Digest, InputOffset, Timestamp,
     deployment::GuestLimits,
     records::{AppendRecord, InputRecord},
+    release::ReleaseOptions,
     shard::WorkloadInfo,
 };
 use tailfold_runtime::{Program, Runtime, RuntimeConfig, Workload};
@@ -53,10 +54,21 @@ struct Merchant {
     timestamps: Vec<Timestamp>,
 }
 
-async fn deploy_source(client: &Client, source: &[u8]) -> Result<(AppId, Program)> {
+async fn deploy_source(
+    client: &Client,
+    source: &[u8],
+    options: ReleaseOptions,
+) -> Result<(AppId, Program)> {
     let module = RUNTIME.prepare_module(source, &GuestLimits::default())?;
     let (app, _) = client
-        .deploy_module(APP, module.bytes.clone(), module.source_hash, GuestLimits::default(), None)
+        .release_module(
+            APP,
+            module.bytes.clone(),
+            module.source_hash,
+            GuestLimits::default(),
+            options,
+            None,
+        )
         .await?;
     let deployments = client.list_deployments(client.locate_shard(app, KEY), app).await?;
     Ok((app, RUNTIME.load_program(deployments.last().unwrap(), &module.bytes)?))
@@ -69,7 +81,7 @@ impl Merchant {
         ))
         .await?;
         let client = cluster.get_access().connect_client(1, Duration::from_secs(60)).await?;
-        let (app, program) = deploy_source(&client, LEDGER).await?;
+        let (app, program) = deploy_source(&client, LEDGER, ReleaseOptions::default()).await?;
         let mut reference = Workload::new(&program)?;
         let states = vec![(reference.compute_state_digest(), reference.get_position().chain_hash)];
         let auditor = Auditor::new(RUNTIME.clone());
@@ -79,7 +91,11 @@ impl Merchant {
     }
 
     async fn upgrade(&mut self, source: &[u8]) -> Result<()> {
-        self.pending_programs.push(deploy_source(&self.client, source).await?.1);
+        self.upgrade_with(source, ReleaseOptions::default()).await
+    }
+
+    async fn upgrade_with(&mut self, source: &[u8], options: ReleaseOptions) -> Result<()> {
+        self.pending_programs.push(deploy_source(&self.client, source, options).await?.1);
         Ok(())
     }
 
@@ -330,7 +346,8 @@ async fn replays_large_records_and_inputs_without_outputs() -> Result<()> {
             (if (i32.eq (local.get $length) (i32.const 1)) (then
                 (call $emit (i32.const 0) (i32.const 400000)) (call $emit (i32.const 0) (i32.const 400000))))))"#;
     merchant.append_payments(1).await?;
-    merchant.upgrade(source).await?;
+    let options = ReleaseOptions { allows_state_change: true, ..ReleaseOptions::default() };
+    merchant.upgrade_with(source, options).await?;
     for length in [[1; 8], [0; 8], [500_000; 8], [1, 0, 1 << 20, 0, 1, 0, 0, 0]].concat() {
         merchant.append_data(&vec![7; length]).await?;
     }

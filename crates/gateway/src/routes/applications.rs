@@ -46,8 +46,10 @@ pub(super) struct DeployParameters {
     stack_size: Option<u32>,
     output_bytes_per_input: Option<u32>,
     output_count_per_input: Option<u32>,
-    /// Deploys without the dry run, which refuses lost values, failed migrations and new traps.
+    /// Accepts lost values and failed migrations, in the dry run and when each workload migrates.
     allow_state_change: Option<bool>,
+    /// Accepts the traps and the exceeded limits that the dry run finds.
+    allow_new_traps: Option<bool>,
     /// `pause` (default) or `reject`. If absent, an earlier deployment's explicit value is kept.
     #[param(value_type = Option<String>)]
     on_limit: Option<FaultAction>,
@@ -77,11 +79,13 @@ impl DeployParameters {
             fault_policy: FaultPolicy { on_limit: self.on_limit, on_trap: self.on_trap },
             canary: Canary::parse(self.canary.as_deref(), self.canary_key.as_slice())?,
             send_to,
+            ..ReleaseOptions::default()
         };
         Ok(DeployOptions {
             limits,
             release,
             allow_state_change: self.allow_state_change == Some(true),
+            allow_new_traps: self.allow_new_traps == Some(true),
             actor,
         })
     }
@@ -155,6 +159,10 @@ pub(super) struct DryRunParameters {
     workload_limit: Option<usize>,
     /// The number of latest inputs to replay in each workload (default 1000).
     input_limit: Option<u64>,
+    /// Replays only the workloads of a canary with this percentage of the keys.
+    canary: Option<String>,
+    /// Replays this key only, or in addition to `canary`.
+    canary_key: Option<String>,
 }
 
 /// Replay real inputs on a candidate module, without deploying it
@@ -178,6 +186,8 @@ pub(super) async fn run_candidate(
     let options = DryRunOptions {
         limits: LimitOverrides::default().resolve_limits(client, &app).await?,
         send_to,
+        canary: Canary::parse(parameters.canary.as_deref(), parameters.canary_key.as_slice())?,
+        stops_unless: None,
         keys: parameters.key.into_iter().collect(),
         workload_limit: parameters.workload_limit.unwrap_or(defaults.workload_limit),
         input_limit: parameters.input_limit.unwrap_or(defaults.input_limit),

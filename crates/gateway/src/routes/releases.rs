@@ -1,50 +1,86 @@
 //! Promotions, rollbacks, pauses and faults.
 
+use std::time::Duration;
+
 use axum::{Json, http::StatusCode, response::Response};
 use futures_util::StreamExt;
 use serde::Deserialize;
-use tailfold_client::{FaultSelection, RedriveSummary};
-use tailfold_deploy::DeployReport;
+use tailfold_client::{CopyOptions, FaultSelection, RedriveSummary};
+use tailfold_deploy::{Allowances, DeployReport};
 use tailfold_protocol::access::Action;
 
 use super::streams::stream_lines;
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, NoParameters, Path, Query},
+    extract::{AppPath, Path, Query},
     lines::LineEncoder,
 };
 
+/// The rollback has taken effect by then, and a client that gave up could repeat it.
+const FORECAST_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PromoteParameters {
+    /// Accepts lost values and failed migrations, as it does if the canary allows them.
+    allow_state_change: Option<bool>,
+    /// Accepts the traps and the exceeded limits that the dry run finds.
+    allow_new_traps: Option<bool>,
+}
+
 /// Deploy the canary to every workload
 #[utoipa::path(
-    post, path = "/v1/apps/{app}/promote", tag = "applications", params(AppPath),
-    responses((status = 200, body = DeployReport, description = "Installed in every shard"))
+    post, path = "/v1/apps/{app}/promote", tag = "applications", params(AppPath, PromoteParameters),
+    responses(
+        (status = 200, body = DeployReport, description = "Installed in every shard"),
+        (status = 409, body = ApiError, description = "The dry run found lost values, failed migrations or new traps"),
+    )
 )]
 pub(super) async fn promote_canary(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
-    _: Query<NoParameters>,
+    Query(parameters): Query<PromoteParameters>,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
-    let deployment = caller.gateway.client.promote_canary(&app, caller.get_actor()).await?;
-    Ok(Json(DeployReport::new(&app, deployment)))
+    let allowances = Allowances {
+        state_change: parameters.allow_state_change == Some(true),
+        new_traps: parameters.allow_new_traps == Some(true),
+    };
+    let (client, auditor) = (&caller.gateway.audit_client, caller.get_auditor());
+    let actor = caller.get_actor();
+    Ok(Json(tailfold_deploy::promote_canary(client, &auditor, &app, allowances, actor).await?))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct RollbackParameters {
+    /// Lets workloads lose values instead of pausing. After a rollback without it, repeats that one.
+    allow_state_change: Option<bool>,
 }
 
 /// Withdraw the canary, or else the latest deployment
 ///
-/// Each request goes one deployment further back.
+/// Each request goes one deployment further back. It takes effect at once, and `forecast` then
+/// counts the workloads that will pause, for at most 5 s.
 #[utoipa::path(
-    post, path = "/v1/apps/{app}/rollback", tag = "applications", params(AppPath),
+    post, path = "/v1/apps/{app}/rollback", tag = "applications", params(AppPath, RollbackParameters),
     responses((status = 200, body = DeployReport, description = "Installed in every shard"))
 )]
 pub(super) async fn roll_back(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
-    _: Query<NoParameters>,
+    Query(parameters): Query<RollbackParameters>,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
-    let deployment = caller.gateway.client.roll_back(&app, caller.get_actor()).await?;
-    Ok(Json(DeployReport::new(&app, deployment)))
+    let (gateway, allows_state_change) =
+        (&caller.gateway, parameters.allow_state_change == Some(true));
+    let options = CopyOptions { allows_state_change, actor: caller.get_actor() };
+    let mut report = tailfold_deploy::roll_back(&gateway.client, &app, options).await?;
+    report.add_forecast(&gateway.audit_client, &caller.get_auditor(), FORECAST_TIMEOUT).await;
+    Ok(Json(report))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -90,11 +90,11 @@ impl ShardState {
         if self.list_deployments(app).is_empty() {
             return ApplicationStatus::default();
         }
-        let (incidents, stable) =
-            (&self.workloads.incidents, self.get_releases(app).get_stable().id);
+        let (incidents, stable) = (&self.workloads.incidents, self.get_releases(app).get_stable());
         ApplicationStatus {
             paused_workload_count: incidents.count_paused(app),
-            unmigrated_workload_count: incidents.count_unmigrated(app, stable),
+            unmigrated_workload_count: incidents.count_unmigrated(app, stable.id),
+            has_old_rules: stable.limits.adopt_rules(self.active_version) != stable.limits,
             ..self.find_control(app).map(|control| control.status.clone()).unwrap_or_default()
         }
     }

@@ -29,12 +29,12 @@ impl Workload {
     }
 
     /// Makes the workload's target govern every input from `offset`, which is not processed.
-    /// `unloadable` is left out of the path to it.
+    /// `excluded` is left out of the path to it.
     pub(super) fn move_boundaries(
         &mut self,
         releases: Releases<'_>,
         offset: InputOffset,
-        unloadable: Option<DeploymentId>,
+        excluded: Option<DeploymentId>,
     ) {
         assert!(offset >= self.position.next_input_offset, "input {offset} is processed");
         if offset == self.input_tail {
@@ -51,7 +51,7 @@ impl Workload {
         }
         let newer = releases.list_after(self.input_deployment).iter().map(|newer| newer.id);
         let candidates = (moved.iter().map(|boundary| boundary.deployment).chain(newer))
-            .filter(|id| Some(*id) != unloadable || *id == target.id);
+            .filter(|id| Some(*id) != excluded || *id == target.id);
         let path = releases.select_path(&self.key, self.predict_last_running(), candidates);
         self.push_boundaries(path, offset);
     }
@@ -98,7 +98,7 @@ impl Workload {
     pub(super) fn find_migration_failure(&self) -> Option<&str> {
         match self.boundaries.iter().rev().find_map(|boundary| boundary.verdict.as_ref())? {
             MigrationVerdict::Failed { reason } => Some(reason),
-            MigrationVerdict::Migrated => None,
+            MigrationVerdict::Migrated | MigrationVerdict::ChangedState { .. } => None,
         }
     }
 }

@@ -164,7 +164,7 @@ impl ShardState {
             |workload: &Workload| (workload.initial_deployment, workload.boundaries.clone());
         let failed_plan = get_plan(workload);
         let offset = workload.position.next_input_offset;
-        workload.move_boundaries(releases, offset, find_unloadable(&cause));
+        workload.move_boundaries(releases, offset, find_blocking_deployment(&cause));
         let cause = (get_plan(workload) == failed_plan).then_some(cause);
         self.set_pause(index, cause, observer);
     }
@@ -187,7 +187,7 @@ impl ShardState {
             };
             workload.control.get_or_insert_default().skips.push(Skip { offset, reason });
         }
-        workload.move_boundaries(releases, offset, find_unloadable(&cause));
+        workload.move_boundaries(releases, offset, find_blocking_deployment(&cause));
         let is_held = self.is_paused_by_operator(&self.workloads[index]);
         self.set_pause(index, is_held.then_some(PauseCause::Operator), observer);
     }
@@ -230,9 +230,12 @@ impl ShardState {
     }
 }
 
-fn find_unloadable(cause: &PauseCause) -> Option<DeploymentId> {
+/// Returns the deployment that the workload cannot enter, and bypasses once a newer one exists.
+fn find_blocking_deployment(cause: &PauseCause) -> Option<DeploymentId> {
     match cause {
-        PauseCause::Module { deployment, .. } => Some(*deployment),
+        PauseCause::Module { deployment, .. } | PauseCause::StateChange { deployment, .. } => {
+            Some(*deployment)
+        }
         _ => None,
     }
 }

@@ -49,7 +49,9 @@ impl ShardState {
         let workload = &self.workloads[step.workload];
         let releases = self.get_releases(workload.app);
         let (running, migration_failure) = find_migration_result(workload, step);
-        let cause = if releases.is_withdrawn(running) {
+        let cause = if let Some(cause) = find_state_change(workload, step) {
+            cause
+        } else if releases.is_withdrawn(running) {
             let reason = migration_failure.expect("a boundary follows a withdrawn deployment");
             PauseCause::Migration { withdrawn: running, reason: reason.to_owned() }
         } else {
@@ -94,6 +96,18 @@ impl ShardState {
     }
 }
 
+/// Returns the first of the step's migrations that has lost a part of the state.
+fn find_state_change(workload: &Workload, step: &Step<'_>) -> Option<PauseCause> {
+    let mut migrations = workload.list_due_boundaries().iter().zip(&step.migrations);
+    migrations.find_map(|(boundary, verdict)| match verdict {
+        MigrationVerdict::ChangedState { reason } => Some(PauseCause::StateChange {
+            deployment: boundary.deployment,
+            reason: reason.clone(),
+        }),
+        MigrationVerdict::Migrated | MigrationVerdict::Failed { .. } => None,
+    })
+}
+
 /// Returns the deployment that folds the step's inputs, and the reason if the last migration before
 /// them failed.
 fn find_migration_result<'a>(
@@ -105,7 +119,9 @@ fn find_migration_result<'a>(
     migrations.fold(
         (running, workload.find_migration_failure()),
         |(running, _), (boundary, verdict)| match verdict {
-            MigrationVerdict::Migrated => (boundary.deployment, None),
+            MigrationVerdict::Migrated | MigrationVerdict::ChangedState { .. } => {
+                (boundary.deployment, None)
+            }
             MigrationVerdict::Failed { reason } => (running, Some(reason)),
         },
     )

@@ -1,0 +1,278 @@
+//! Finds the values of an exported state that another one lacks or has changed.
+//!
+//! Added fields are no loss. Neither is another order of an array, because a hash set or a heap
+//! has a different order after each import. Only the parts whose text differs are parsed.
+
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, HashMap, HashSet},
+    hash::{DefaultHasher, Hash, Hasher},
+};
+
+use serde::Deserialize;
+use serde_json::value::{RawValue, to_raw_value};
+
+const MAX_LOSS_COUNT: usize = 5;
+/// Deeper values are compared by their text, which bounds how often each byte is parsed.
+const MAX_DEPTH: usize = 64;
+const MAX_EXCERPT_BYTES: usize = 200;
+
+/// A bounded part of a state.
+#[derive(Clone, Debug)]
+pub enum Excerpt {
+    Json(Box<RawValue>),
+    Bytes(Vec<u8>),
+}
+
+impl Excerpt {
+    fn from_json(value: &RawValue) -> Self {
+        let text = value.get();
+        if text.len() <= MAX_EXCERPT_BYTES {
+            return Self::Json(value.to_owned());
+        }
+        let prefix = &text[..text.floor_char_boundary(MAX_EXCERPT_BYTES)];
+        let abbreviation = format!("{prefix}… ({} bytes)", text.len());
+        Self::Json(to_raw_value(&abbreviation).expect("a string is JSON"))
+    }
+}
+
+/// A value that a migration loses or changes.
+#[derive(Clone, Debug)]
+pub struct LostValue {
+    /// A JSON Pointer, or `/bytes/OFFSET` in a state that is not JSON. It can contain map keys.
+    pub path: String,
+    /// The longest prefix of `path` that the initial state has, and that therefore reveals no input.
+    pub field_path: String,
+    pub before: Excerpt,
+    pub after: Option<Excerpt>,
+}
+
+/// A field name, which is copied only if it has an escape sequence.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// One level of a JSON value.
+enum Node<'a> {
+    Object(BTreeMap<Name<'a>, &'a RawValue>),
+    Array(Vec<&'a RawValue>),
+    Scalar(&'a str),
+}
+
+fn parse_node(value: &RawValue, depth: usize) -> Node<'_> {
+    let text = value.get();
+    let node = match text.as_bytes()[0] {
+        b'{' if depth < MAX_DEPTH => serde_json::from_str(text).map(Node::Object).ok(),
+        b'[' if depth < MAX_DEPTH => serde_json::from_str(text).map(Node::Array).ok(),
+        _ => None,
+    };
+    // An integer that becomes a float keeps its value.
+    node.unwrap_or(Node::Scalar(text.strip_suffix(".0").unwrap_or(text)))
+}
+
+/// Returns whether `text` holds no value that could be lost.
+pub fn is_empty_value(text: &[u8]) -> bool {
+    matches!(text, b"" | b"null" | b"[]" | b"{}")
+}
+
+/// Returns the first few values of `before` that `after` lacks or has changed. A field may be absent
+/// if it has its value in `initial`, the state of the module of `before` without any input.
+pub fn list_losses(before: &[u8], after: &[u8], initial: Option<&[u8]>) -> Vec<LostValue> {
+    if before == after {
+        return Vec::new();
+    }
+    match (serde_json::from_slice(before), serde_json::from_slice(after)) {
+        (Ok(before), Ok(after)) => {
+            let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
+            let mut comparison = Comparison::default();
+            comparison.compare_values(before, Some(after), initial);
+            comparison.losses
+        }
+        // A binary state can gain fields at its end.
+        _ if after.starts_with(before) => Vec::new(),
+        _ => {
+            let index = before.iter().zip(after).take_while(|(left, right)| left == right).count();
+            let start = index - index % MAX_EXCERPT_BYTES;
+            let [before, after] = [before, after].map(|bytes| {
+                Excerpt::Bytes(bytes[start..bytes.len().min(start + MAX_EXCERPT_BYTES)].into())
+            });
+            let path = format!("/bytes/{start}");
+            vec![LostValue { path, field_path: String::new(), before, after: Some(after) }]
+        }
+    }
+}
+
+#[derive(Default)]
+struct Comparison {
+    losses: Vec<LostValue>,
+    /// The path of the current value, and whether the initial state has each segment.
+    segments: Vec<(String, bool)>,
+}
+
+impl Comparison {
+    fn compare_child(
+        &mut self,
+        name: &str,
+        before: &RawValue,
+        after: Option<&RawValue>,
+        initial: Option<&RawValue>,
+    ) {
+        if self.losses.len() < MAX_LOSS_COUNT
+            && after.is_none_or(|after| after.get() != before.get())
+        {
+            self.segments.push((name.to_owned(), initial.is_some()));
+            self.compare_values(before, after, initial);
+            self.segments.pop();
+        }
+    }
+
+    fn compare_values(
+        &mut self,
+        before: &RawValue,
+        after: Option<&RawValue>,
+        initial: Option<&RawValue>,
+    ) {
+        let depth = self.segments.len();
+        match after.map(|after| (parse_node(before, depth), parse_node(after, depth))) {
+            None if initial.is_some_and(|initial| initial.get() == before.get()) => {}
+            None if depth == 1 && is_empty_value(before.get().as_bytes()) => {}
+            Some((Node::Scalar(before), Node::Scalar(after))) if before == after => {}
+            Some((Node::Object(before), Node::Object(after))) => {
+                let initial = match initial.map(|initial| parse_node(initial, depth)) {
+                    Some(Node::Object(fields)) => fields,
+                    _ => BTreeMap::new(),
+                };
+                for (name, before) in before {
+                    let [after, initial] = [&after, &initial].map(|node| node.get(&name).copied());
+                    self.compare_child(&name.0, before, after, initial);
+                }
+            }
+            Some((Node::Array(before), Node::Array(after))) if after.len() <= before.len() => {
+                let (lost, replacements) = list_unmatched_elements(&before, &after, depth + 1);
+                let mut replacements = replacements.into_iter().map(|index| after[index]);
+                for index in lost {
+                    self.compare_child(
+                        &index.to_string(),
+                        before[index],
+                        replacements.next(),
+                        None,
+                    );
+                }
+            }
+            _ => {
+                let field_count =
+                    self.segments.iter().take_while(|(_, is_field)| *is_field).count();
+                self.losses.push(LostValue {
+                    path: format_pointer(&self.segments),
+                    field_path: format_pointer(&self.segments[..field_count]),
+                    before: Excerpt::from_json(before),
+                    after: after.map(Excerpt::from_json),
+                });
+            }
+        }
+    }
+}
+
+fn format_pointer(segments: &[(String, bool)]) -> String {
+    let escape_name = |name: &str| name.replace('~', "~0").replace('/', "~1");
+    segments.iter().fold(String::new(), |pointer, (name, _)| pointer + "/" + &escape_name(name))
+}
+
+/// Pairs the elements that are equal apart from added fields, and returns the indices of the others.
+fn list_unmatched_elements(
+    before: &[&RawValue],
+    after: &[&RawValue],
+    depth: usize,
+) -> (Vec<usize>, Vec<usize>) {
+    let mut names = HashSet::new();
+    let mut record_name = |name: &str| names.contains(name) || names.insert(name.to_owned());
+    let before: Vec<_> =
+        before.iter().map(|value| hash_value(value, depth, &mut record_name)).collect();
+    let after: Vec<_> = after
+        .iter()
+        .map(|value| hash_value(value, depth, &mut |name| names.contains(name)))
+        .collect();
+    let list_surplus = |hashes: &[u64], others: &[u64]| {
+        let mut counts = HashMap::<_, usize>::with_capacity(others.len());
+        others.iter().for_each(|&hash| *counts.entry(hash).or_default() += 1);
+        let is_surplus = |&index: &usize| {
+            let count = counts.get_mut(&hashes[index]).filter(|count| **count > 0);
+            count.map(|count| *count -= 1).is_none()
+        };
+        (0..hashes.len()).filter(is_surplus).collect::<Vec<_>>()
+    };
+    let lost = list_surplus(&before, &after);
+    let replacements = if lost.is_empty() { Vec::new() } else { list_surplus(&after, &before) };
+    (lost, replacements)
+}
+
+/// Hashes `value` without the order of its arrays and the fields for which `is_included` fails.
+fn hash_value(value: &RawValue, depth: usize, is_included: &mut dyn FnMut(&str) -> bool) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    match parse_node(value, depth) {
+        Node::Scalar(text) => text.hash(&mut hasher),
+        Node::Array(elements) => {
+            let hashes = elements.iter().map(|element| hash_value(element, depth + 1, is_included));
+            hashes.fold(0, u64::wrapping_add).hash(&mut hasher);
+        }
+        Node::Object(fields) => {
+            for (Name(name), field) in fields {
+                if is_included(&name) {
+                    (name, hash_value(field, depth + 1, is_included)).hash(&mut hasher);
+                }
+            }
+        }
+    }
+    hasher.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_lost_and_changed_values_only() {
+        for (before, after, expected) in [
+            (r#"{"a":1}"#, r#"{"b":2,"a":1.0}"#, &[][..]),
+            (r#"{"a":1,"unused":null}"#, r#"{"a":1}"#, &[]),
+            (r#"{"ids":[1,2,3]}"#, r#"{"ids":[3,1,2]}"#, &[]),
+            (r#"[{"a":1},{"a":2}]"#, r#"[{"a":2,"b":0},{"a":1,"b":0}]"#, &[]),
+            ("\u{1}\0", "\u{1}\0\0\0", &[]),
+            (r#"{"balance":7}"#, r#"{"funds":0}"#, &["/balance"]),
+            (r#"{"ids":{"p1":null}}"#, r#"{"ids":{}}"#, &["/ids/p1"]),
+            (r#"{"ids":[1,1,2]}"#, r#"{"ids":[1,2,2]}"#, &["/ids/1"]),
+            (r#"{"ids":[1]}"#, r#"{"ids":[1,1]}"#, &["/ids"]),
+            (r#"[{"a":1},{"a":2}]"#, r#"[{"a":1},{"a":3}]"#, &["/1/a"]),
+            (r#"{"M\u00fcller":1}"#, r#"{"Müller":1}"#, &[]),
+            ("18446744073709551617", "18446744073709551616", &[""]),
+            ("\u{1}\0", "\0\0", &["/bytes/0"]),
+        ] {
+            let losses = list_losses(before.as_bytes(), after.as_bytes(), None);
+            let paths: Vec<_> = losses.iter().map(|loss| &loss.path).collect();
+            assert_eq!(paths, expected, "before={before}, after={after}");
+        }
+    }
+
+    #[test]
+    fn accepts_the_removal_of_a_field_only_with_its_initial_value() {
+        let initial = br#"{"limit":100,"fees":{"rate":0,"paid":0},"cards":{}}"#;
+        for (before, after, expected) in [
+            (r#"{"limit":100,"fees":{"rate":0,"paid":3}}"#, r#"{"fees":{"paid":3}}"#, &[][..]),
+            (r#"{"limit":0}"#, "{}", &[("/limit", "/limit")]),
+            (r#"{"limit":100}"#, r#"{"limit":0}"#, &[("/limit", "/limit")]),
+            (r#"{"fees":{"rate":0,"paid":3}}"#, "{}", &[("/fees", "/fees")]),
+            (r#"{"cards":{"4111":0}}"#, r#"{"cards":{}}"#, &[("/cards/4111", "/cards")]),
+        ] {
+            let losses = list_losses(before.as_bytes(), after.as_bytes(), Some(initial));
+            let paths = losses.iter().map(|loss| (loss.path.as_str(), loss.field_path.as_str()));
+            assert_eq!(paths.collect::<Vec<_>>(), expected, "before={before}, after={after}");
+        }
+    }
+
+    #[test]
+    fn compares_deep_nesting_without_exhausting_the_stack() {
+        let [before, after] = [1, 2].map(|value| {
+            format!("{}{value}{}", "[".repeat(10_000), "]".repeat(10_000)).into_bytes()
+        });
+        assert_eq!(list_losses(&before, &after, None).len(), 1);
+    }
+}

@@ -1,0 +1,223 @@
+//! Moves a state to another deployment's module, and checks that no value is lost on the way.
+//!
+//! Whether a migration fails is part of the history, so the target's `sandbox_version` selects the
+//! limits. The check leaves both instances unchanged, so no history depends on it.
+
+mod comparison;
+mod loss;
+
+use tailfold_module::format::Entry;
+use tailfold_protocol::{deployment::GuestLimits, version::FormatVersion};
+
+pub use self::{
+    comparison::{Excerpt, LostValue, is_empty_value, list_losses},
+    loss::StateLoss,
+};
+use crate::{
+    Program, RuntimeError,
+    call::{Budget, Call, Fault},
+    effects::WorkloadKey,
+    instance::Instance,
+    program::{MAX_ADDRESSABLE_BYTES, compute_state_budget, compute_v1_migration_budget},
+};
+
+/// Returns the largest memory that a workload can have between calls.
+pub fn compute_max_memory_bytes(limits: &GuestLimits) -> u64 {
+    match limits.sandbox_version {
+        FormatVersion::V1 => limits.memory_bytes,
+        _ => MAX_ADDRESSABLE_BYTES,
+    }
+}
+
+/// Whether a migration looks for a [`StateLoss`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LossCheck {
+    Run,
+    Skip,
+}
+
+impl LossCheck {
+    /// Returns the check that a workload needs before it enters the deployment of `target`.
+    pub fn from_target(target: &Program) -> Self {
+        if target.get_deployment().pauses_on_state_change() { Self::Run } else { Self::Skip }
+    }
+}
+
+/// Why a state cannot move to another deployment.
+#[derive(Clone, Debug)]
+pub struct MigrationFailure {
+    pub reason: String,
+    /// The guest's full message. It can contain input values, so it is never stored.
+    pub detail: Option<String>,
+}
+
+impl MigrationFailure {
+    fn new(reason: impl Into<String>) -> Self {
+        Self { reason: reason.into(), detail: None }
+    }
+}
+
+/// A state after a successful migration.
+pub struct Transfer {
+    /// `None` if the target has the same module, so that the instance is kept.
+    pub instance: Option<Instance>,
+    pub loss: Option<StateLoss>,
+}
+
+/// One workload's move from `source` to `target`.
+pub struct Migration<'a> {
+    source: &'a Program,
+    target: &'a Program,
+    key: &'a WorkloadKey,
+    gas_used: u64,
+}
+
+impl<'a> Migration<'a> {
+    pub fn new(source: &'a Program, target: &'a Program, key: &'a WorkloadKey) -> Self {
+        Self { source, target, key, gas_used: 0 }
+    }
+
+    /// Returns the gas of all guest calls so far.
+    pub fn get_gas_used(&self) -> u64 {
+        self.gas_used
+    }
+
+    /// Leaves `instance`, which runs the source and has `timer_count` pending timers, unchanged.
+    pub fn transfer_state(
+        &mut self,
+        instance: &mut Instance,
+        timer_count: usize,
+        check: LossCheck,
+    ) -> Result<Result<Transfer, MigrationFailure>, RuntimeError> {
+        let (source, target) = (self.source, self.target);
+        let fail = |reason: String| Ok(Err(MigrationFailure::new(reason)));
+        let memory_bytes = instance.get_memory_bytes();
+        if target.get_deployment().module_hash == source.get_deployment().module_hash {
+            if !self.is_within_memory_limit(memory_bytes) {
+                return fail(Fault::Memory(self.get_target_limits().memory_bytes).to_string());
+            }
+            return Ok(Ok(Transfer { instance: None, loss: None }));
+        }
+        if !source.get_module().has_entry(Entry::ExportState) {
+            return fail("the running module does not export `export_state`".into());
+        }
+        if !target.get_module().has_entry(Entry::ImportState) {
+            return fail("the new module does not export `import_state`".into());
+        }
+        let state = match self.export_state(instance)? {
+            Ok(state) => state,
+            Err(fault) => return fail(format!("export_state failed: {fault}")),
+        };
+        let mut imported = match self.import_state(&state, memory_bytes)? {
+            Ok(imported) => imported,
+            Err(failure) => return Ok(Err(failure)),
+        };
+        let loss = match check {
+            LossCheck::Run => self.find_loss(&state, &mut imported, timer_count)?,
+            LossCheck::Skip => None,
+        };
+        Ok(Ok(Transfer { instance: Some(imported), loss }))
+    }
+
+    fn get_target_limits(&self) -> &'a GuestLimits {
+        &self.target.get_deployment().limits
+    }
+
+    fn is_v1(&self) -> bool {
+        self.get_target_limits().sandbox_version == FormatVersion::V1
+    }
+
+    /// An earlier import can have exceeded the limit, which matters only if the target lowers it.
+    fn is_within_memory_limit(&self, source_memory_bytes: usize) -> bool {
+        let limit_bytes = self.get_target_limits().memory_bytes;
+        source_memory_bytes as u64 <= limit_bytes
+            || (!self.is_v1() && limit_bytes >= self.source.get_deployment().limits.memory_bytes)
+    }
+
+    fn compute_export_budget(&self, memory_bytes: usize) -> Budget {
+        let source_limits = &self.source.get_deployment().limits;
+        if self.is_v1() {
+            return compute_v1_migration_budget(source_limits, memory_bytes);
+        }
+        // Higher limits in the target must help a state that cannot leave its module.
+        let mut limits = *self.get_target_limits();
+        limits.gas_per_input = limits.gas_per_input.max(source_limits.gas_per_input);
+        limits.memory_bytes = limits.memory_bytes.max(source_limits.memory_bytes);
+        compute_state_budget(&limits, memory_bytes)
+    }
+
+    /// The same values can need more memory when they are inserted in another order, so a state
+    /// that fits the limit gets twice as much, and room for `buffer_bytes` of its encoding.
+    fn compute_import_budget(
+        &self,
+        source_memory_bytes: usize,
+        state_bytes: usize,
+        buffer_bytes: usize,
+    ) -> Budget {
+        let limits = self.get_target_limits();
+        if self.is_v1() {
+            return compute_v1_migration_budget(limits, state_bytes);
+        }
+        let memory_bytes = match self.is_within_memory_limit(source_memory_bytes) {
+            true => (2 * limits.memory_bytes + buffer_bytes as u64).min(MAX_ADDRESSABLE_BYTES),
+            false => limits.memory_bytes,
+        };
+        Budget { memory_bytes, ..compute_state_budget(limits, state_bytes) }
+    }
+
+    /// Calls `export_state`, which the module of `instance` must have, and undoes its writes.
+    fn export_state(
+        &mut self,
+        instance: &mut Instance,
+    ) -> Result<Result<Vec<u8>, Fault>, RuntimeError> {
+        let budget = self.compute_export_budget(instance.get_memory_bytes());
+        let mut call = Call::new(&[], &[], budget)?;
+        call.effects.set_key(self.key);
+        let result = instance.run_call(&mut call, Entry::ExportState, 0, 0)?;
+        instance.roll_back(&mut call)?;
+        self.gas_used += result.gas_used;
+        Ok(result.fault.map_or_else(|| Ok(call.list_outputs().collect::<Vec<_>>().concat()), Err))
+    }
+
+    /// Imports `state` into a new instance of the target: in chunks if the target accepts that, and
+    /// otherwise whole.
+    fn import_state(
+        &mut self,
+        state: &[u8],
+        source_memory_bytes: usize,
+    ) -> Result<Result<Instance, MigrationFailure>, RuntimeError> {
+        if !self.is_v1()
+            && self.target.get_module().has_entry(Entry::ImportStateChunks)
+            && let Ok(instance) =
+                self.run_import(Entry::ImportStateChunks, state, source_memory_bytes)?
+        {
+            return Ok(Ok(instance));
+        }
+        self.run_import(Entry::ImportState, state, source_memory_bytes)
+    }
+
+    fn run_import(
+        &mut self,
+        entry: Entry,
+        state: &[u8],
+        source_memory_bytes: usize,
+    ) -> Result<Result<Instance, MigrationFailure>, RuntimeError> {
+        let is_chunked = entry == Entry::ImportStateChunks;
+        let mut instance = self.target.create_instance()?;
+        let buffer_bytes = if is_chunked { 0 } else { state.len() };
+        let state_bytes = instance.get_memory_bytes() + state.len();
+        let budget = self.compute_import_budget(source_memory_bytes, state_bytes, buffer_bytes);
+        let mut call = Call::new(&[], state, budget)?;
+        call.effects.set_key(self.key);
+        call.next_chunk_start = is_chunked.then_some(0);
+        let result = instance.run_call(&mut call, entry, state.len() as u64, 0)?;
+        self.gas_used += result.gas_used;
+        Ok(match result.fault {
+            None => Ok(instance),
+            Some(fault) => Err(MigrationFailure {
+                reason: format!("import_state failed: {fault}"),
+                detail: call.find_abort_detail(),
+            }),
+        })
+    }
+}
