@@ -95,7 +95,6 @@ pub trait AgentProposals {
 
     /// Returns whether steps of `app` wait for its share of the node.
     fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool;
-    fn get_commit_delay(&self, now: MonotonicTime) -> Duration;
 }
 
 /// The parts of a shard that its dispatcher uses.

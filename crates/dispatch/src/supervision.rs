@@ -23,7 +23,7 @@ impl Dispatcher {
     pub(crate) fn check_agents(&mut self, context: &mut Context<'_>, shard: ShardAccess<'_>) {
         let (now, state) = (context.now.monotonic, shard.state);
         let is_tick = self.next_tick_at <= now;
-        self.detector.set_commit_delay(shard.proposals.get_commit_delay(now));
+        self.detector.set_commit_delay(context.consensus.get_commit_delay());
         self.detector.detect_silent_agents(context, &mut self.router.agent_table);
         if is_tick {
             detect_slow_agents(context, &mut self.router.agent_table);

@@ -3,15 +3,27 @@
 //! Each signal has one owner here. Nothing in this crate can affect a result: consensus is safe
 //! under any choice of leader and any timing.
 
+mod commit_timer;
+mod group_view;
+mod leadership;
 mod monitor;
 mod packet_loss;
 mod proposal_interval;
 mod round_trips;
 mod silence;
+mod succession;
+mod transfer_attempts;
 
 use std::time::Duration;
 
-pub use self::{monitor::Monitor, proposal_interval::ProposalInterval};
+pub use self::{
+    commit_timer::CommitTimer,
+    group_view::{GroupView, PeerView},
+    leadership::{LeaderCondition, LeadershipPolicy},
+    monitor::Monitor,
+    proposal_interval::ProposalInterval,
+    succession::{Succession, compute_timeouts},
+};
 
 /// The heartbeat interval, and the unit of every replication timeout. Ticks that a stalled process
 /// missed are skipped, so its own pause does not count as its peers' silence.

@@ -3,13 +3,13 @@
 //! A node runs several [`Lane`]s. A lane hosts one replica of each of its groups; a replica pairs
 //! Raft with a [`tailfold_service::Service`], which is a shard or the metadata group.
 //!
-//! Each module imports only later ones: `server`, `lane`, `replica` and `controller`, `lane_state`,
+//! Each module imports only later ones: `server`, `lane`, `replica` and `controller`, `lane_io`,
 //! `node`.
 
 mod controller;
 
 mod lane;
-mod lane_state;
+mod lane_io;
 
 mod node;
 mod node_versions;

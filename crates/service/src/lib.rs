@@ -56,8 +56,11 @@ pub trait Consensus {
     /// Asks the lane not to write or replicate its leaders' entries in the current poll.
     fn delay_replication(&mut self);
 
-    /// Returns the time from which proposed entries still wait for [`Self::delay_replication`].
-    fn get_replication_delay_start(&self) -> Option<MonotonicTime>;
+    /// Returns the time that the last applied entry took to replicate.
+    fn get_commit_latency(&self) -> Duration;
+
+    /// Returns [`Self::get_commit_latency`], or the age of the oldest pending entry if that is longer.
+    fn get_commit_delay(&self) -> Duration;
 
     /// Appends an entry and returns its index. Requires [`Self::can_propose`]. The entry is either
     /// applied at that index or [`Service::handle_leadership_change`] is called first.

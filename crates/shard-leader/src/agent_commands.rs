@@ -1,7 +1,5 @@
 //! Turns what the dispatcher receives from agents into commands.
 
-use std::time::Duration;
-
 use tailfold_dispatch::AgentProposals;
 use tailfold_protocol::{
     AppId, DeploymentId, InputOffset, MonotonicTime, NodeId, WorkloadIndex,
@@ -60,9 +58,5 @@ impl AgentProposals for AgentCommands<'_> {
 
     fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool {
         self.proposals.has_delayed_steps(now, app)
-    }
-
-    fn get_commit_delay(&self, now: MonotonicTime) -> Duration {
-        self.proposals.get_commit_delay(now)
     }
 }

@@ -65,7 +65,7 @@ impl TimerScheduler {
             let timer_duration = Duration::from_secs(shard_count) / rate;
             // Slow commits make the batches larger, and do not lower the rate.
             let batch_duration =
-                proposals.commit_latency.clamp(BATCH_DURATION, 10 * BATCH_DURATION);
+                context.consensus.get_commit_latency().clamp(BATCH_DURATION, 10 * BATCH_DURATION);
             let max_count = batch_duration.div_duration_f32(timer_duration).ceil() as usize;
             let timers: Vec<_> = table.list_due_timers(app, time).take(max_count).collect();
             *limit = RateLimit {

@@ -1,6 +1,6 @@
 //! The production shard service on a single replica whose entries commit in the next round.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tailfold_dispatch::DispatchConfig;
@@ -29,6 +29,9 @@ struct SingleReplica {
     term: Term,
     uncommitted: Vec<Bytes>,
     barrier_id: Option<u64>,
+    /// The start of the last round that committed every entry, and the time since then.
+    committed_at: MonotonicTime,
+    commit_delay: Duration,
 }
 
 impl Consensus for SingleReplica {
@@ -52,16 +55,20 @@ impl Consensus for SingleReplica {
         true
     }
 
-    fn get_proposal_interval(&self) -> std::time::Duration {
-        std::time::Duration::ZERO
+    fn get_proposal_interval(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn record_applied_inputs(&mut self, _input_count: u64) {}
 
     fn delay_replication(&mut self) {}
 
-    fn get_replication_delay_start(&self) -> Option<MonotonicTime> {
-        None
+    fn get_commit_latency(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn get_commit_delay(&self) -> Duration {
+        self.commit_delay
     }
 
     fn propose_entry(&mut self, data: Bytes) -> LogIndex {
@@ -140,6 +147,10 @@ impl LogNode {
             true => Vec::new(),
             false => std::mem::take(&mut self.consensus.uncommitted),
         };
+        if self.consensus.uncommitted.is_empty() {
+            self.consensus.committed_at = now.monotonic;
+        }
+        self.consensus.commit_delay = now.monotonic.duration_since(self.consensus.committed_at);
         let barrier_id = self.consensus.barrier_id.take();
         let is_new_term =
             std::mem::replace(&mut self.leading_term, self.consensus.term) != self.consensus.term;

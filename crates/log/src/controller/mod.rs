@@ -7,12 +7,13 @@ mod planner;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tailfold_health::PeerView;
 use tailfold_protocol::{
     GroupId, MonotonicTime, NodeId, Role, metadata::Change, replication::GroupReport,
 };
 
 use self::planner::{NodeCondition, Observation, plan_placement};
-use crate::lane_state::LaneState;
+use crate::lane_io::LaneInfo;
 
 /// The controller makes one change per interval at most.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
@@ -40,7 +41,12 @@ impl Controller {
     }
 
     /// Returns the next change to propose, if one is due.
-    pub fn tick(&mut self, lane: &LaneState, is_leading: bool) -> Option<Change> {
+    pub fn tick(
+        &mut self,
+        lane: &LaneInfo,
+        peers: &dyn PeerView,
+        is_leading: bool,
+    ) -> Option<Change> {
         let now = lane.now.monotonic;
         if !is_leading {
             self.last_contacts.clear();
@@ -53,7 +59,7 @@ impl Controller {
         self.reports.retain(|_, (_, at)| now.duration_since(*at) < REPORT_LIFETIME);
         self.last_contacts.retain(|node, _| lane.map.nodes.contains_key(node));
         let conditions = lane.map.list_nodes(Role::Log).map(|(node, info)| {
-            let health = lane.peers.get_health(node);
+            let health = peers.get_health(node);
             let last_contact = self.last_contacts.entry(node).or_insert(now);
             if health.is_some() {
                 *last_contact = now;

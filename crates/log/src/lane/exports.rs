@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use tailfold_protocol::{
     ConnectionId, GroupId, MonotonicTime,
-    machine::{JobClass, Network},
+    machine::{Executor, JobClass, Network},
     message::Message,
     replication::{ReplicationMessage, TransferMessage},
 };
 use tailfold_storage::{CheckpointExport, PieceId, StorageError};
 
 use super::pending_job::PendingJob;
-use crate::{lane_state::LaneState, replica::Replica};
+use crate::{lane_io::Peers, replica::Replica};
 
 /// An export pins files, so it is dropped when its peer stops asking.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -49,19 +49,20 @@ pub struct Exports {
 impl Exports {
     pub fn handle_request(
         &mut self,
-        lane: &mut LaneState,
+        now: MonotonicTime,
+        (executor, peers): (&dyn Executor, &mut Peers),
         network: &mut dyn Network,
         replicas: &mut BTreeMap<GroupId, Replica>,
         connection: ConnectionId,
         request: TransferMessage,
     ) {
-        let expires_at = lane.now.monotonic + IDLE_TIMEOUT;
+        let expires_at = now + IDLE_TIMEOUT;
         let reply = match (request, self.exports.get_mut(&connection)) {
             (TransferMessage::Begin { group, min_index }, _) => {
                 let replica = replicas.get_mut(&group);
                 let is_leader =
                     replica.as_ref().is_some_and(|replica| replica.get_raft().is_leader());
-                match replica.and_then(|replica| replica.export_checkpoint(lane, min_index)) {
+                match replica.and_then(|replica| replica.export_checkpoint(now, peers, min_index)) {
                     Some(checkpoint) => {
                         let manifest = checkpoint.encode_manifest().into();
                         self.exports
@@ -78,7 +79,7 @@ impl Exports {
             (TransferMessage::ReadPiece { file_index, piece_index }, Some(export)) => {
                 let checkpoint = export.checkpoint.clone();
                 let read = move || checkpoint.read_piece(PieceId { file_index, piece_index });
-                export.read = Some(PendingJob::spawn(&*lane.executor, JobClass::Background, read));
+                export.read = Some(PendingJob::spawn(executor, JobClass::Background, read));
                 export.expires_at = expires_at;
                 return;
             }

@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tailfold_health::PeerView;
 use tailfold_protocol::{
     ConnectionId, GroupId, LogIndex, MonotonicTime,
     machine::{JobClass, Network},
@@ -15,7 +16,11 @@ use tailfold_shard_state::WorkloadTable;
 use tailfold_storage::{CheckpointImport, LoadedImport, PieceId, StorageError};
 
 use super::{exports::send_transfer_message, pending_job::PendingJob};
-use crate::{lane_state::LaneState, node::NodeError, replica::Replica};
+use crate::{
+    lane_io::{LaneInfo, ServiceIo},
+    node::NodeError,
+    replica::Replica,
+};
 
 /// Several, so that a short catch-up does not wait for the copy of a whole replica.
 const MAX_CONCURRENT_FETCHES: usize = 4;
@@ -85,7 +90,8 @@ impl Fetcher {
     /// Starts fetches for the replicas that need one, those that have waited longest first.
     pub fn start_fetches(
         &mut self,
-        lane: &LaneState,
+        lane: &LaneInfo,
+        peers: &dyn PeerView,
         network: &mut dyn Network,
         replicas: &mut BTreeMap<GroupId, Replica>,
     ) {
@@ -95,7 +101,7 @@ impl Fetcher {
             let min_index = replica.get_needed_checkpoint_index()?;
             let attempts = self.attempts.get(group).copied().unwrap_or_default();
             let mut sources = replica.list_checkpoint_sources();
-            sources.retain(|node| lane.peers.get_health(*node).is_some());
+            sources.retain(|node| peers.get_health(*node).is_some());
             let source = sources[attempts.failure_count.checked_rem(sources.len())?];
             Some((attempts.next_start_at, *group, min_index, lane.map.get_target(source, lane.id)?))
         });
@@ -112,7 +118,7 @@ impl Fetcher {
 
     pub fn handle_reply(
         &mut self,
-        lane: &LaneState,
+        lane: &LaneInfo,
         group: GroupId,
         replica: &mut Replica,
         reply: TransferMessage,
@@ -128,7 +134,7 @@ impl Fetcher {
             ) => {
                 manifest.extend_from_slice(&data);
                 if is_last {
-                    let import = replica.get_service().get_store().begin_import(&manifest);
+                    let import = replica.get_store().begin_import(&manifest);
                     import.map_or_else(|error| Stage::Failed(error.to_string()), Stage::Ready)
                 } else {
                     Stage::AwaitingManifest(manifest)
@@ -151,15 +157,14 @@ impl Fetcher {
     /// Advances every fetch. Returns the next deadline, unless a tick suffices.
     pub fn poll(
         &mut self,
-        lane: &mut LaneState,
-        network: &mut dyn Network,
+        io: &mut ServiceIo<'_>,
         replicas: &mut BTreeMap<GroupId, Replica>,
     ) -> Result<Option<MonotonicTime>, NodeError> {
-        let now = lane.now.monotonic;
+        let now = io.lane.now.monotonic;
         for (group, mut fetch) in std::mem::take(&mut self.fetches) {
             let replica = replicas.get_mut(&group).expect("a removal cancels the fetch");
             let stage = std::mem::replace(&mut fetch.stage, Stage::Completed);
-            fetch.stage = self.advance_stage(lane, network, (group, replica), &mut fetch, stage)?;
+            fetch.stage = self.advance_stage(io, (group, replica), &mut fetch, stage)?;
             let attempts = self.attempts.entry(group).or_default();
             match &fetch.stage {
                 Stage::Completed => *attempts = Attempts { failure_count: 0, next_start_at: now },
@@ -173,7 +178,7 @@ impl Fetcher {
                     continue;
                 }
             }
-            network.close(fetch.connection);
+            io.network.close(fetch.connection);
         }
         let is_throttled =
             self.fetches.values().any(|fetch| matches!(fetch.stage, Stage::Ready(_)));
@@ -182,13 +187,12 @@ impl Fetcher {
 
     fn advance_stage(
         &mut self,
-        lane: &mut LaneState,
-        network: &mut dyn Network,
+        io: &mut ServiceIo<'_>,
         (group, replica): (GroupId, &mut Replica),
         fetch: &mut Fetch,
         stage: Stage,
     ) -> Result<Stage, NodeError> {
-        let now = lane.now.monotonic;
+        let (lane, now) = (io.lane, io.lane.now.monotonic);
         Ok(match stage {
             Stage::Writing(job) => match job.take_result() {
                 Some(Ok(import)) => Stage::Ready(import),
@@ -200,7 +204,7 @@ impl Fetcher {
                 Some(_) if now < self.resume_at => Stage::Ready(import),
                 Some(piece @ PieceId { file_index, piece_index }) => {
                     let request = TransferMessage::ReadPiece { file_index, piece_index };
-                    send_transfer_message(network, fetch.connection, request);
+                    send_transfer_message(io.network, fetch.connection, request);
                     (self.resume_at, fetch.deadline) = (now, now + REPLY_TIMEOUT);
                     Stage::AwaitingPiece(import, piece)
                 }
@@ -209,16 +213,14 @@ impl Fetcher {
                     Stage::Loading(PendingJob::spawn(&*lane.executor, JobClass::Foreground, load))
                 }
                 None => {
-                    let store = replica.get_service().get_store();
+                    let store = replica.get_store();
                     select_final_stage(
                         store.get_corruption().is_some() && store.repair_files(import),
                     )
                 }
             },
             Stage::Loading(job) => match job.take_result() {
-                Some(Ok(loaded)) => {
-                    select_final_stage(replica.install_import(lane, network, loaded)?)
-                }
+                Some(Ok(loaded)) => select_final_stage(replica.install_import(io, loaded)?),
                 Some(Err(error)) => Stage::Failed(error.to_string()),
                 None => Stage::Loading(job),
             },
@@ -226,7 +228,7 @@ impl Fetcher {
             _ if now >= fetch.deadline => Stage::Failed("the peer did not reply in time".into()),
             Stage::Starting(start_at) if now >= start_at => {
                 let request = TransferMessage::Begin { group, min_index: fetch.min_index };
-                send_transfer_message(network, fetch.connection, request);
+                send_transfer_message(io.network, fetch.connection, request);
                 Stage::AwaitingManifest(Vec::new())
             }
             stage => stage,

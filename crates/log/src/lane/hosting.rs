@@ -12,9 +12,9 @@ use tailfold_storage::{GroupStore, StorageError, wal::Record};
 
 use super::{Lane, pending_job::PendingJob};
 use crate::{
-    lane_state::LaneState,
+    lane_io::LaneInfo,
     node::NodeError,
-    replica::{OpenedStore, Replica, StoredGroup, open_store},
+    replica::{OpenedStore, Replica, StoredGroup, StoredReplica, open_store},
 };
 
 /// The store that a job opened, or `None` if it deleted one.
@@ -34,7 +34,7 @@ impl Hosting {
     }
 
     /// Remembers the removal and deletes the group's files.
-    pub fn add_tombstone(&mut self, lane: &LaneState, group: GroupId, membership: Membership) {
+    pub fn add_tombstone(&mut self, lane: &LaneInfo, group: GroupId, membership: Membership) {
         self.tombstones.insert(group, membership);
         let node = lane.node.clone();
         let remove_files = move || {
@@ -50,16 +50,16 @@ impl Lane {
     /// Starts to create each replica that the placement assigns to this lane and that is absent.
     pub(super) fn create_placed_replicas(&mut self) {
         let lane = &mut self.state;
-        for group in lane.map.list_shards().chain([GroupId::METADATA]) {
-            if lane.is_assigned(group)
-                && lane.get_placement(group).contains(&lane.get_node_id())
+        for group in lane.info.map.list_shards().chain([GroupId::METADATA]) {
+            if lane.info.is_assigned(group)
+                && lane.info.get_placement(group).contains(&lane.info.get_node_id())
                 && !self.replicas.contains_key(&group)
                 && !self.hosting.jobs.contains_key(&group)
             {
-                let (node, executor) = (lane.node.clone(), lane.executor.clone());
+                let (node, executor) = (lane.info.node.clone(), lane.info.executor.clone());
                 let seed = lane.random.random();
                 let open = move || open_store(&node, group, executor, seed).map(Some);
-                let job = PendingJob::spawn(&*lane.executor, JobClass::Background, open);
+                let job = PendingJob::spawn(&*lane.info.executor, JobClass::Background, open);
                 self.hosting.jobs.insert(group, job);
             }
         }
@@ -74,8 +74,11 @@ impl Lane {
             match result {
                 Ok(Some(opened)) => {
                     let removal = self.hosting.get_tombstone(group).version;
-                    let replica =
-                        Replica::restore(&mut self.state, group, opened, None, None, removal)?;
+                    let (stored, seed) = (
+                        StoredReplica { removal, ..Default::default() },
+                        self.state.random.random(),
+                    );
+                    let replica = Replica::restore(&self.state.info, group, opened, stored, seed)?;
                     self.replicas.insert(group, replica);
                 }
                 Ok(None) => {}
@@ -92,15 +95,15 @@ impl Lane {
         group: GroupId,
         membership: Membership,
     ) {
-        let Some(mut replica) = self.replicas.remove(&group) else { return };
+        let Some(replica) = self.replicas.remove(&group) else { return };
         tracing::info!(%group, "deleting a replica that was removed from its group");
         let lane = &mut self.state;
-        replica.close_service(lane, network);
+        replica.discard(&mut lane.lend_io(network));
         self.fetcher.cancel_fetch(network, group);
-        replica.discard_service();
+
         lane.writes.cancel_completions(group);
         lane.writes.push_record(Record::DiscardEntries { group });
         lane.writes.push_record(StoredGroup::Removed(membership.clone()).build_record(group));
-        self.hosting.add_tombstone(lane, group, membership);
+        self.hosting.add_tombstone(&lane.info, group, membership);
     }
 }

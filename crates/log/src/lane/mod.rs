@@ -21,6 +21,7 @@ mod pending_job;
 mod routing;
 mod shutdown;
 mod startup;
+mod state;
 mod time_references;
 mod tmpfs_file;
 
@@ -38,10 +39,10 @@ use tailfold_protocol::{
 
 use self::{
     exports::Exports, fetcher::Fetcher, hosting::Hosting, marks::MarkFile, node_duties::NodeDuties,
+    state::LaneState,
 };
 use crate::{
-    controller::Controller, lane_state::LaneState, node::NodeError, node_versions::NodeVersions,
-    replica::Replica,
+    controller::Controller, node::NodeError, node_versions::NodeVersions, replica::Replica,
 };
 
 /// One event loop of a log node, with the replicas that it hosts.
@@ -75,8 +76,8 @@ impl Lane {
         &mut self,
         network: &mut dyn Network,
     ) -> Result<Option<MonotonicTime>, NodeError> {
-        let now = self.state.now.monotonic;
-        if self.state.node.host.was_restored() {
+        let now = self.state.info.now.monotonic;
+        if self.state.info.node.host.was_restored() {
             return Err(NodeError::SnapshotRestored);
         }
         self.refresh_node_state(network);
@@ -90,15 +91,21 @@ impl Lane {
         }
         let failure_deadline = self.detect_failures();
         self.exports.poll(now, network);
-        let fetch_deadline = self.fetcher.poll(&mut self.state, network, &mut self.replicas)?;
+        let fetch_deadline =
+            self.fetcher.poll(&mut self.state.lend_io(network), &mut self.replicas)?;
         let leader_deadline = self.poll_services(network, true)?;
         let replication_deadline = self.flush_output(network);
-        self.state.has_election = self.replicas.values().any(Replica::is_in_election);
+        self.state.info.has_election = self.replicas.values().any(Replica::is_in_election);
         let follower_deadline = self.poll_services(network, false)?;
         network.flush();
         let replicas = self.replicas.values_mut();
-        let background_deadline =
-            replicas.filter_map(|replica| replica.poll_background(&mut self.state, network)).min();
+        let background_deadline = replicas
+            .filter_map(|replica| {
+                replica.call_service(&mut self.state.lend_io(network), |service, context| {
+                    service.poll_background(context)
+                })
+            })
+            .min();
         let deadlines = [
             failure_deadline,
             fetch_deadline,
@@ -112,35 +119,39 @@ impl Lane {
 
     fn detect_failures(&mut self) -> Option<MonotonicTime> {
         let lane = &mut self.state;
-        let silence_deadline = lane.peers.monitor.detect_silence(lane.now.monotonic);
+        let silence_deadline = lane.peers.monitor.detect_silence(lane.info.now.monotonic);
         let replicas = self.replicas.values_mut();
-        replicas.filter_map(|replica| replica.poll_succession(lane)).chain(silence_deadline).min()
+        replicas
+            .filter_map(|replica| replica.poll_succession(&lane.info, &lane.peers))
+            .chain(silence_deadline)
+            .min()
     }
 
     fn refresh_node_state(&mut self, network: &mut dyn Network) {
         let lane = &mut self.state;
-        if let Some(map) = lane.node.get_map_after(lane.map.version) {
+        if let Some(map) = lane.info.node.get_map_after(lane.info.map.version) {
             lane.sessions.publish_map(network, &map);
-            lane.map = map;
+            lane.info.map = map;
         }
+        let now = lane.info.now.monotonic;
         let health = NodeHealth {
-            wall_time: lane.now.wall,
-            map_version: lane.map.version,
-            write_latency: lane.writes.get_latency(lane.now.monotonic),
-            is_disk_full: lane.node.is_disk_full(),
-            is_stopping: lane.is_stopping(),
-            is_catching_up: lane.now.monotonic < lane.catching_up_until,
-            is_cut_off_from_agents: lane.now.monotonic < lane.cut_off_until,
+            wall_time: lane.info.now.wall,
+            map_version: lane.info.map.version,
+            write_latency: lane.writes.get_latency(lane.info.now.monotonic),
+            is_disk_full: lane.info.node.is_disk_full(),
+            is_stopping: lane.info.is_stopping,
+            is_catching_up: self.replicas.values().any(|replica| replica.is_catching_up(now)),
+            is_cut_off_from_agents: self.replicas.values().any(|replica| replica.is_cut_off(now)),
             peak_write_latency: lane.writes.get_peak_latency(),
             network_delay: lane.peers.monitor.get_network_delay(),
             slow_peers: lane.peers.monitor.get_slow_peers(),
         };
-        lane.peers.set_own_health(lane.now.monotonic, health);
+        lane.peers.set_own_health(lane.info.now.monotonic, health);
     }
 
     fn complete_writes(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         let lane = &mut self.state;
-        let completion = lane.writes.take_completion(lane.now.monotonic)?;
+        let completion = lane.writes.take_completion(lane.info.now.monotonic)?;
         for (group, receipt) in completion.writes {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.handle_durable_write(receipt);
@@ -152,7 +163,7 @@ impl Lane {
             for (peer, group, message) in completion.messages {
                 lane.peers.queue_message(peer, group, message);
             }
-            lane.peers.send_batches(network, &lane.map);
+            lane.peers.send_batches(network, &lane.info.map);
             network.flush();
         }
         Ok(())
@@ -161,7 +172,7 @@ impl Lane {
     fn store_marks(&mut self) -> Result<(), NodeError> {
         for (group, replica) in &self.replicas {
             if let Some(mut mark) = replica.get_raft().get_mark() {
-                if self.state.map.active_version < FormatVersion::V2 {
+                if self.state.info.map.active_version < FormatVersion::V2 {
                     mark.committed = Default::default();
                 }
                 self.marks.set_mark(*group, mark);
@@ -176,27 +187,27 @@ impl Lane {
         self.update_time_references()?;
         let lane = &mut self.state;
         // Heartbeats must not wait for agents.
-        lane.replication_delay.end_delay(lane.now.monotonic);
+        lane.replication_delay.end_delay(lane.info.now.monotonic);
         lane.writes.tick();
-        let config = &lane.node.config.replication;
+        let config = &lane.info.node.config.replication;
         lane.proposal_interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
         let disconnected_peers = lane.peers.tick(network);
         for replica in self.replicas.values_mut() {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
-            replica.tick(lane);
+            replica.tick(&lane.info, &mut lane.peers);
         }
-        let write_latency = lane.writes.get_latency(lane.now.monotonic);
+        let write_latency = lane.writes.get_latency(lane.info.now.monotonic);
         lane.peers.monitor.tick(
-            lane.now.monotonic,
+            lane.info.now.monotonic,
             write_latency.max(lane.writes.get_peak_latency()),
             lane.proposal_interval.estimate_queueing_delay(),
         );
-        self.fetcher.start_fetches(lane, network, &mut self.replicas);
+        self.fetcher.start_fetches(&lane.info, &lane.peers, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.run_periodic_checks();
             self.versions.remove_closed_connections(network);
         }
-        if self.state.is_assigned(GroupId::METADATA) {
+        if self.state.info.is_assigned(GroupId::METADATA) {
             self.tick_node_duties(network)?;
         }
         self.tick_count += 1;
@@ -205,16 +216,16 @@ impl Lane {
 
     fn run_periodic_checks(&mut self) {
         self.create_placed_replicas();
-        for (group, index) in self.state.node.wal.list_groups_to_checkpoint() {
+        for (group, index) in self.state.info.node.wal.list_groups_to_checkpoint() {
             if let Some(replica) = self.replicas.get_mut(&group) {
-                replica.unpin_wal(&mut self.state, index);
+                replica.unpin_wal(&self.state.info, &mut self.state.peers, index);
             }
         }
         self.charge_memory();
         self.export_backup_metrics();
         let set_gauge = |name: &'static str, is_counted: fn(&&Replica) -> bool| {
             let count = self.replicas.values().filter(is_counted).count();
-            metrics::gauge!(name, "lane" => self.state.id.to_string()).set(count as f64);
+            metrics::gauge!(name, "lane" => self.state.info.id.to_string()).set(count as f64);
         };
         set_gauge("tailfold_led_groups", |replica| replica.get_raft().is_leader());
         set_gauge("tailfold_forked_replicas", |replica| {
@@ -231,11 +242,12 @@ impl Lane {
     fn export_backup_metrics(&self) {
         let (mut age, mut damaged_count) = (Duration::ZERO, 0);
         for replica in self.replicas.values() {
-            let status = replica.build_backup_status(self.state.now.monotonic).unwrap_or_default();
+            let status =
+                replica.build_backup_status(self.state.info.now.monotonic).unwrap_or_default();
             age = age.max(status.age);
             damaged_count += status.damaged_objects.len();
         }
-        let labels = [("lane", self.state.id.to_string())];
+        let labels = [("lane", self.state.info.id.to_string())];
         metrics::gauge!("tailfold_backup_age_seconds", &labels).set(age);
         metrics::gauge!("tailfold_backup_damaged_objects", &labels).set(damaged_count as f64);
     }
@@ -244,8 +256,8 @@ impl Lane {
         let logs = self.replicas.values().map(|replica| replica.get_raft().get_log());
         let mut size_bytes =
             logs.map(|log| log.count_bytes_after(log.get_base().index)).sum::<u64>();
-        let node = &self.state.node;
-        if self.state.is_assigned(GroupId::METADATA) {
+        let node = &self.state.info.node;
+        if self.state.info.is_assigned(GroupId::METADATA) {
             size_bytes += node.storage.get_cached_bytes();
             metrics::gauge!("tailfold_memory_used_bytes")
                 .set(node.isolation.memory.get_used_bytes() as f64);
@@ -261,8 +273,10 @@ impl Lane {
         let mut deadline = None;
         for replica in self.replicas.values_mut() {
             if replica.get_raft().is_leader() == is_leader {
-                deadline =
-                    select_earliest(deadline, replica.poll_service(&mut self.state, network)?);
+                deadline = select_earliest(
+                    deadline,
+                    replica.poll_service(&mut self.state.lend_io(network))?,
+                );
             }
         }
         Ok(deadline)
@@ -271,17 +285,18 @@ impl Lane {
     /// Returns the latest time for the leaders' output, if that is delayed.
     fn flush_output(&mut self, network: &mut dyn Network) -> Option<MonotonicTime> {
         let lane = &mut self.state;
-        let deadline =
-            lane.replication_delay.poll(lane.now.monotonic, lane.proposal_interval.get_interval());
+        let deadline = lane
+            .replication_delay
+            .poll(lane.info.now.monotonic, lane.proposal_interval.get_interval());
         for replica in self.replicas.values_mut() {
             if deadline.is_none() || !replica.get_raft().is_leader() {
-                replica.flush_output(lane);
+                replica.flush_output(&lane.info, &mut lane.peers, &mut lane.writes);
             }
         }
-        for (peer, group, message) in lane.writes.submit_batch(lane.now.monotonic) {
+        for (peer, group, message) in lane.writes.submit_batch(lane.info.now.monotonic) {
             lane.peers.queue_message(peer, group, message);
         }
-        lane.peers.send_batches(network, &lane.map);
+        lane.peers.send_batches(network, &lane.info.map);
         let has_follower_work = |replica: &Replica| {
             !replica.get_raft().is_leader()
                 && replica.get_raft().get_next_committed_entry().is_some()
@@ -295,11 +310,11 @@ impl Lane {
 
 impl StateMachine for Lane {
     fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
-        self.state.now = now;
+        self.state.info.now = now;
         match event {
-            _ if self.is_stopped || self.state.node.host.was_restored() => {}
+            _ if self.is_stopped || self.state.info.node.host.was_restored() => {}
             Event::Connected { connection, peer, is_inbound } => {
-                self.versions.record_connection(&self.state.map, connection, peer, network);
+                self.versions.record_connection(&self.state.info.map, connection, peer, network);
                 if is_inbound {
                     self.handle_inbound_connection(network, connection, peer);
                 }
@@ -317,7 +332,7 @@ impl StateMachine for Lane {
         if self.is_stopped {
             return None;
         }
-        self.state.now = now;
+        self.state.info.now = now;
         self.run_phases(network).unwrap_or_else(|error| {
             tracing::error!(%error, "stopping the node");
             (self.failure, self.is_stopped) = (Some(error), true);

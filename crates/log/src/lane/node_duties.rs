@@ -2,7 +2,7 @@
 //! cluster map, forwards reports to the metadata group and runs the controller.
 
 use rand::RngExt;
-use tailfold_health::TICKS_PER_SECOND;
+use tailfold_health::{PeerView, TICKS_PER_SECOND};
 use tailfold_protocol::{
     ConnectionId, GroupId, RequestId, Role,
     machine::{JobClass, Network},
@@ -32,11 +32,11 @@ impl Lane {
     pub(super) fn tick_node_duties(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         self.maintain_data_directory()?;
         let lane = &mut self.state;
-        let metadata_nodes = lane.get_placement(GroupId::METADATA).to_vec();
+        let metadata_nodes = lane.info.get_placement(GroupId::METADATA).to_vec();
         metadata_nodes.iter().for_each(|node| lane.peers.require_link(*node));
         // The map may be so old that it names only retired nodes. Any other node has a newer one.
         if metadata_nodes.iter().all(|node| lane.peers.get_health(*node).is_none()) {
-            let nodes: Vec<_> = lane.map.list_nodes(Role::Log).map(|(node, _)| node).collect();
+            let nodes: Vec<_> = lane.info.map.list_nodes(Role::Log).map(|(node, _)| node).collect();
             let elapsed_seconds = (self.tick_count / TICKS_PER_SECOND) as usize;
             if let Some(index) = elapsed_seconds.checked_rem(nodes.len()) {
                 lane.peers.require_link(nodes[index]);
@@ -44,26 +44,32 @@ impl Lane {
         }
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND) {
             metrics::gauge!("tailfold_clock_skew_seconds")
-                .set(lane.peers.measure_clock_skew(lane.now));
+                .set(lane.peers.measure_clock_skew(lane.info.now));
         }
-        for (subject, report) in lane.node.take_reports() {
+        for (subject, report) in lane.info.node.take_reports() {
             for node in &metadata_nodes {
                 let message = GroupMessage::Report { subject, report: report.clone() };
                 lane.peers.queue_message(*node, GroupId::METADATA, message);
             }
-            self.controller.handle_report(lane.now.monotonic, subject, report);
+            self.controller.handle_report(lane.info.now.monotonic, subject, report);
         }
         let replica = self.replicas.get(&GroupId::METADATA);
         let is_leading = replica.is_some_and(|replica| replica.get_raft().can_propose());
-        let activation =
-            self.versions.probe_nodes(lane.now.monotonic, network, lane.get_node_id(), &lane.map);
+        let activation = self.versions.probe_nodes(
+            lane.info.now.monotonic,
+            network,
+            lane.info.get_node_id(),
+            &lane.info.map,
+        );
         let activation = activation.filter(|_| is_leading);
-        if let Some(change) = activation.or_else(|| self.controller.tick(lane, is_leading)) {
+        if let Some(change) =
+            activation.or_else(|| self.controller.tick(&lane.info, &lane.peers, is_leading))
+        {
             let request =
                 MetadataRequest::Change { change_id: lane.random.random(), actor: None, change };
             let (id, group, request) =
                 (RequestId(0), GroupId::METADATA, Request::Metadata(request));
-            let peer = lane.get_node_id();
+            let peer = lane.info.get_node_id();
             let session = Session { connection: LOCAL_CONNECTION, peer, token_hash: None };
             self.deliver_to_service(
                 network,
@@ -85,9 +91,9 @@ impl Lane {
             Some(Err(error)) => tracing::debug!(%error, "cannot maintain the data directory"),
             None => {}
         }
-        let map = Some(lane.map.clone()).filter(|map| map.version > duties.stored_map_version);
+        let map = Some(lane.info.map.clone()).filter(|map| map.version > duties.stored_map_version);
         let is_due = self.tick_count.is_multiple_of(DISK_CHECK_TICKS)
-            || lane.map.applications.len() > lane.node.get_stored_application_count();
+            || lane.info.map.applications.len() > lane.info.node.get_stored_application_count();
         if duties.job.is_some() || !is_due {
             return Ok(());
         }
@@ -95,7 +101,7 @@ impl Lane {
         let should_remove_marker =
             !duties.has_removed_marker && lane.writes.are_initial_records_durable();
         duties.has_removed_marker |= should_remove_marker;
-        let node = lane.node.clone();
+        let node = lane.info.node.clone();
         let maintain = move || {
             if should_remove_marker {
                 node.directory.remove_bootstrap_marker()?;
@@ -106,7 +112,7 @@ impl Lane {
             node.record_stored_map(&map);
             Ok(Some(map.version))
         };
-        duties.job = Some(PendingJob::spawn(&*lane.executor, JobClass::Foreground, maintain));
+        duties.job = Some(PendingJob::spawn(&*lane.info.executor, JobClass::Foreground, maintain));
         Ok(())
     }
 }

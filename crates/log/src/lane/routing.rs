@@ -49,7 +49,10 @@ impl Lane {
         for replica in self.replicas.values_mut() {
             match peer {
                 Some(peer) => replica.handle_peer_disconnection(peer),
-                None => replica.handle_service_disconnection(&mut self.state, network, connection),
+                None => replica
+                    .call_service(&mut self.state.lend_io(network), |service, context| {
+                        service.handle_disconnection(context, connection)
+                    }),
             }
         }
     }
@@ -62,9 +65,9 @@ impl Lane {
 
     pub(super) fn close_refused_connections(&mut self, network: &mut dyn Network) {
         for connection in self.versions.take_refused_connections(
-            self.state.now.monotonic,
+            self.state.info.now.monotonic,
             network,
-            &self.state.map,
+            &self.state.info.map,
         ) {
             network.close(connection);
             self.handle_disconnection(network, connection);
@@ -78,7 +81,7 @@ impl Lane {
         peer: NodeId,
         message: Message,
     ) {
-        if let Some(error) = self.versions.find_refusal(&self.state.map, connection) {
+        if let Some(error) = self.versions.find_refusal(&self.state.info.map, connection) {
             if let Message::Request { id, .. } = message {
                 network.send(connection, &Message::Response { id, result: Err(error) });
             }
@@ -106,11 +109,11 @@ impl Lane {
                 sessions.set_token_hash(connection, token.compute_hash());
             }
             (Message::WatchClusterMap { known_version }, _) => {
-                sessions.watch_map(network, connection, known_version, &self.state.map);
+                sessions.watch_map(network, connection, known_version, &self.state.info.map);
             }
-            (Message::ClusterMap(map), Role::Log) => self.state.node.publish_map(&map),
+            (Message::ClusterMap(map), Role::Log) => self.state.info.node.publish_map(&map),
             (Message::ClusterMap(map), _) if sessions.take_map_request(connection) => {
-                self.state.node.publish_map(&map);
+                self.state.info.node.publish_map(&map);
             }
             _ => self.close_connection(network, session, "its role does not permit the message"),
         }
@@ -124,7 +127,9 @@ impl Lane {
         message: Message,
     ) {
         if let Some(replica) = self.replicas.get_mut(&group) {
-            replica.handle_service_message(&mut self.state, network, session, message);
+            replica.call_service(&mut self.state.lend_io(network), |service, context| {
+                service.handle_message(context, session, message)
+            });
         }
     }
 
@@ -137,7 +142,7 @@ impl Lane {
         let lane = &mut self.state;
         match message {
             ReplicationMessage::Batch { health, is_link_needed, messages, probe } => {
-                let (source, now) = ((peer, connection), lane.now.monotonic);
+                let (source, now) = ((peer, connection), lane.info.now.monotonic);
                 if lane.peers.handle_batch(network, source, now, (health, probe), is_link_needed) {
                     lane.sessions.remove_connection(connection);
                 }
@@ -154,10 +159,11 @@ impl Lane {
                 Some(group) => {
                     let replica =
                         self.replicas.get_mut(&group).expect("a removal cancels the fetch");
-                    self.fetcher.handle_reply(lane, group, replica, message);
+                    self.fetcher.handle_reply(&lane.info, group, replica, message);
                 }
                 None => self.exports.handle_request(
-                    lane,
+                    lane.info.now.monotonic,
+                    (&*lane.info.executor, &mut lane.peers),
                     network,
                     &mut self.replicas,
                     connection,
@@ -177,14 +183,16 @@ impl Lane {
         let lane = &mut self.state;
         match (self.replicas.get_mut(&group), message) {
             (_, GroupMessage::Report { subject, report }) => {
-                self.controller.handle_report(lane.now.monotonic, subject, report);
+                self.controller.handle_report(lane.info.now.monotonic, subject, report);
             }
             (Some(replica), GroupMessage::Removed { membership }) => {
-                if replica.should_accept_removal(lane, &membership) {
+                if replica.should_accept_removal(&lane.info, &membership) {
                     self.remove_replica(network, group, membership);
                 }
             }
-            (Some(replica), message) => replica.handle_peer_message(lane, peer, message),
+            (Some(replica), message) => {
+                replica.handle_peer_message(&lane.info, &mut lane.peers, peer, message)
+            }
             (None, message) => {
                 let reply = answer_for_absent_replica(&self.hosting.get_tombstone(group), message);
                 reply.into_iter().for_each(|reply| lane.peers.queue_message(peer, group, reply));
@@ -205,8 +213,11 @@ impl Lane {
         }
         let result = match request {
             Request::GetLaneStatus => {
-                let authorization =
-                    session.authorize_action(&self.state.map, Action::Describe, Scope::Cluster);
+                let authorization = session.authorize_action(
+                    &self.state.info.map,
+                    Action::Describe,
+                    Scope::Cluster,
+                );
                 authorization.map(|()| Response::LaneStatus(self.build_lane_status()))
             }
             Request::ForceConfirm => self.find_replica_to_override(session, group).map(|replica| {
@@ -237,20 +248,25 @@ impl Lane {
             BackupRequest::GetStatus | BackupRequest::Upload { .. } => Action::Describe,
             BackupRequest::Verify { .. } => Action::Administer,
         };
-        session.authorize_action(&self.state.map, action, Scope::Cluster)?;
+        session.authorize_action(&self.state.info.map, action, Scope::Cluster)?;
         let Some(replica) = self.replicas.get_mut(&group) else {
             return Err(self.explain_absent_replica(group));
         };
-        Ok(Response::Backup(replica.handle_backup_request(&self.state, request)?.map(Box::new)))
+        Ok(Response::Backup(
+            replica.handle_backup_request(&self.state.info, request)?.map(Box::new),
+        ))
     }
 
     fn explain_absent_replica(&self, group: GroupId) -> Error {
         let lane = &self.state;
-        if !lane.is_assigned(group) {
-            return Error::InvalidRequest(format!("lane {} does not serve group {group}", lane.id));
+        if !lane.info.is_assigned(group) {
+            return Error::InvalidRequest(format!(
+                "lane {} does not serve group {group}",
+                lane.info.id
+            ));
         }
-        let mut nodes = lane.get_placement(group).iter().copied();
-        Error::NotLeader { group, leader: nodes.find(|node| *node != lane.get_node_id()) }
+        let mut nodes = lane.info.get_placement(group).iter().copied();
+        Error::NotLeader { group, leader: nodes.find(|node| *node != lane.info.get_node_id()) }
     }
 
     fn find_replica_to_override(
@@ -258,8 +274,8 @@ impl Lane {
         session: Session,
         group: GroupId,
     ) -> Result<&mut Replica, Error> {
-        session.authorize_action(&self.state.map, Action::Administer, Scope::Cluster)?;
-        let name = || format!("a replica of group {group} on {}", self.state.get_node_id());
+        session.authorize_action(&self.state.info.map, Action::Administer, Scope::Cluster)?;
+        let name = || format!("a replica of group {group} on {}", self.state.info.get_node_id());
         self.replicas.get_mut(&group).ok_or_else(|| Error::NotFound(name()))
     }
 
@@ -268,11 +284,11 @@ impl Lane {
         LaneStatus {
             degradations: self.state.peers.monitor.list_degradations(),
             versions: self.versions.build_status(),
-            available_disk_bytes: self.state.node.get_available_bytes(),
+            available_disk_bytes: self.state.info.node.get_available_bytes(),
             replicas: self
                 .replicas
                 .values_mut()
-                .map(|replica| replica.build_status(&self.state))
+                .map(|replica| replica.build_status(&self.state.info, &self.state.peers))
                 .collect(),
         }
     }

@@ -24,25 +24,24 @@ pub enum Shutdown {
 
 impl Lane {
     pub(super) fn begin_handover(&mut self, now: MonotonicTime) {
-        self.state.is_stopping = true;
+        self.state.info.is_stopping = true;
         self.shutdown.get_or_insert(Shutdown::HandingOver { started_at: now });
     }
 
     pub(super) fn advance_shutdown(&mut self) -> Result<(), NodeError> {
-        let now = self.state.now.monotonic;
+        let now = self.state.info.now.monotonic;
         match self.shutdown {
             Some(Shutdown::HandingOver { started_at })
                 if now >= started_at + HANDOVER_TIMEOUT
                     || now >= started_at + MIN_HANDOVER_DURATION
-                        && self
-                            .replicas
-                            .values()
-                            .all(|replica| replica.has_handed_over(&self.state)) =>
+                        && self.replicas.values().all(|replica| {
+                            replica.has_handed_over(&self.state.info, &self.state.peers)
+                        }) =>
             {
-                self.is_stopped = self.state.map.active_version < FormatVersion::V2;
+                self.is_stopped = self.state.info.map.active_version < FormatVersion::V2;
                 if !self.is_stopped {
                     self.replicas.values_mut().for_each(Replica::begin_stop);
-                    let will_lose_marks = self.state.node.host.will_lose_marks();
+                    let will_lose_marks = self.state.info.node.host.will_lose_marks();
                     self.shutdown =
                         Some(Shutdown::IssuingTokens { started_at: now, will_lose_marks });
                     return self.advance_shutdown();

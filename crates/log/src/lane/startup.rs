@@ -6,11 +6,11 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_protocol::{GroupId, LaneId, Now, machine::Executor};
 use tailfold_storage::wal::{Entry, Record};
 
-use super::{Lane, MarkFile, time_references::open_time_references};
+use super::{Lane, LaneState, MarkFile, time_references::open_time_references};
 use crate::{
-    lane_state::{LaneState, Peers, WriteQueue},
+    lane_io::{LaneInfo, Peers, WriteQueue},
     node::{NodeError, NodeState},
-    replica::{Replica, StoredGroup, open_store},
+    replica::{Replica, StoredGroup, StoredReplica, open_store},
 };
 
 impl Lane {
@@ -33,24 +33,24 @@ impl Lane {
         let time_references = open_time_references(&*node.mark_file_system, mark_directory, id)?;
         let writer = node.wal.create_writer(executor.clone());
         let state = LaneState {
-            id,
-            now: Now::default(),
-            map: node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone()),
-            executor,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             peers: Peers::new(node.config.node, id, node.config.replication.get_election_policy()),
             sessions: Default::default(),
-            replication_delay: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
-            catching_up_until: Default::default(),
-            is_stopping: false,
-            has_election: false,
             proposal_interval: Default::default(),
-            cut_off_until: Default::default(),
-            node,
+            replication_delay: Default::default(),
+            info: LaneInfo {
+                id,
+                now: Now::default(),
+                map: node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone()),
+                executor,
+                is_stopping: false,
+                has_election: false,
+                node,
+            },
         };
         let mut lane = Self {
-            memory_charge: state.node.isolation.memory.charge(0),
+            memory_charge: state.info.node.isolation.memory.charge(0),
             state,
             replicas: BTreeMap::new(),
             marks,
@@ -80,23 +80,19 @@ impl Lane {
         stored: Option<(StoredGroup, Vec<Entry>)>,
     ) -> Result<(), NodeError> {
         let lane = &mut self.state;
-        let stored = match stored {
+        let wal_state = match stored {
             Some((StoredGroup::Removed(membership), _)) => {
-                self.hosting.add_tombstone(lane, group, membership);
+                self.hosting.add_tombstone(&lane.info, group, membership);
                 return Ok(());
             }
             Some((StoredGroup::Active(state), entries)) => Some((state, entries)),
             None => None,
         };
-        let opened = open_store(&lane.node, group, lane.executor.clone(), lane.random.random())?;
-        let replica = Replica::restore(
-            lane,
-            group,
-            opened,
-            stored,
-            self.marks.get_mark(group),
-            Default::default(),
-        )?;
+        let opened =
+            open_store(&lane.info.node, group, lane.info.executor.clone(), lane.random.random())?;
+        let stored =
+            StoredReplica { wal_state, mark: self.marks.get_mark(group), ..Default::default() };
+        let replica = Replica::restore(&lane.info, group, opened, stored, lane.random.random())?;
         self.replicas.insert(group, replica);
         Ok(())
     }

@@ -28,7 +28,8 @@ impl Lane {
         let (references, mut is_changed) = (&mut self.time_references.content, false);
         for (group, replica) in &mut self.replicas {
             let stored = references.get(group).copied();
-            if let Some(reference) = replica.update_time_reference(&self.state, stored)
+            if let Some(reference) =
+                replica.update_time_reference(&self.state.info, &self.state.peers, stored)
                 && Some(reference) != stored
             {
                 references.insert(*group, reference);

@@ -1,76 +1,90 @@
 //! Connects a replica to its [`tailfold_storage::GroupBackup`].
 
+use tailfold_consensus::RaftNode;
 use tailfold_protocol::{
-    Error, LogIndex, MonotonicTime,
+    Error, GroupId, LogIndex, MonotonicTime,
     backup::{BackupRequest, BackupStatus},
     replication::LogEntry,
     version::FormatVersion,
 };
-use tailfold_storage::{BackupTick, StampedEntry};
+use tailfold_service::Service;
+use tailfold_storage::{BackupTick, GroupBackup, StampedEntry};
 
-use super::Replica;
-use crate::lane_state::LaneState;
+use crate::lane_io::LaneInfo;
 
 /// The entries of all shards that wait for the archive, relative to the node's memory budget. They
 /// are not charged to it, because an outage of the archive must not delay appends.
 const BUFFER_MEMORY_PERCENT: usize = 25;
 
-impl Replica {
-    pub(super) fn record_backup_entry(
+pub struct ReplicaBackup {
+    group: GroupId,
+    backup: GroupBackup,
+}
+
+impl ReplicaBackup {
+    pub fn new(group: GroupId) -> Self {
+        Self { group, backup: GroupBackup::default() }
+    }
+
+    pub fn record_entry(
         &mut self,
-        lane: &LaneState,
+        lane: &LaneInfo,
+        service: &dyn Service,
         index: LogIndex,
         entry: &LogEntry,
     ) {
         if lane.node.storage.has_archive()
-            && let Some(time) = self.get_service().get_backup_time()
+            && let Some(time) = service.get_backup_time()
         {
             let entry = StampedEntry { index, time, entry: entry.clone() };
             self.backup.record_entry(lane.now.monotonic, entry);
         }
     }
 
-    pub(super) fn tick_backup(&mut self, lane: &LaneState) {
+    /// Returns the index at or after which the backup needs a checkpoint.
+    pub fn tick(
+        &mut self,
+        raft: &RaftNode,
+        lane: &LaneInfo,
+        service: &mut dyn Service,
+    ) -> Option<LogIndex> {
         if !lane.node.storage.has_archive() {
-            return;
+            return None;
         }
         let shard_count = lane.map.shards.len();
         let share_bytes =
             lane.node.isolation.memory.get_limit_bytes() / 100 * BUFFER_MEMORY_PERCENT;
         let tick = BackupTick {
             now: lane.now.monotonic,
-            leading_term: self.raft.get_leading_term(),
+            leading_term: raft.get_leading_term(),
             shard_count: shard_count as u32,
             audit_horizon: lane.map.retention.audit_horizon,
             max_buffered_bytes: (share_bytes / shard_count) as u64,
         };
-        let service = self.service.as_deref_mut().expect("a replica has a service between calls");
-        service.get_store().set_uploader(self.raft.is_leader());
+        service.get_store().set_uploader(raft.is_leader());
         let actions = self.backup.tick(&tick, service.get_store());
         // An entry that is already proposed advances the time too.
-        if actions.should_advance_time
-            && self.raft.can_propose()
-            && self.raft.get_unapplied_bytes() == 0
-        {
+        if actions.should_advance_time && raft.can_propose() && raft.get_unapplied_bytes() == 0 {
             service.request_time_advance();
         }
-        actions.seal_index.into_iter().for_each(|index| self.propose_seal(index));
+        actions.seal_index
     }
 
     /// Returns `None` unless the replica leads and its node has an archive.
-    pub fn build_backup_status(&self, now: MonotonicTime) -> Option<BackupStatus> {
+    pub fn build_status(&self, now: MonotonicTime) -> Option<BackupStatus> {
         self.backup.build_status(now)
     }
 
     /// Returns `None` if the leader's node has no archive.
-    pub fn handle_backup_request(
+    pub fn handle_request(
         &mut self,
-        lane: &LaneState,
+        raft: &RaftNode,
+        lane: &LaneInfo,
         request: BackupRequest,
     ) -> Result<Option<BackupStatus>, Error> {
         lane.map.active_version.require(FormatVersion::V2, "the backup")?;
-        if self.raft.get_leading_term().is_none() {
-            let leader = self.raft.get_leader().filter(|leader| *leader != lane.get_node_id());
+        if raft.get_leading_term().is_none() {
+            let leader = raft.get_leader().filter(|leader| *leader != lane.get_node_id());
             return Err(Error::NotLeader { group: self.group, leader });
         }
         match self.backup.handle_request(lane.now.monotonic, request) {

@@ -7,37 +7,35 @@
 //! - Raft learns of a peer's checkpoint only once it is durable. Until then the old log stays.
 
 use bytes::Bytes;
+use tailfold_consensus::RaftNode;
 use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
-    GroupId, LogIndex, MonotonicTime, NodeId, Term,
+    GroupId, LogIndex, MonotonicTime,
     codec::DecodeError,
-    machine::Network,
     replication::{EntryKind, GroupMessage, LogPosition, Membership},
 };
-use tailfold_shard_state::WorkloadTable;
-use tailfold_storage::{Checkpoint, CheckpointExport, LoadedImport};
+use tailfold_service::Service;
+use tailfold_storage::{Checkpoint, CheckpointExport, GroupStore};
 
-use super::{
-    Replica,
-    hard_state::INITIAL_POSITION,
-    recovery::{decode_checkpoint, restore_service},
-};
+use super::{hard_state::INITIAL_POSITION, recovery::decode_checkpoint};
 use crate::{
-    lane_state::LaneState,
+    lane_io::{LaneInfo, Peers},
     node::{NodeError, encode_versioned},
 };
 
 /// How long a replica pins the WAL without applying an entry before each rewrite of its entries.
 const REWRITE_DELAY_TICKS: u64 = 3 * TICKS_PER_SECOND;
 
-pub struct CheckpointState {
+pub struct Checkpoints {
+    group: GroupId,
+    tick_count: u64,
     sealed_index: LogIndex,
     sealed_at: MonotonicTime,
     /// The term and index of the last seal entry that this replica proposed.
     proposed_seal: LogPosition,
     /// Set by a seal that the peers lack. The store's next seal depends on its last one, so only a
     /// seal entry aligns the replicas again.
-    pub needs_seal_entry: bool,
+    needs_seal_entry: bool,
     released_index: LogIndex,
     /// The applied index while the replica pins the WAL, and the tick from which a rewrite is timed.
     stalled_since: Option<(LogIndex, u64)>,
@@ -45,14 +43,21 @@ pub struct CheckpointState {
     apply_failure: Option<String>,
     /// What the replica cannot decode. It keeps its log and its vote, and applies nothing until the
     /// process restarts.
-    pub decode_failure: Option<String>,
+    decode_failure: Option<String>,
     /// A peer's checkpoint that the service has adopted and that is not durable yet.
     installing: Option<(LogPosition, Membership)>,
 }
 
-impl CheckpointState {
-    pub fn new(sealed_index: LogIndex, now: MonotonicTime, decode_failure: Option<String>) -> Self {
+impl Checkpoints {
+    pub fn new(
+        group: GroupId,
+        sealed_index: LogIndex,
+        now: MonotonicTime,
+        decode_failure: Option<String>,
+    ) -> Self {
         Self {
+            group,
+            tick_count: 0,
             sealed_index,
             sealed_at: now,
             proposed_seal: LogPosition::default(),
@@ -72,207 +77,239 @@ impl CheckpointState {
     pub fn abandon_state(&mut self, reason: String) {
         self.apply_failure = Some(reason);
     }
-}
 
-/// Logs that the replica of `group` stops, and returns the reason for its status.
-pub(super) fn report_decode_failure(group: GroupId, subject: &str, cause: &DecodeError) -> String {
-    let reason = format!("cannot decode {subject}: {cause}");
-    tracing::error!(%group, "stopping the replica: {reason}; run the release that wrote it");
-    reason
-}
+    pub fn get_decode_failure(&self) -> Option<String> {
+        self.decode_failure.clone()
+    }
 
-impl Replica {
-    pub(super) fn seal_checkpoint(&mut self, now: MonotonicTime, index: LogIndex, term: Term) {
-        let consensus_state = encode_versioned(self.raft.get_applied_membership()).into();
-        let service = self.get_service();
+    /// Stops the replica at an entry that it cannot decode.
+    pub fn record_undecodable_entry(&mut self, index: LogIndex, cause: &DecodeError) {
+        self.decode_failure =
+            Some(report_decode_failure(self.group, &format!("entry {index}"), cause));
+    }
+
+    /// Seals after the entry at `position` if it or the store asks for that.
+    pub fn record_applied_entry(
+        &mut self,
+        raft: &RaftNode,
+        service: &mut dyn Service,
+        now: MonotonicTime,
+        (position, kind): (LogPosition, EntryKind),
+    ) {
+        if kind == EntryKind::Seal || service.get_store().should_seal() {
+            self.needs_seal_entry &= kind != EntryKind::Seal;
+            self.seal_checkpoint(raft, service, now, position);
+        }
+    }
+
+    /// Starts over at a peer's `checkpoint`, which the service has adopted.
+    pub fn begin_install(
+        &mut self,
+        now: MonotonicTime,
+        checkpoint: &Checkpoint,
+        decode_failure: Option<String>,
+    ) -> Result<(), NodeError> {
+        let installing = Some(decode_checkpoint(self.group, checkpoint)?);
+        *self = Self { installing, ..Self::new(self.group, checkpoint.index, now, decode_failure) };
+        Ok(())
+    }
+
+    fn seal_checkpoint(
+        &mut self,
+        raft: &RaftNode,
+        service: &mut dyn Service,
+        now: MonotonicTime,
+        LogPosition { term, index }: LogPosition,
+    ) {
+        let consensus_state = encode_versioned(raft.get_applied_membership()).into();
+
         let service_state = service.encode_state().into();
         service.get_store().seal(Checkpoint { index, term, consensus_state, service_state });
-        (self.checkpoints.sealed_index, self.checkpoints.sealed_at) = (index, now);
+        (self.sealed_index, self.sealed_at) = (index, now);
     }
 
     /// Lets the WAL drop its oldest file, which holds this group's entries up to `index`.
     ///
     /// A replica that has no leader, or waits for a peer's checkpoint, reaches no seal entry. It moves
     /// its entries to the WAL's end instead, so that the traffic of other groups does not fill the disk.
-    pub fn unpin_wal(&mut self, lane: &mut LaneState, index: LogIndex) {
-        self.request_seal(lane, index);
-        let (state, applied_index) = (&mut self.checkpoints, self.raft.get_applied_index());
-        state.stalled_since.take_if(|(stalled_index, _)| *stalled_index != applied_index);
-        let (_, start_tick) = *state.stalled_since.get_or_insert((applied_index, self.tick_count));
-        if index > state.sealed_index
+    pub fn unpin_wal(
+        &mut self,
+        raft: &mut RaftNode,
+        lane: &LaneInfo,
+        peers: &mut Peers,
+        index: LogIndex,
+    ) {
+        self.request_seal(raft, peers, index);
+        let applied_index = raft.get_applied_index();
+        self.stalled_since.take_if(|(stalled_index, _)| *stalled_index != applied_index);
+        let (_, start_tick) = *self.stalled_since.get_or_insert((applied_index, self.tick_count));
+        if index > self.sealed_index
             && self.tick_count >= start_tick + REWRITE_DELAY_TICKS
             && !lane.node.is_disk_full()
         {
-            state.stalled_since = Some((applied_index, self.tick_count));
-            self.raft.rewrite_entries_after(state.released_index);
+            self.stalled_since = Some((applied_index, self.tick_count));
+            raft.rewrite_entries_after(self.released_index);
         }
     }
 
     /// Arranges for a checkpoint at or after `index`, unless one is on its way.
-    fn request_seal(&mut self, lane: &mut LaneState, index: LogIndex) {
-        match self.raft.get_leader() {
-            Some(_) if self.raft.is_leader() => self.propose_seal(index),
-            Some(leader) if index > self.checkpoints.sealed_index => {
-                lane.peers.queue_message(leader, self.group, GroupMessage::RequestSeal { index });
+    fn request_seal(&mut self, raft: &mut RaftNode, peers: &mut Peers, index: LogIndex) {
+        match raft.get_leader() {
+            Some(_) if raft.is_leader() => self.propose_seal(raft, index),
+            Some(leader) if index > self.sealed_index => {
+                peers.queue_message(leader, self.group, GroupMessage::RequestSeal { index });
             }
             _ => {}
         }
     }
 
-    pub(super) fn propose_seal(&mut self, index: LogIndex) {
-        let term = self.raft.get_term();
-        let is_covered = self.checkpoints.sealed_index >= index
-            || self.checkpoints.proposed_seal >= LogPosition { term, index };
-        if !is_covered && self.raft.can_propose() {
-            let index = self.raft.propose_entry(EntryKind::Seal, Bytes::new());
-            self.checkpoints.proposed_seal = LogPosition { term, index };
+    pub fn propose_seal(&mut self, raft: &mut RaftNode, index: LogIndex) {
+        let term = raft.get_term();
+        let is_covered =
+            self.sealed_index >= index || self.proposed_seal >= LogPosition { term, index };
+        if !is_covered && raft.can_propose() {
+            let index = raft.propose_entry(EntryKind::Seal, Bytes::new());
+            self.proposed_seal = LogPosition { term, index };
         }
     }
 
     /// Seals a group with little traffic, so that its store trims and archives.
-    pub(super) fn tick_checkpoints(&mut self, lane: &mut LaneState) {
-        if let Some(conflict_index) = self.raft.get_conflict_index() {
-            return self.seal_conflicting_history(lane, conflict_index);
+    pub fn tick(
+        &mut self,
+        raft: &mut RaftNode,
+        service: &mut dyn Service,
+        lane: &LaneInfo,
+        peers: &mut Peers,
+    ) {
+        self.tick_count += 1;
+        if let Some(conflict_index) = raft.get_conflict_index() {
+            return self.seal_conflicting_history(
+                raft,
+                service,
+                lane.now.monotonic,
+                conflict_index,
+            );
         }
-        if self.checkpoints.needs_seal_entry {
-            self.request_seal(lane, self.raft.get_applied_index() + 1);
+        if self.needs_seal_entry {
+            self.request_seal(raft, peers, raft.get_applied_index() + 1);
         }
-        let age = lane.now.monotonic.duration_since(self.checkpoints.sealed_at);
-        if age >= lane.get_config().seal_interval
-            && self.raft.get_applied_index() > self.checkpoints.sealed_index
-        {
-            self.propose_seal(self.checkpoints.sealed_index + 1);
+        let age = lane.now.monotonic.duration_since(self.sealed_at);
+        if age >= lane.get_config().seal_interval && raft.get_applied_index() > self.sealed_index {
+            self.propose_seal(raft, self.sealed_index + 1);
         }
     }
 
     /// Moves every record into the store, from which `tailfold inspect --inputs` exports it.
-    fn seal_conflicting_history(&mut self, lane: &LaneState, conflict_index: LogIndex) {
-        let LogPosition { term, index } = self.raft.get_log().get_last_position();
-        if self.raft.get_applied_index() == index && self.checkpoints.sealed_index < index {
+    fn seal_conflicting_history(
+        &mut self,
+        raft: &RaftNode,
+        service: &mut dyn Service,
+        now: MonotonicTime,
+        conflict_index: LogIndex,
+    ) {
+        let LogPosition { term, index } = raft.get_log().get_last_position();
+        if raft.get_applied_index() == index && self.sealed_index < index {
             tracing::error!(group = %self.group, %conflict_index, "the leader lacks committed entries of this replica, which keeps them and stops replicating");
-            self.seal_checkpoint(lane.now.monotonic, index, term);
+            self.seal_checkpoint(raft, service, now, LogPosition { term, index });
         }
     }
 
-    pub(super) fn poll_store(
+    pub fn poll_store(
         &mut self,
-        lane: &mut LaneState,
+        raft: &mut RaftNode,
+        store: &mut GroupStore,
+        lane: &LaneInfo,
     ) -> Result<Option<MonotonicTime>, NodeError> {
-        let store = self.get_service().get_store();
         let deadline = store.poll(lane.now.monotonic)?;
         let durable_index = store.get_durable_index();
-        let installing = &mut self.checkpoints.installing;
+        let installing = &mut self.installing;
         if let Some((position, membership)) =
             installing.take_if(|(position, _)| position.index <= durable_index)
         {
             tracing::info!(group = %self.group, index = %position.index, "installed a checkpoint");
-            self.raft.install_checkpoint(position, membership);
+            raft.install_checkpoint(position, membership);
             return Ok(Some(lane.now.monotonic));
         }
         // Entries that conflict with the checkpoint are discarded, not released.
-        if durable_index > self.checkpoints.released_index && !self.raft.has_stale_entries() {
-            self.checkpoints.released_index = durable_index;
+        if durable_index > self.released_index && !raft.has_stale_entries() {
+            self.released_index = durable_index;
             lane.node.wal.release(self.group, durable_index);
         }
         Ok(deadline)
     }
 
-    pub(super) fn describe_corruption(&mut self) -> Option<String> {
-        let apply_failure = self.checkpoints.apply_failure.clone();
-        apply_failure.or_else(|| self.get_service().get_store().get_corruption())
+    pub fn describe_corruption(&self, store: &GroupStore) -> Option<String> {
+        let apply_failure = self.apply_failure.clone();
+        apply_failure.or_else(|| store.get_corruption())
     }
 
     /// Returns the lowest index of a checkpoint that can replace the service's state, if the
     /// replica cannot continue without one.
-    fn get_replacement_index(&self) -> Option<LogIndex> {
-        let next_index = self.raft.get_applied_index() + 1;
-        (self.raft.get_required_checkpoint_index())
-            .or_else(|| self.checkpoints.apply_failure.as_ref().map(|_| next_index))
+    fn get_replacement_index(&self, raft: &RaftNode) -> Option<LogIndex> {
+        let next_index = raft.get_applied_index() + 1;
+        (raft.get_required_checkpoint_index())
+            .or_else(|| self.apply_failure.as_ref().map(|_| next_index))
     }
 
     /// Returns the lowest index of a useful checkpoint, if the replica needs one from a peer.
-    pub fn get_needed_checkpoint_index(&mut self) -> Option<LogIndex> {
-        if self.checkpoints.installing.is_some() || self.checkpoints.decode_failure.is_some() {
+    pub fn get_needed_index(&self, raft: &RaftNode, store: &GroupStore) -> Option<LogIndex> {
+        if self.installing.is_some() || self.decode_failure.is_some() {
             return None;
         }
-        self.get_replacement_index().or_else(|| self.get_service().get_store().get_repair_index())
-    }
-
-    /// Returns the peers that can supply a checkpoint, the leader first.
-    pub fn list_checkpoint_sources(&self) -> Vec<NodeId> {
-        let leader = self.raft.get_leader();
-        let voters = self.raft.list_voter_nodes().into_iter().filter(|node| Some(*node) != leader);
-        let own_node = self.raft.get_replica_id().get_node();
-        leader.into_iter().chain(voters).filter(|node| *node != own_node).collect()
+        self.get_replacement_index(raft).or_else(|| store.get_repair_index())
     }
 
     /// Returns a checkpoint at or after `min_index` for a peer, or arranges for one.
     pub fn export_checkpoint(
         &mut self,
-        lane: &mut LaneState,
+        raft: &mut RaftNode,
+        service: &mut dyn Service,
+        peers: &mut Peers,
+        now: MonotonicTime,
         min_index: LogIndex,
     ) -> Option<CheckpointExport> {
-        if self.raft.get_conflict_index().is_some() {
+        if raft.get_conflict_index().is_some() {
             return None;
         }
-        self.rewrite_damaged_workloads(lane.now.monotonic);
-        let export = self.get_service().get_store().export_checkpoint();
+        self.rewrite_damaged_workloads(raft, service, now);
+        let export = service.get_store().export_checkpoint();
         let export = export.filter(|export| export.get_checkpoint().index >= min_index);
         if export.is_none() {
             // An initial replica counts its start as sealed, although it has no checkpoint there.
-            self.request_seal(lane, min_index.max(INITIAL_POSITION.index + 1));
+            self.request_seal(raft, peers, min_index.max(INITIAL_POSITION.index + 1));
         }
         export
     }
 
     /// Seals a leader at its applied index if that replaces a damaged workload run. It cannot wait for
     /// a seal entry, whose commit can depend on the peer that needs the checkpoint.
-    fn rewrite_damaged_workloads(&mut self, now: MonotonicTime) {
-        let index = self.raft.get_applied_index();
-        if self.raft.is_leader()
-            && self.checkpoints.can_apply()
-            && self.get_service().get_store().needs_workload_rewrite()
-            && let Some(term) = self.raft.get_log().get_term(index)
+    fn rewrite_damaged_workloads(
+        &mut self,
+        raft: &RaftNode,
+        service: &mut dyn Service,
+        now: MonotonicTime,
+    ) {
+        let index = raft.get_applied_index();
+        if raft.is_leader()
+            && self.can_apply()
+            && service.get_store().needs_workload_rewrite()
+            && let Some(term) = raft.get_log().get_term(index)
         {
             tracing::warn!(group = %self.group, %index, "rewriting the workload table from memory");
-            self.seal_checkpoint(now, index, term);
-            self.checkpoints.needs_seal_entry = true;
+            self.seal_checkpoint(raft, service, now, LogPosition { term, index });
+            self.needs_seal_entry = true;
         }
-    }
-
-    /// Closes the store, and frees the service's state off the lane.
-    pub fn discard_service(self) {
-        drop(self.service.map(|service| service.into_store()));
     }
 
     /// Returns whether a peer's checkpoint must replace the service's state.
-    pub fn needs_replacement(&self) -> bool {
-        self.get_replacement_index().is_some()
+    pub fn needs_replacement(&self, raft: &RaftNode) -> bool {
+        self.get_replacement_index(raft).is_some()
     }
+}
 
-    /// Replaces the service's state. Returns false if the import is no longer needed.
-    pub fn install_import(
-        &mut self,
-        lane: &mut LaneState,
-        network: &mut dyn Network,
-        (import, workloads): (LoadedImport, WorkloadTable),
-    ) -> Result<bool, NodeError> {
-        if !self.needs_replacement()
-            || import.get_checkpoint().index <= self.raft.get_applied_index()
-        {
-            self.get_service().get_store().drop_in_background((import, workloads));
-            return Ok(false);
-        }
-        self.close_service(lane, network);
-        let mut store = self.service.take().expect("a replica has a service").into_store();
-        let checkpoint = store.install_checkpoint(import);
-        let (service, decode_failure) =
-            restore_service(lane, self.group, (store, workloads), Some(&checkpoint));
-        self.service = Some(service);
-        self.checkpoints = CheckpointState {
-            installing: Some(decode_checkpoint(self.group, &checkpoint)?),
-            ..CheckpointState::new(checkpoint.index, lane.now.monotonic, decode_failure)
-        };
-        Ok(true)
-    }
+/// Logs that the replica of `group` stops, and returns the reason for its status.
+pub fn report_decode_failure(group: GroupId, subject: &str, cause: &DecodeError) -> String {
+    let reason = format!("cannot decode {subject}: {cause}");
+    tracing::error!(%group, "stopping the replica: {reason}; run the release that wrote it");
+    reason
 }

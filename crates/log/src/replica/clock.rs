@@ -5,8 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{MonotonicTime, NodeId, Now, Timestamp, replication::Membership};
 
-use super::Replica;
-use crate::lane_state::{LaneState, Peers};
+use crate::lane_io::Peers;
 
 /// How much a time without a reference may depend on the clocks that are unknown.
 const MAX_UNCERTAINTY: Duration = Duration::from_secs(5);
@@ -94,21 +93,20 @@ pub(super) fn list_node_times(
     nodes.map(move |node| peers.estimate_wall_time(node, now))
 }
 
-impl Replica {
+impl GroupClock {
     /// Advances the reference to `stored` and to the time on which the clocks agree, and returns it.
-    pub fn update_time_reference(
+    pub fn update_reference(
         &mut self,
-        lane: &LaneState,
+        now: MonotonicTime,
+        node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
         stored: Option<TimeReference>,
     ) -> Option<TimeReference> {
-        self.clock.reference = self.clock.reference.max(stored);
-        let (membership, placement) = (self.raft.get_membership(), lane.get_placement(self.group));
-        if let Some(time) =
-            compute_certain_time(list_node_times(membership, placement, &lane.peers, lane.now))
-        {
-            self.clock.record_time(lane.now.monotonic, time);
+        self.reference = self.reference.max(stored);
+
+        if let Some(time) = compute_certain_time(node_times) {
+            self.record_time(now, time);
         }
-        self.clock.reference
+        self.reference
     }
 }
 

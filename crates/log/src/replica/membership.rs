@@ -11,16 +11,15 @@
 //! - A voter is removed only if a majority of the remaining voters is caught up.
 //! - A leader never removes itself. It transfers its leadership first.
 
-use tailfold_consensus::FollowerView;
+use tailfold_consensus::{FollowerView, RaftNode};
 use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
-    Error, NodeId,
+    GroupId, NodeId,
     replication::{GroupMessage, Membership, MembershipVersion, ReplicaId},
     version::FormatVersion,
 };
 
-use super::Replica;
-use crate::lane_state::LaneState;
+use crate::lane_io::{LaneInfo, Peers};
 
 const JOIN_INTERVAL_TICKS: u64 = 4;
 const JOIN_AFTER_LEADERLESS_TICKS: u32 = 12;
@@ -92,24 +91,36 @@ fn plan_membership(
     surplus.into_iter().filter(|_| current.voters.len() > placement.len()).find_map(remove_voter)
 }
 
-impl Replica {
-    pub(super) fn is_leaderless(&self) -> bool {
-        !self.raft.is_leader()
-            && self
-                .raft
-                .get_leaderless_ticks()
-                .is_none_or(|ticks| ticks >= JOIN_AFTER_LEADERLESS_TICKS)
+pub fn is_leaderless(raft: &RaftNode) -> bool {
+    !raft.is_leader()
+        && raft.get_leaderless_ticks().is_none_or(|ticks| ticks >= JOIN_AFTER_LEADERLESS_TICKS)
+}
+
+pub struct MembershipPolicy {
+    group: GroupId,
+    tick_count: u64,
+    /// The tick at which the membership last changed or the leadership began.
+    change_tick: u64,
+}
+
+impl MembershipPolicy {
+    pub fn new(group: GroupId) -> Self {
+        Self { group, tick_count: 0, change_tick: 0 }
+    }
+
+    pub fn record_change(&mut self) {
+        self.change_tick = self.tick_count;
     }
 
     /// Proposes the next membership on the way to the placement, if there is one.
-    pub(super) fn advance_membership(&mut self, lane: &LaneState) {
-        if self.raft.can_change_membership() {
-            let (current, placement) = (self.raft.get_membership(), lane.get_placement(self.group));
-            let followers: Vec<_> = self.raft.list_followers().collect();
+    pub fn advance_membership(&self, raft: &mut RaftNode, lane: &LaneInfo) {
+        if raft.can_change_membership() {
+            let (current, placement) = (raft.get_membership(), lane.get_placement(self.group));
+            let followers: Vec<_> = raft.list_followers().collect();
             if let Some(next) =
                 plan_membership(current, placement, &followers, lane.map.active_version)
             {
-                self.propose_membership(next);
+                self.propose_membership(raft, next);
             }
         }
     }
@@ -118,44 +129,45 @@ impl Replica {
     ///
     /// In version 1 a rejoin among three nodes needs the same peers, and passes through two voters, of
     /// which one lost disk leaves no majority.
-    pub(super) fn awaits_comparison(&self, lane: &LaneState) -> bool {
+    pub fn awaits_comparison(&self, raft: &RaftNode, lane: &LaneInfo) -> bool {
         let placement = lane.get_placement(self.group);
         lane.map.active_version < FormatVersion::V2
             && (placement.len() <= 3 || self.tick_count < COMPARISON_TIMEOUT_TICKS)
-            && self.raft.find_comparable_id().is_some()
-            && self.is_leaderless()
-            && self.raft.list_electorate().iter().all(|voter| placement.contains(&voter.get_node()))
+            && raft.find_comparable_id().is_some()
+            && is_leaderless(raft)
+            && raft.list_electorate().iter().all(|voter| placement.contains(&voter.get_node()))
     }
 
-    pub(super) fn tick_membership(&mut self, lane: &mut LaneState) {
-        self.advance_membership(lane);
-        if !self.raft.is_leader() {
-            self.leadership.membership_tick = self.tick_count;
+    pub fn tick(&mut self, raft: &mut RaftNode, lane: &LaneInfo, peers: &mut Peers) {
+        self.tick_count += 1;
+        self.advance_membership(raft, lane);
+        if !raft.is_leader() {
+            self.change_tick = self.tick_count;
         }
         // The first requests can be lost while the links open.
         let is_due = self.tick_count < JOIN_INTERVAL_TICKS
             || self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS);
-        if self.awaits_comparison(lane) {
-            self.raft.compare_with_peers();
-        } else if is_due && self.is_leaderless() {
-            self.request_join(lane);
+        if self.awaits_comparison(raft, lane) {
+            raft.compare_with_peers();
+        } else if is_due && is_leaderless(raft) {
+            self.request_join(raft, lane, peers);
         }
-        for member in self.raft.get_membership().list_members() {
-            lane.peers.require_link(member.get_node());
+        for member in raft.get_membership().list_members() {
+            peers.require_link(member.get_node());
         }
     }
 
-    fn propose_membership(&mut self, membership: Membership) {
+    fn propose_membership(&self, raft: &mut RaftNode, membership: Membership) {
         let format_ids =
             |ids: &[ReplicaId]| ids.iter().map(ReplicaId::to_string).collect::<Vec<_>>();
         let (voters, learners) = (format_ids(&membership.voters), format_ids(&membership.learners));
         tracing::info!(group = %self.group, ?voters, ?learners, "changing the membership");
-        self.raft.propose_membership(membership);
+        raft.propose_membership(membership);
     }
 
-    fn request_join(&self, lane: &mut LaneState) {
-        let Some(replica) = self.raft.get_joining_id() else { return };
-        let mut nodes = self.raft.list_voter_nodes();
+    fn request_join(&self, raft: &RaftNode, lane: &LaneInfo, peers: &mut Peers) {
+        let Some(replica) = raft.get_joining_id() else { return };
+        let mut nodes = raft.list_voter_nodes();
         nodes.extend(lane.get_placement(self.group));
         // A placement that replaces every voter names no node that can answer.
         if self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS * TICKS_PER_SECOND) {
@@ -163,20 +175,22 @@ impl Replica {
         }
         nodes.sort();
         nodes.dedup();
-        let version = self.raft.get_membership().version;
+        let version = raft.get_membership().version;
         for node in nodes.into_iter().filter(|node| *node != replica.get_node()) {
-            lane.peers.queue_message(node, self.group, GroupMessage::Join { replica, version });
+            peers.queue_message(node, self.group, GroupMessage::Join { replica, version });
         }
     }
 
-    pub(super) fn handle_join(
-        &mut self,
-        lane: &mut LaneState,
+    pub fn handle_join(
+        &self,
+        raft: &mut RaftNode,
+        lane: &LaneInfo,
+        peers: &mut Peers,
         replica: ReplicaId,
         version: MembershipVersion,
     ) {
-        let current = self.raft.get_membership();
-        if !self.raft.can_change_membership() || current.has_member(replica) {
+        let current = raft.get_membership();
+        if !raft.can_change_membership() || current.has_member(replica) {
             return;
         }
         let node = replica.get_node();
@@ -185,43 +199,30 @@ impl Replica {
             let mut next = current.clone();
             next.learners.retain(|learner| learner.get_node() != node);
             next.learners.push(replica);
-            self.propose_membership(next);
+            self.propose_membership(raft, next);
         } else if current.list_members().all(|member| member.get_node() != node)
-            && current == self.raft.get_applied_membership()
-            && self.tick_count >= self.leadership.membership_tick + REMOVAL_DELAY_TICKS
+            && current == raft.get_applied_membership()
+            && self.tick_count >= self.change_tick + REMOVAL_DELAY_TICKS
         {
             let message = GroupMessage::Removed { membership: current.clone() };
-            lane.peers.queue_message(node, self.group, message);
+            peers.queue_message(node, self.group, message);
         }
     }
 
     /// Returns whether a leader's notice that this node is not in `membership` justifies deleting
     /// the replica.
-    pub fn should_accept_removal(&self, lane: &LaneState, membership: &Membership) -> bool {
-        let version = self.raft.get_membership().version;
+    pub fn should_accept_removal(
+        &self,
+        raft: &RaftNode,
+        lane: &LaneInfo,
+        membership: &Membership,
+    ) -> bool {
+        let version = raft.get_membership().version;
         let is_placed = lane.get_placement(self.group).contains(&lane.get_node_id());
-        self.is_leaderless()
-            && self.raft.get_conflict_index().is_none()
+        is_leaderless(raft)
+            && raft.get_conflict_index().is_none()
             && membership.version >= version
             && (!is_placed || is_abandoned(version, membership.version))
-    }
-
-    /// Continues the group from this replica alone, after an operator has declared its majority
-    /// lost.
-    pub fn force_sole_voter(&mut self) -> Result<(), Error> {
-        if !self.is_leaderless() {
-            let reason = "the group has a leader, so its majority is not lost";
-            return Err(Error::InvalidRequest(reason.into()));
-        }
-        self.raft.force_sole_voter().map_err(|error| Error::InvalidRequest(error.to_string()))?;
-        tracing::warn!(group = %self.group, "an operator made this replica the only voter");
-        Ok(())
-    }
-
-    /// Trusts the disk because an operator has confirmed it.
-    pub fn force_confirmation(&mut self) {
-        tracing::warn!(group = %self.group, "an operator confirmed the replica");
-        self.raft.force_confirmation();
     }
 }
 

@@ -1,40 +1,61 @@
 //! One group's replica on this node: its Raft state, its service and its store.
 //!
-//! [`RaftNode`] makes every decision that safety depends on. This module executes its output, and
-//! holds the policies: who leads, which nodes are members, and when checkpoints are sealed.
+//! [`RaftNode`] makes every decision that safety depends on. `Replica` executes its output, and calls
+//! its parts in order. Each part is a type with its own state.
 
-mod apply;
+mod apply_pacing;
 mod backup;
 mod checkpoints;
 mod clock;
-mod commit_latency;
 mod hard_state;
-mod leadership;
+mod load_report;
 mod membership;
 mod recovery;
+mod service_host;
 mod status;
-mod succession;
-mod transfer_attempts;
 
 use std::time::Duration;
 
-use rand::RngExt;
-use tailfold_consensus::{Candidacy, RaftNode, Tick, Write, WriteReceipt};
-use tailfold_health::TICKS_PER_SECOND;
-use tailfold_protocol::{
-    GroupId, LogIndex, NodeId, Term,
-    replication::{FollowerStatus, GroupMessage, RaftBody, VoteKind},
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_consensus::{Candidacy, RaftNode, Tick, WriteReceipt};
+use tailfold_health::{
+    LeaderCondition, LeadershipPolicy, PeerView, Succession, TICKS_PER_SECOND, compute_timeouts,
 };
-use tailfold_service::Service;
-use tailfold_storage::wal::{Entry, Record};
+use tailfold_protocol::{
+    Error, GroupId, LogIndex, MonotonicTime, NodeId,
+    backup::{BackupRequest, BackupStatus},
+    codec::decode_stored,
+    replication::{
+        EntryKind, FollowerStatus, GroupMessage, LogEntry, LogPosition, Membership, RaftBody,
+        RaftMessage, ReplicaStatus, VoteKind,
+    },
+    time::select_earliest,
+};
+use tailfold_service::{Context, Service};
+use tailfold_shard_state::WorkloadTable;
+use tailfold_storage::{CheckpointExport, GroupStore, LoadedImport, StorageError};
 
-use self::{checkpoints::CheckpointState, clock::GroupClock, leadership::LeadershipState};
+use self::{
+    apply_pacing::ApplyPacing,
+    backup::ReplicaBackup,
+    checkpoints::Checkpoints,
+    clock::list_node_times,
+    hard_state::queue_write,
+    load_report::LoadMeter,
+    membership::{MembershipPolicy, is_leaderless},
+    recovery::{restore_raft, restore_service},
+    service_host::ServiceHost,
+    status::{ApplyStall, StatusSource},
+};
 pub use self::{
     clock::TimeReference,
     hard_state::StoredGroup,
-    recovery::{OpenedStore, build_initial_membership, open_store},
+    recovery::{OpenedStore, StoredReplica, build_initial_membership, open_store},
 };
-use crate::lane_state::LaneState;
+use crate::{
+    lane_io::{LaneInfo, Peers, ServiceIo, WriteQueue},
+    node::NodeError,
+};
 
 const REDEMPTION_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// A follower with more unapplied bytes than this would stall clients if it became the leader.
@@ -49,61 +70,134 @@ const CATCH_UP_MEMORY: Duration = Duration::from_millis(200);
 pub struct Replica {
     group: GroupId,
     raft: RaftNode,
-    /// `None` only while a checkpoint replaces it.
-    service: Option<Box<dyn Service>>,
-    /// The leading term that the service last saw.
-    service_term: Option<Term>,
-    checkpoints: CheckpointState,
-    leadership: LeadershipState,
-    succession: succession::Succession,
-    clock: GroupClock,
-    backup: tailfold_storage::GroupBackup,
-    apply_stall: status::ApplyStall,
+    host: ServiceHost,
+    apply_pacing: ApplyPacing,
+    apply_stall: ApplyStall,
+    checkpoints: Checkpoints,
+    membership: MembershipPolicy,
+    leadership: LeadershipPolicy,
+    succession: Succession,
+    backup: ReplicaBackup,
+    load: LoadMeter,
+    random: Xoshiro256PlusPlus,
     tick_count: u64,
-    /// The last tick in which committed entries were not deferred.
-    apply_tick: u64,
+    catching_up_until: MonotonicTime,
 }
 
 impl Replica {
-    pub fn get_raft(&self) -> &RaftNode {
-        &self.raft
+    pub fn restore(
+        lane: &LaneInfo,
+        group: GroupId,
+        opened: OpenedStore,
+        stored: StoredReplica,
+        seed: u64,
+    ) -> Result<Self, NodeError> {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let raft = restore_raft(&lane.node, group, &opened, stored, random.random())?;
+        let (service, decode_failure) = restore_service(
+            (&lane.node, random.random()),
+            group,
+            opened.store,
+            opened.checkpoint.as_ref(),
+        );
+        Ok(Self {
+            group,
+            host: ServiceHost::new(group, service),
+            apply_pacing: ApplyPacing::default(),
+            apply_stall: ApplyStall::default(),
+            checkpoints: Checkpoints::new(
+                group,
+                raft.get_applied_index(),
+                lane.now.monotonic,
+                decode_failure,
+            ),
+            membership: MembershipPolicy::new(group),
+            leadership: LeadershipPolicy::default(),
+            succession: Succession::default(),
+            backup: ReplicaBackup::new(group),
+            load: LoadMeter::default(),
+            random,
+            tick_count: 0,
+            catching_up_until: MonotonicTime::default(),
+            raft,
+        })
     }
 
-    pub fn get_service(&mut self) -> &mut dyn Service {
-        self.service.as_deref_mut().expect("a replica has a service between calls")
+    pub fn get_store(&mut self) -> &mut GroupStore {
+        self.host.get_store()
+    }
+
+    /// Returns whether peers should keep leaderships from this lane because the replica lags.
+    pub fn is_catching_up(&self, now: MonotonicTime) -> bool {
+        now < self.catching_up_until
+    }
+
+    /// Returns whether peers should keep leaderships from this lane because it reached no agent.
+    pub fn is_cut_off(&self, now: MonotonicTime) -> bool {
+        self.leadership.is_cut_off(now)
+    }
+
+    pub fn get_raft(&self) -> &RaftNode {
+        &self.raft
     }
 
     /// Handles any message but `Removed` and `Report`, which are for the lane.
     pub fn handle_peer_message(
         &mut self,
-        lane: &mut LaneState,
+        lane: &LaneInfo,
+        peers: &mut Peers,
         peer: NodeId,
         message: GroupMessage,
     ) {
         match &message {
             GroupMessage::Raft { message, .. }
-                if self.is_premature_vote(&message.body)
-                    || !self.filter_raft_message(lane, message) =>
+                if !self.admit_raft_message(lane, peers, message) =>
             {
                 return;
             }
-            GroupMessage::Raft { message, .. } => {
-                if indicates_lag(&message.body) {
-                    lane.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
-                }
-                self.raft.set_follower_status(FollowerStatus {
-                    can_lead: self.can_campaign(lane)
-                        && self.raft.get_unapplied_bytes() <= MAX_UNAPPLIED_BYTES_TO_LEAD,
-                    is_backlogged: self.is_backlogged(lane),
-                });
-            }
             &GroupMessage::Join { replica, version } if replica.get_node() == peer => {
-                self.handle_join(lane, replica, version);
+                self.membership.handle_join(&mut self.raft, lane, peers, replica, version);
             }
-            &GroupMessage::RequestSeal { index } => self.propose_seal(index),
+            &GroupMessage::RequestSeal { index } => {
+                self.checkpoints.propose_seal(&mut self.raft, index)
+            }
             _ => {}
         }
         self.raft.handle_message(peer, message);
+    }
+
+    /// Returns whether Raft should receive `message`.
+    fn admit_raft_message(
+        &mut self,
+        lane: &LaneInfo,
+        peers: &mut Peers,
+        message: &RaftMessage,
+    ) -> bool {
+        if self.is_premature_vote(&message.body) {
+            return false;
+        }
+        if let (RaftBody::Vote(request), Some(leader)) = (&message.body, self.raft.get_leader())
+            && request.kind == VoteKind::PreVote
+            && message.term == self.raft.get_term() + 1
+        {
+            peers.monitor.record_corroboration(leader);
+        }
+        if !self.succession.filter_message(
+            &mut self.raft,
+            lane.view_group(self.group, peers),
+            message,
+        ) {
+            return false;
+        }
+        if indicates_lag(&message.body) {
+            self.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
+        }
+        self.raft.set_follower_status(FollowerStatus {
+            can_lead: self.can_campaign(lane)
+                && self.raft.get_unapplied_bytes() <= MAX_UNAPPLIED_BYTES_TO_LEAD,
+            is_backlogged: self.is_backlogged(lane),
+        });
+        true
     }
 
     /// A vote request can have been sent to the previous process, whose pre-vote the candidate counted.
@@ -124,21 +218,21 @@ impl Replica {
 
     /// Counts only committed entries. The others wait for a commit that can require this follower
     /// to accept a further one.
-    fn is_backlogged(&self, lane: &LaneState) -> bool {
+    fn is_backlogged(&self, lane: &LaneInfo) -> bool {
         let uncommitted_bytes = self.raft.get_log().count_bytes_after(self.raft.get_commit_index());
         self.raft.get_unapplied_bytes() - uncommitted_bytes
             > 2 * lane.get_config().max_unapplied_bytes
     }
 
-    fn can_campaign(&self, lane: &LaneState) -> bool {
-        self.checkpoints.can_apply() && !lane.is_stopping()
+    fn can_campaign(&self, lane: &LaneInfo) -> bool {
+        self.checkpoints.can_apply() && !lane.is_stopping
     }
 
     /// A replica that cannot apply entries can still hold the only log that wins an election. After
     /// a long time without a leader it campaigns, replicates that log and hands over.
-    fn must_share_log(&self, lane: &LaneState) -> bool {
+    fn must_share_log(&self, lane: &LaneInfo) -> bool {
         let leaderless_ticks = self.raft.get_leaderless_ticks().map_or(self.tick_count, u64::from);
-        !lane.is_stopping() && leaderless_ticks >= 2 * TICKS_PER_SECOND
+        !lane.is_stopping && leaderless_ticks >= 2 * TICKS_PER_SECOND
     }
 
     /// Returns whether this replica started less than a second ago and knows no leader that has
@@ -150,75 +244,344 @@ impl Replica {
         !has_committing_leader && self.tick_count < TICKS_PER_SECOND
     }
 
-    pub fn tick(&mut self, lane: &mut LaneState) {
+    pub fn tick(&mut self, lane: &LaneInfo, peers: &mut Peers) {
         self.tick_count += 1;
         if self.is_backlogged(lane) {
-            lane.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
+            self.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
         }
         if self.tick_count.is_multiple_of(COMMIT_WRITE_INTERVAL_TICKS) {
             self.raft.store_commit_index();
         }
+        if self.tick_count.is_multiple_of(TICKS_PER_SECOND)
+            && let Some(report) = self.load.take_report(&self.raft)
+        {
+            lane.node.publish_report(self.group, report);
+        }
+        self.apply_pacing.tick();
         self.apply_stall.tick(&self.raft);
-        self.tick_membership(lane);
-        self.tick_leadership(lane);
-        self.tick_succession(lane);
-        self.tick_checkpoints(lane);
-        self.tick_backup(lane);
-        let preferred_leader = lane.get_placement(self.group).first();
+        self.membership.tick(&mut self.raft, lane, peers);
+        self.tick_leadership(lane, peers);
+        let service = self.host.get_service();
+        self.checkpoints.tick(&mut self.raft, service, lane, peers);
+        if let Some(index) = self.backup.tick(&self.raft, lane, service) {
+            self.checkpoints.propose_seal(&mut self.raft, index);
+        }
+        let view = lane.view_group(self.group, peers);
         let candidacy = match self.can_campaign(lane) {
             false if self.must_share_log(lane) => Candidacy::Normal,
             false => Candidacy::Ineligible,
-            true if preferred_leader == Some(&lane.get_node_id()) => Candidacy::Preferred,
+            true if view.placement.first() == Some(&view.node) => Candidacy::Preferred,
             true => Candidacy::Normal,
         };
         let mut voters = self.raft.get_membership().voters.iter();
-        let has_version_1_peer = voters.any(|voter| lane.peers.runs_version_1(voter.get_node()));
+        let has_version_1_peer = voters.any(|voter| peers.runs_version_1(voter.get_node()));
         self.raft.tick(&Tick {
-            timeouts: self.compute_timeouts(lane),
+            timeouts: compute_timeouts(&self.raft, view),
             candidacy,
-            rotation: lane.get_rotation(self.group),
-            random: lane.random.random(),
+            rotation: view.rotation,
+            random: self.random.random(),
             has_version_1_peer,
         });
     }
 
-    /// Queues this poll's WAL records and messages.
-    pub fn flush_output(&mut self, lane: &mut LaneState) {
-        // A restarted node has no vote until its promotion, which therefore waits for no tick.
-        if !self.raft.get_membership().learners.is_empty() {
-            self.advance_membership(lane);
-        }
-        let output = self.raft.take_output(lane.writes.get_write_sequence());
-        if let Some(write) = output.write {
-            self.queue_write(lane, write);
-        }
-        for (peer, message) in output.messages {
-            if !(matches!(message, GroupMessage::Join { .. }) && self.awaits_comparison(lane)) {
-                lane.peers.queue_message(peer, self.group, message);
-            }
-        }
-        for (peer, message) in output.messages_after_sync {
-            lane.writes.defer_message(peer, self.group, message);
+    fn tick_leadership(&mut self, lane: &LaneInfo, peers: &mut Peers) {
+        let condition = LeaderCondition {
+            can_apply: self.checkpoints.can_apply(),
+            outage_duration: self.host.get_service().get_outage_duration(lane.now.monotonic),
+        };
+        self.leadership.tick(&mut self.raft, lane.view_group(self.group, peers), condition);
+        let followers = self.raft.list_followers().map(|follower| follower.replica.get_node());
+        followers.chain(self.raft.get_leader()).for_each(|node| peers.monitor.watch_peer(node));
+        if let Some(leader) =
+            self.succession.tick(&mut self.raft, lane.view_group(self.group, peers))
+        {
+            peers.monitor.record_slow_leader(lane.now.monotonic, leader);
         }
     }
 
-    fn queue_write(&self, lane: &mut LaneState, write: Write) {
-        let group = self.group;
-        if write.discards_entries {
-            lane.writes.push_record(Record::DiscardEntries { group });
+    /// Advances the replacement of a suspected leader. Returns the time of the next call.
+    pub fn poll_succession(&mut self, lane: &LaneInfo, peers: &Peers) -> Option<MonotonicTime> {
+        let can_campaign = self.can_campaign(lane);
+        self.succession.poll(&mut self.raft, lane.view_group(self.group, peers), can_campaign)
+    }
+
+    pub fn call_service<T>(
+        &mut self,
+        io: &mut ServiceIo<'_>,
+        call: impl FnOnce(&mut dyn Service, &mut Context<'_>) -> T,
+    ) -> T {
+        self.host.call_service(&mut self.raft, io, call)
+    }
+
+    /// Applies committed entries, and polls the service and the store. Returns the next deadline.
+    pub fn poll_service(
+        &mut self,
+        io: &mut ServiceIo<'_>,
+    ) -> Result<Option<MonotonicTime>, NodeError> {
+        let now = io.lane.now.monotonic;
+        let store_deadline =
+            self.checkpoints.poll_store(&mut self.raft, self.host.get_store(), io.lane)?;
+        let mut has_more_work = self.apply_entries(io)?;
+        self.host.complete_read_barriers(&mut self.raft, io);
+        if let Some(start) = io.replication_delay.get_start() {
+            self.host.commit_timer.record_wait(start, now);
         }
-        if !write.entries.is_empty() {
-            let entries = write.entries.into_iter().zip(write.first_index.0..);
-            let entries = entries.map(|(entry, index)| Entry {
-                index: LogIndex(index),
-                term: entry.term,
-                kind: entry.kind as u8,
-                data: entry.data,
-            });
-            lane.writes.push_record(Record::Entries { group, entries: entries.collect() });
+        let service_deadline = self.call_service(io, |service, context| service.poll(context));
+        // A sole voter completes a barrier as soon as the service requests it.
+        has_more_work |= self.host.complete_read_barriers(&mut self.raft, io);
+        if let Some(map) = self.host.get_service().get_cluster_map() {
+            io.lane.node.publish_map(map);
         }
-        lane.writes.push_record(StoredGroup::Active(write.state).build_record(group));
-        lane.writes.push_receipt(group, write.receipt);
+        Ok(if has_more_work {
+            Some(now)
+        } else {
+            select_earliest(store_deadline, service_deadline)
+        })
+    }
+
+    /// Returns whether it stopped at the limit of one poll.
+    fn apply_entries(&mut self, io: &mut ServiceIo<'_>) -> Result<bool, NodeError> {
+        let lane = io.lane;
+        let interval = if self.group == GroupId::METADATA {
+            Duration::ZERO
+        } else {
+            io.proposal_interval.get_interval()
+        };
+        let Some(limit_bytes) = self.apply_pacing.take_limit_bytes(&self.raft, lane, interval)
+        else {
+            return Ok(false);
+        };
+        let mut applied_bytes = 0;
+        while applied_bytes < limit_bytes && self.checkpoints.can_apply()
+// A leader refuses inputs instead, so that steps and reads continue.
+&& (self.raft.is_leader() || !self.host.get_store().is_backlogged())
+&& let Some((index, entry)) = self.raft.get_next_committed_entry()
+        {
+            let entry = entry.clone();
+            match self.apply_entry(io, index, &entry) {
+                Ok(()) => {
+                    applied_bytes +=
+                        self.host.get_service().measure_entry(&entry.data) + size_of::<LogEntry>()
+                }
+                Err(error @ StorageError::Corrupt { .. }) => {
+                    tracing::error!(group = %self.group, %error, "fetching a peer's checkpoint");
+                    self.checkpoints.abandon_state(error.to_string());
+                    self.host.close_service(&mut self.raft, io);
+                }
+                Err(StorageError::Malformed(cause)) => {
+                    self.checkpoints.record_undecodable_entry(index, &cause);
+                    self.host.close_service(&mut self.raft, io);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if applied_bytes > 0 {
+            self.load.count_applied_bytes(applied_bytes);
+            let (config, durable_index) =
+                (lane.get_config(), self.host.get_store().get_durable_index());
+            self.raft.compact_log(
+                durable_index,
+                config.min_log_tail_bytes,
+                config.max_log_tail_bytes,
+            );
+        }
+        Ok(applied_bytes >= limit_bytes)
+    }
+
+    fn apply_entry(
+        &mut self,
+        io: &mut ServiceIo<'_>,
+        index: LogIndex,
+        entry: &LogEntry,
+    ) -> Result<(), StorageError> {
+        match entry.kind {
+            EntryKind::Command if !entry.data.is_empty() => {
+                self.host.apply_entry(&mut self.raft, io, index, &entry.data)?
+            }
+            EntryKind::Membership => {
+                let membership: Membership =
+                    decode_stored(&entry.data).map_err(StorageError::Malformed)?;
+                tracing::debug!(group = %self.group, ?membership, "applying a membership");
+                self.membership.record_change();
+            }
+            EntryKind::Command | EntryKind::Seal => {}
+        }
+        self.raft.advance_applied_index(index);
+        let (service, position) =
+            (self.host.get_service(), LogPosition { term: entry.term, index });
+        self.backup.record_entry(io.lane, service, index, entry);
+        self.checkpoints.record_applied_entry(
+            &self.raft,
+            service,
+            io.lane.now.monotonic,
+            (position, entry.kind),
+        );
+        Ok(())
+    }
+
+    /// Lets the WAL drop its oldest file, which holds this group's entries up to `index`.
+    pub fn unpin_wal(&mut self, lane: &LaneInfo, peers: &mut Peers, index: LogIndex) {
+        self.checkpoints.unpin_wal(&mut self.raft, lane, peers, index);
+    }
+
+    /// Returns the lowest index of a useful checkpoint, if the replica needs one from a peer.
+    pub fn get_needed_checkpoint_index(&mut self) -> Option<LogIndex> {
+        self.checkpoints.get_needed_index(&self.raft, self.host.get_store())
+    }
+
+    /// Returns whether a peer's checkpoint must replace the service's state.
+    pub fn needs_replacement(&self) -> bool {
+        self.checkpoints.needs_replacement(&self.raft)
+    }
+
+    /// Returns the peers that can supply a checkpoint, the leader first.
+    pub fn list_checkpoint_sources(&self) -> Vec<NodeId> {
+        let leader = self.raft.get_leader();
+        let voters = self.raft.list_voter_nodes().into_iter().filter(|node| Some(*node) != leader);
+        let own_node = self.raft.get_replica_id().get_node();
+        leader.into_iter().chain(voters).filter(|node| *node != own_node).collect()
+    }
+
+    /// Returns a checkpoint at or after `min_index` for a peer, or arranges for one.
+    pub fn export_checkpoint(
+        &mut self,
+        now: MonotonicTime,
+        peers: &mut Peers,
+        min_index: LogIndex,
+    ) -> Option<CheckpointExport> {
+        self.checkpoints.export_checkpoint(
+            &mut self.raft,
+            self.host.get_service(),
+            peers,
+            now,
+            min_index,
+        )
+    }
+
+    /// Replaces the service's state. Returns false if the import is no longer needed.
+    pub fn install_import(
+        &mut self,
+        io: &mut ServiceIo<'_>,
+        (import, workloads): (LoadedImport, WorkloadTable),
+    ) -> Result<bool, NodeError> {
+        if !self.needs_replacement()
+            || import.get_checkpoint().index <= self.raft.get_applied_index()
+        {
+            self.get_store().drop_in_background((import, workloads));
+            return Ok(false);
+        }
+        self.host.close_service(&mut self.raft, io);
+        let (lane, mut result) = (io.lane, Ok(()));
+        self.host.replace_service(|mut store| {
+            let checkpoint = store.install_checkpoint(import);
+            let (service, decode_failure) = restore_service(
+                (&lane.node, self.random.random()),
+                self.group,
+                (store, workloads),
+                Some(&checkpoint),
+            );
+            result =
+                self.checkpoints.begin_install(lane.now.monotonic, &checkpoint, decode_failure);
+            service
+        });
+        result.map(|()| true)
+    }
+
+    /// Returns whether a leader's notice that this node is not in `membership` justifies [`Self::discard`].
+    pub fn should_accept_removal(&self, lane: &LaneInfo, membership: &Membership) -> bool {
+        self.membership.should_accept_removal(&self.raft, lane, membership)
+    }
+
+    /// Fails the pending requests and closes the store.
+    pub fn discard(mut self, io: &mut ServiceIo<'_>) {
+        self.host.close_service(&mut self.raft, io);
+        self.host.discard_service();
+    }
+
+    /// Continues the group from this replica alone, after an operator has declared its majority
+    /// lost.
+    pub fn force_sole_voter(&mut self) -> Result<(), Error> {
+        if !is_leaderless(&self.raft) {
+            let reason = "the group has a leader, so its majority is not lost";
+            return Err(Error::InvalidRequest(reason.into()));
+        }
+        self.raft.force_sole_voter().map_err(|error| Error::InvalidRequest(error.to_string()))?;
+        tracing::warn!(group = %self.group, "an operator made this replica the only voter");
+        Ok(())
+    }
+
+    /// Trusts the disk because an operator has confirmed it.
+    pub fn force_confirmation(&mut self) {
+        tracing::warn!(group = %self.group, "an operator confirmed the replica");
+        self.raft.force_confirmation();
+    }
+
+    /// Advances the time reference to `stored` and to the time on which the clocks agree, and returns it.
+    pub fn update_time_reference(
+        &mut self,
+        lane: &LaneInfo,
+        peers: &Peers,
+        stored: Option<TimeReference>,
+    ) -> Option<TimeReference> {
+        let node_times = list_node_times(
+            self.raft.get_membership(),
+            lane.get_placement(self.group),
+            peers,
+            lane.now,
+        );
+        self.host.clock.update_reference(lane.now.monotonic, node_times, stored)
+    }
+
+    pub fn build_status(&mut self, lane: &LaneInfo, peers: &Peers) -> ReplicaStatus {
+        let Self { raft, apply_stall, checkpoints, host, group, .. } = self;
+        StatusSource {
+            view: lane.view_group(*group, peers),
+            raft,
+            apply_stall,
+            checkpoints,
+            store: host.get_store(),
+        }
+        .build_status()
+    }
+
+    pub fn list_stalled_voters(&self) -> Vec<NodeId> {
+        self.apply_stall.list_stalled_voters(&self.raft)
+    }
+
+    /// Returns `None` unless the replica leads and its node has an archive.
+    pub fn build_backup_status(&self, now: MonotonicTime) -> Option<BackupStatus> {
+        self.backup.build_status(now)
+    }
+
+    /// Returns `None` if the leader's node has no archive.
+    pub fn handle_backup_request(
+        &mut self,
+        lane: &LaneInfo,
+        request: BackupRequest,
+    ) -> Result<Option<BackupStatus>, Error> {
+        self.backup.handle_request(&self.raft, lane, request)
+    }
+
+    /// Queues this poll's WAL records and messages.
+    pub fn flush_output(&mut self, lane: &LaneInfo, peers: &mut Peers, writes: &mut WriteQueue) {
+        // A restarted node has no vote until its promotion, which therefore waits for no tick.
+        if !self.raft.get_membership().learners.is_empty() {
+            self.membership.advance_membership(&mut self.raft, lane);
+        }
+        let output = self.raft.take_output(writes.get_write_sequence());
+        if let Some(write) = output.write {
+            queue_write(writes, self.group, write);
+        }
+        for (peer, message) in output.messages {
+            if !(matches!(message, GroupMessage::Join { .. })
+                && self.membership.awaits_comparison(&self.raft, lane))
+            {
+                peers.queue_message(peer, self.group, message);
+            }
+        }
+        for (peer, message) in output.messages_after_sync {
+            writes.defer_message(peer, self.group, message);
+        }
     }
 
     pub fn handle_durable_write(&mut self, receipt: WriteReceipt) {
@@ -226,16 +589,16 @@ impl Replica {
     }
 
     /// Returns whether the group can continue without this replica, as far as waiting can help.
-    pub fn has_handed_over(&self, lane: &LaneState) -> bool {
+    pub fn has_handed_over(&self, lane: &LaneInfo, peers: &Peers) -> bool {
         let membership = self.raft.get_membership();
         let is_recovering = |node: NodeId| {
             membership.learners.iter().any(|learner| learner.get_node() == node)
-                || lane.peers.get_health(node).is_some_and(|health| health.is_catching_up)
+                || peers.get_health(node).is_some_and(|health| health.is_catching_up)
         };
-        let mut peers = self.raft.list_voter_nodes();
-        peers.retain(|node| *node != lane.get_node_id());
+        let mut others = self.raft.list_voter_nodes();
+        others.retain(|node| *node != lane.get_node_id());
         let has_other_leader = !self.raft.is_leader() && self.raft.get_leader().is_some();
-        peers.is_empty() || (has_other_leader && !peers.into_iter().any(is_recovering))
+        others.is_empty() || (has_other_leader && !others.into_iter().any(is_recovering))
     }
 
     pub fn begin_stop(&mut self) {

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use rand::RngExt;
 use tailfold_consensus::{HardState, LogTail, Mark, RaftNode, Startup};
 use tailfold_metadata::Metadata;
 use tailfold_protocol::{
@@ -18,19 +17,12 @@ use tailfold_shard_leader::Shard;
 use tailfold_shard_state::WorkloadTable;
 use tailfold_storage::{Checkpoint, GroupStore, StorageError, wal::Entry};
 
-use super::{
-    Replica,
-    checkpoints::{CheckpointState, report_decode_failure},
-    hard_state::INITIAL_POSITION,
-};
-use crate::{
-    lane_state::LaneState,
-    node::{NodeError, NodeState, decode_versioned},
-};
+use super::{checkpoints::report_decode_failure, hard_state::INITIAL_POSITION};
+use crate::node::{NodeError, NodeState, decode_versioned};
 
 pub struct OpenedStore {
-    store: (GroupStore, WorkloadTable),
-    checkpoint: Option<Checkpoint>,
+    pub(super) store: (GroupStore, WorkloadTable),
+    pub(super) checkpoint: Option<Checkpoint>,
     /// The checkpoint was unreadable, so the store is empty.
     is_damaged: bool,
 }
@@ -65,31 +57,25 @@ pub fn open_store(
 /// Returns the service, and why the checkpoint does not decode. In that case the service is empty
 /// and must not apply entries.
 pub(super) fn restore_service(
-    lane: &mut LaneState,
+    (node, seed): (&NodeState, u64),
     group: GroupId,
     (store, workloads): (GroupStore, WorkloadTable),
     checkpoint: Option<&Checkpoint>,
 ) -> (Box<dyn Service>, Option<String>) {
     let state = checkpoint.map(|checkpoint| &checkpoint.service_state[..]);
     let service = if group == GroupId::METADATA {
-        let initial_map = lane.node.config.initial_map.clone();
+        let initial_map = node.config.initial_map.clone();
         Metadata::restore(store, state, initial_map)
             .map(|service| Box::new(service) as Box<dyn Service>)
     } else {
-        Shard::restore(
-            store,
-            state,
-            workloads,
-            lane.node.config.dispatch,
-            lane.node.isolation.clone(),
-            lane.random.random(),
-        )
-        .map(|service| Box::new(service) as Box<_>)
+        Shard::restore(store, state, workloads, node.config.dispatch, node.isolation.clone(), seed)
+            .map(|service| Box::new(service) as Box<_>)
     };
     match service {
         Ok(service) => (service, None),
         Err(RestoreError { store, cause }) => {
-            let (service, _) = restore_service(lane, group, (*store, Default::default()), None);
+            let (service, _) =
+                restore_service((node, seed), group, (*store, Default::default()), None);
             (service, Some(report_decode_failure(group, "its checkpoint", &cause)))
         }
     }
@@ -141,69 +127,61 @@ fn recover_log(
     (log.get_last_position().index >= expected_last_index).then_some((log, false))
 }
 
-impl Replica {
-    /// `stored` is the group's state in the WAL, `mark` its mark from an earlier process, and
-    /// `removal` the membership that last removed this node from the group.
-    pub fn restore(
-        lane: &mut LaneState,
-        group: GroupId,
-        opened: OpenedStore,
-        stored: Option<(HardState, Vec<Entry>)>,
-        mark: Option<Mark>,
-        removal: MembershipVersion,
-    ) -> Result<Self, NodeError> {
-        let OpenedStore { store, checkpoint, is_damaged } = opened;
-        let start = checkpoint
-            .as_ref()
-            .map(|checkpoint| decode_checkpoint(group, checkpoint))
-            .transpose()?;
-        let recovered = stored.filter(|_| !is_damaged).and_then(|(state, entries)| {
-            // An initial replica that rejoined under a new id still has its initial log.
-            let is_initial = state.voting.replica.incarnation == ReplicaId::INITIAL_INCARNATION
-                || state.last_index >= INITIAL_POSITION.index;
-            let (base, membership) = match start.clone() {
-                None if is_initial => {
-                    (INITIAL_POSITION, build_initial_membership(&lane.node, group))
-                }
-                start => start.unwrap_or_default(),
-            };
-            let recovered_log = recover_log(base, entries, state.last_index);
-            if recovered_log.is_none() {
-                tracing::error!(%group, "entries are missing; the replica rejoins as a learner");
-            }
-            Some((Some(state), membership, recovered_log?))
-        });
-        let (state, membership, (log, has_stale_entries)) = recovered.unwrap_or_else(|| {
-            let (base, membership) = start.unwrap_or_default();
-            (None, membership, (LogTail::new(base), true))
-        });
-        let (service, decode_failure) = restore_service(lane, group, store, checkpoint.as_ref());
-        let (node, nonce) = (lane.get_node_id(), lane.random.random());
-        let startup =
-            Startup { node, state, log, membership, has_stale_entries, mark, removal, nonce };
-        let raft = RaftNode::new(startup);
-        if let Some(reason) = raft.find_unconfirmed_reason() {
-            tracing::info!(%group, replica = %raft.get_replica_id(), ?reason, "starting without a vote");
+/// What a node has of a group besides its store.
+#[derive(Default)]
+pub struct StoredReplica {
+    /// The group's state in the WAL.
+    pub wal_state: Option<(HardState, Vec<Entry>)>,
+    /// From an earlier process.
+    pub mark: Option<Mark>,
+    /// The membership that last removed this node from the group.
+    pub removal: MembershipVersion,
+}
+
+pub(super) fn restore_raft(
+    node: &NodeState,
+    group: GroupId,
+    opened: &OpenedStore,
+    stored: StoredReplica,
+    nonce: u64,
+) -> Result<RaftNode, NodeError> {
+    let (OpenedStore { checkpoint, is_damaged, .. }, StoredReplica { wal_state, mark, removal }) =
+        (opened, stored);
+    let start =
+        checkpoint.as_ref().map(|checkpoint| decode_checkpoint(group, checkpoint)).transpose()?;
+    let recovered = wal_state.filter(|_| !is_damaged).and_then(|(state, entries)| {
+        // An initial replica that rejoined under a new id still has its initial log.
+        let is_initial = state.voting.replica.incarnation == ReplicaId::INITIAL_INCARNATION
+            || state.last_index >= INITIAL_POSITION.index;
+        let (base, membership) = match start.clone() {
+            None if is_initial => (INITIAL_POSITION, build_initial_membership(node, group)),
+            start => start.unwrap_or_default(),
+        };
+        let recovered_log = recover_log(base, entries, state.last_index);
+        if recovered_log.is_none() {
+            tracing::error!(%group, "entries are missing; the replica rejoins as a learner");
         }
-        Ok(Self {
-            group,
-            service: Some(service),
-            service_term: None,
-            checkpoints: CheckpointState::new(
-                raft.get_applied_index(),
-                lane.now.monotonic,
-                decode_failure,
-            ),
-            succession: Default::default(),
-            leadership: Default::default(),
-            clock: Default::default(),
-            backup: Default::default(),
-            apply_stall: Default::default(),
-            tick_count: 0,
-            apply_tick: 0,
-            raft,
-        })
+        Some((Some(state), membership, recovered_log?))
+    });
+    let (state, membership, (log, has_stale_entries)) = recovered.unwrap_or_else(|| {
+        let (base, membership) = start.unwrap_or_default();
+        (None, membership, (LogTail::new(base), true))
+    });
+    let startup = Startup {
+        node: node.config.node,
+        state,
+        log,
+        membership,
+        has_stale_entries,
+        mark,
+        removal,
+        nonce,
+    };
+    let raft = RaftNode::new(startup);
+    if let Some(reason) = raft.find_unconfirmed_reason() {
+        tracing::info!(%group, replica = %raft.get_replica_id(), ?reason, "starting without a vote");
     }
+    Ok(raft)
 }
 
 #[cfg(test)]

@@ -1,14 +1,14 @@
 //! What a replica reports about itself and its group.
 
 use tailfold_consensus::{RaftNode, UnconfirmedReason};
-use tailfold_health::TICKS_PER_SECOND;
+use tailfold_health::{GroupView, TICKS_PER_SECOND};
 use tailfold_protocol::{
     LogIndex, NodeId,
     replication::{ReplicaId, ReplicaStatus},
 };
+use tailfold_storage::GroupStore;
 
-use super::Replica;
-use crate::lane_state::LaneState;
+use super::{checkpoints::Checkpoints, membership::is_leaderless};
 
 const FORCE_CONFIRM: &str = "`tailfold node force-confirm` trusts this disk, and loses acknowledged \
                              inputs if the disk is an old image";
@@ -24,6 +24,18 @@ pub(super) struct ApplyStall {
 }
 
 impl ApplyStall {
+    /// Returns the followers that accept no entries from this leader, and this replica if it applies none.
+    pub fn list_stalled_voters(&self, raft: &RaftNode) -> Vec<NodeId> {
+        let followers = raft
+            .list_followers()
+            .map(|peer| (peer.replica, peer.stalled_ticks.max(peer.silent_ticks)));
+        let voters = &raft.get_membership().voters;
+        (followers.chain([(raft.get_replica_id(), self.tick_count)]))
+            .filter(|(replica, tick_count)| *tick_count >= STALL_TICKS && voters.contains(replica))
+            .map(|(replica, _)| replica.get_node())
+            .collect()
+    }
+
     pub fn tick(&mut self, raft: &RaftNode) {
         let applied_index = raft.get_applied_index();
         let is_stalled =
@@ -33,55 +45,50 @@ impl ApplyStall {
     }
 }
 
-impl Replica {
-    pub fn build_status(&mut self, lane: &LaneState) -> ReplicaStatus {
+/// The parts of a replica that its status describes.
+pub struct StatusSource<'a> {
+    pub view: GroupView<'a>,
+    pub raft: &'a RaftNode,
+    pub apply_stall: &'a ApplyStall,
+    pub checkpoints: &'a Checkpoints,
+    pub store: &'a GroupStore,
+}
+
+impl StatusSource<'_> {
+    pub fn build_status(&self) -> ReplicaStatus {
         // A node that has a learner has given up the id under which it votes. One outside the
         // placement stays listed, because the remaining voters would look like the complete group.
-        let placement = lane.get_placement(self.group);
+        let placement = self.view.placement;
         let learners = &self.raft.get_membership().learners;
         let has_vote = |node: &NodeId| {
             !placement.contains(node) || learners.iter().all(|learner| learner.get_node() != *node)
         };
         let (voters, rejoining_voters) = self.list_electorate_nodes().partition(has_vote);
-        let is_exportable =
-            self.get_service().get_store().get_durable_index() >= self.raft.get_commit_index();
+        let is_exportable = self.store.get_durable_index() >= self.raft.get_commit_index();
         ReplicaStatus {
-            group: self.group,
+            group: self.view.group,
             term: self.raft.get_term(),
             leader: self.raft.get_leader(),
             voters,
             applied_index: self.raft.get_applied_index(),
             unconfirmed_reason: (self.raft.find_unconfirmed_reason())
-                .map(|reason| self.explain_unconfirmed_state(lane, reason)),
-            corruption: self.describe_corruption(),
-            decode_failure: self.checkpoints.decode_failure.clone(),
-            remote_file_count: self.get_service().get_store().count_remote_files(),
+                .map(|reason| self.explain_unconfirmed_state(reason)),
+            corruption: self.checkpoints.describe_corruption(self.store),
+            decode_failure: self.checkpoints.get_decode_failure(),
+            remote_file_count: self.store.count_remote_files(),
             rejoining_voters,
-            stalled_voters: self.list_stalled_voters(),
+            stalled_voters: self.apply_stall.list_stalled_voters(self.raft),
             conflict_index: self.raft.get_conflict_index().filter(|_| is_exportable),
         }
-    }
-
-    /// Returns the followers that accept no entries from this leader, and this replica if it applies none.
-    pub fn list_stalled_voters(&self) -> Vec<NodeId> {
-        let followers = self
-            .raft
-            .list_followers()
-            .map(|peer| (peer.replica, peer.stalled_ticks.max(peer.silent_ticks)));
-        let voters = &self.raft.get_membership().voters;
-        (followers.chain([(self.raft.get_replica_id(), self.apply_stall.tick_count)]))
-            .filter(|(replica, tick_count)| *tick_count >= STALL_TICKS && voters.contains(replica))
-            .map(|(replica, _)| replica.get_node())
-            .collect()
     }
 
     fn list_electorate_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.raft.list_electorate().into_iter().map(ReplicaId::get_node)
     }
 
-    fn explain_unconfirmed_state(&self, lane: &LaneState, reason: UnconfirmedReason) -> String {
+    fn explain_unconfirmed_state(&self, reason: UnconfirmedReason) -> String {
         let silent_nodes: Vec<_> = (self.list_electorate_nodes())
-            .filter(|node| lane.peers.get_health(*node).is_none())
+            .filter(|node| self.view.peers.get_health(*node).is_none())
             .map(|node| node.to_string())
             .collect();
         match reason {
@@ -95,7 +102,7 @@ impl Replica {
                 "the replica stopped cleanly, and {holder} did not answer the request to confirm \
                  that; start or reconnect it. If it is lost, {FORCE_CONFIRM}"
             ),
-            UnconfirmedReason::Unproven if self.is_leaderless() && !silent_nodes.is_empty() => {
+            UnconfirmedReason::Unproven if is_leaderless(self.raft) && !silent_nodes.is_empty() => {
                 format!(
                     "nothing proves that the disk is current, and {} did not answer; start or reconnect \
                  them. If they are lost, {FORCE_CONFIRM}",

@@ -150,7 +150,7 @@ impl Leader {
             store,
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;
-        self.proposals.record_applied_entry(context.now.monotonic);
+        self.proposals.record_applied_entry(context.consensus.get_commit_latency());
         self.proposals.speculative_inputs.record_applied_entry(state.time);
         self.last_entry_at = context.now.monotonic;
         Ok(())
@@ -295,7 +295,7 @@ impl Leader {
     /// Returns whether there were any. The next poll sends them.
     fn dispatch_proposed_inputs(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
         let has_inputs = self.dispatcher.is_early_dispatch_enabled()
-            && self.proposals.get_commit_delay(context.now.monotonic) < MAX_EARLY_DISPATCH_LATENCY
+            && context.consensus.get_commit_delay() < MAX_EARLY_DISPATCH_LATENCY
             && context.consensus.has_stable_majority()
             && self.proposals.speculative_inputs.visit_new_inputs(
                 state,

@@ -65,7 +65,7 @@ impl Waiter {
 
 struct UnappliedEntry {
     size_bytes: usize,
-    proposed_at: MonotonicTime,
+
     has_serial_append: bool,
 }
 
@@ -87,8 +87,7 @@ pub struct Proposals {
     proposed_waiters: VecDeque<Waiter>,
     pub(super) speculative_inputs: SpeculativeInputs,
     unapplied_entries: VecDeque<UnappliedEntry>,
-    /// The time from the proposal of the last applied entry to its apply.
-    pub(super) commit_latency: Duration,
+
     /// The next multiple of the proposal interval.
     due_at: MonotonicTime,
     /// Whether the next poll proposes everything but appends before `due_at`.
@@ -108,7 +107,7 @@ impl Proposals {
             proposed_waiters: VecDeque::new(),
             speculative_inputs: SpeculativeInputs::default(),
             unapplied_entries: VecDeque::new(),
-            commit_latency: Duration::ZERO,
+
             due_at: MonotonicTime::default(),
             are_steps_due: false,
             version: FormatVersion::default(),
@@ -210,20 +209,13 @@ impl Proposals {
         self.proposed_waiters.pop_front().expect("each proposed command with a result has a waiter")
     }
 
-    pub(super) fn record_applied_entry(&mut self, now: MonotonicTime) {
+    pub(super) fn record_applied_entry(&mut self, commit_latency: Duration) {
         if let Some(entry) = self.unapplied_entries.pop_front() {
-            self.commit_latency = now.duration_since(entry.proposed_at);
             if entry.size_bytes <= MAX_SAMPLED_ENTRY_BYTES {
-                self.isolation.shares.record_commit(self.commit_latency);
+                self.isolation.shares.record_commit(commit_latency);
             }
             self.appends.record_applied_entry();
         }
-    }
-
-    /// Returns the latest commit latency, or the age of the oldest pending entry if that is longer.
-    pub fn get_commit_delay(&self, now: MonotonicTime) -> Duration {
-        let oldest = self.unapplied_entries.front();
-        self.commit_latency.max(now.duration_since(oldest.map_or(now, |entry| entry.proposed_at)))
     }
 
     /// Returns whether commands wait because too much is proposed and not yet applied.
@@ -249,13 +241,6 @@ impl Proposals {
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let interval = context.consensus.get_proposal_interval();
-        // The wait for the agents is no sign of congested disks or peers.
-        if let Some(start) = context.consensus.get_replication_delay_start() {
-            let entries = self.unapplied_entries.iter_mut().rev();
-            entries
-                .take_while(|entry| entry.proposed_at >= start)
-                .for_each(|entry| entry.proposed_at = now);
-        }
         // An append that waited for a file search was due when the search started.
         let has_overdue_append =
             self.appends.collect_searches(|requester, error| requester.send_error(context, error));
@@ -283,11 +268,7 @@ impl Proposals {
                 let entry = self.encode_entry(state, time, content.commands);
                 let (size_bytes, has_serial_append) =
                     (entry.len(), content.serial_append_bytes > 0);
-                self.unapplied_entries.push_back(UnappliedEntry {
-                    size_bytes,
-                    proposed_at: now,
-                    has_serial_append,
-                });
+                self.unapplied_entries.push_back(UnappliedEntry { size_bytes, has_serial_append });
                 self.appends.record_proposed_entry();
                 context.consensus.propose_entry(match self.version {
                     FormatVersion::V1 => entry.into(),

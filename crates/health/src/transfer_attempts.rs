@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::NodeId;
+
+use crate::TICKS_PER_SECOND;
 
 /// The backoff after a node's first failure, which outlasts the interval between two transfers. It
 /// doubles with each further failure.
@@ -20,7 +21,7 @@ struct Backoff {
 }
 
 #[derive(Default)]
-pub(super) struct TransferAttempts(BTreeMap<NodeId, Backoff>);
+pub(crate) struct TransferAttempts(BTreeMap<NodeId, Backoff>);
 
 impl TransferAttempts {
     /// Records a transfer, which counts as failed until [`Self::record_leader`] names `node`.

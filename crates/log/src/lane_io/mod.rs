@@ -1,49 +1,39 @@
-//! What the replicas of one lane share.
+//! What a lane lends to its replicas: its links, its client connections and its WAL writes.
 
 mod peers;
-
 mod replication_delay;
-
 mod sessions;
-
 mod write_queue;
 
 use std::sync::Arc;
 
-use rand::rngs::Xoshiro256PlusPlus;
-use tailfold_health::ProposalInterval;
+use tailfold_health::{GroupView, ProposalInterval};
 use tailfold_protocol::{
-    GroupId, LaneId, MonotonicTime, NodeId, Now, cluster::ClusterMap, machine::Executor,
+    GroupId, LaneId, NodeId, Now,
+    cluster::ClusterMap,
+    machine::{Executor, Network},
 };
 
-use self::sessions::Sessions;
-pub use self::{peers::Peers, replication_delay::ReplicationDelay, write_queue::WriteQueue};
+pub use self::{
+    peers::Peers, replication_delay::ReplicationDelay, sessions::Sessions, write_queue::WriteQueue,
+};
 use crate::node::{NodeState, ReplicationConfig};
 
-pub struct LaneState {
+/// Only the lane changes it, between its calls of a replica.
+pub struct LaneInfo {
     pub id: LaneId,
     pub node: Arc<NodeState>,
     /// The time of the current event or poll.
     pub now: Now,
     pub map: Arc<ClusterMap>,
     pub executor: Arc<dyn Executor>,
-    pub random: Xoshiro256PlusPlus,
-    pub peers: Peers,
-    pub sessions: Sessions,
-    pub writes: WriteQueue,
-    pub proposal_interval: ProposalInterval,
-    pub replication_delay: ReplicationDelay,
-    /// Until this time, peers do not return leaderships to this lane, which reached no agent.
-    pub cut_off_until: MonotonicTime,
-    /// Until this time, peers do not return leaderships to this lane, one of whose replicas lags.
-    pub catching_up_until: MonotonicTime,
     /// Set during a graceful stop.
     pub is_stopping: bool,
     /// Whether a replica of this lane has just started, and its group can be waiting for it.
     pub has_election: bool,
 }
 
-impl LaneState {
+impl LaneInfo {
     pub fn get_node_id(&self) -> NodeId {
         self.node.config.node
     }
@@ -68,7 +58,24 @@ impl LaneState {
         (group.0 / u32::from(self.map.lane_count)) as usize
     }
 
-    pub fn is_stopping(&self) -> bool {
-        self.is_stopping
+    pub fn view_group<'a>(&'a self, group: GroupId, peers: &'a Peers) -> GroupView<'a> {
+        GroupView {
+            group,
+            node: self.get_node_id(),
+            now: self.now.monotonic,
+            placement: self.get_placement(group),
+            rotation: self.get_rotation(group),
+            peers,
+        }
     }
+}
+
+/// What a call of a service can use.
+pub struct ServiceIo<'a> {
+    pub lane: &'a LaneInfo,
+    pub peers: &'a Peers,
+    pub sessions: &'a mut Sessions,
+    pub proposal_interval: &'a mut ProposalInterval,
+    pub replication_delay: &'a mut ReplicationDelay,
+    pub network: &'a mut dyn Network,
 }

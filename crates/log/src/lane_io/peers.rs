@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tailfold_health::{Monitor, TICK, TICKS_PER_SECOND};
+use tailfold_health::{Monitor, PeerView, TICK, TICKS_PER_SECOND};
 use tailfold_protocol::{
     ConnectionId, GroupId, LaneId, MonotonicTime, NodeId, Now, Timestamp,
     cluster::ClusterMap,
@@ -87,11 +87,6 @@ impl Peers {
         sample.filter(|(_, received_at)| self.now.duration_since(*received_at) < HEALTH_LIFETIME)
     }
 
-    /// Returns the health of this node, or of a peer that was heard recently.
-    pub fn get_health(&self, node: NodeId) -> Option<NodeHealth> {
-        if node == self.node { Some(self.own_health) } else { Some(self.get_sample(node)?.0) }
-    }
-
     /// Returns a time that the clock of `node` has reached.
     pub fn estimate_wall_time(&self, node: NodeId, now: Now) -> Option<Timestamp> {
         if node == self.node {
@@ -106,12 +101,6 @@ impl Peers {
     pub fn measure_clock_skew(&self, now: Now) -> Duration {
         let times = self.peers.keys().filter_map(|node| self.estimate_wall_time(*node, now));
         Duration::from_micros(times.map(|time| time.0.abs_diff(now.wall.0)).max().unwrap_or(0))
-    }
-
-    /// Returns whether the link to `node` has closed or has exceeded its timeout.
-    pub fn is_silent(&self, node: NodeId) -> bool {
-        self.monitor.is_silent(node)
-            || self.peers.get(&node).is_some_and(|peer| peer.link.is_none())
     }
 
     pub fn runs_version_1(&self, node: NodeId) -> bool {
@@ -229,6 +218,21 @@ impl Peers {
                 network.send(link, &Message::ClusterMap(map.clone()));
             }
         }
+    }
+}
+
+impl PeerView for Peers {
+    fn get_health(&self, node: NodeId) -> Option<NodeHealth> {
+        if node == self.node { Some(self.own_health) } else { Some(self.get_sample(node)?.0) }
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.monitor.is_silent(node)
+            || self.peers.get(&node).is_some_and(|peer| peer.link.is_none())
+    }
+
+    fn get_monitor(&self) -> &Monitor {
+        &self.monitor
     }
 }
 

@@ -1,0 +1,232 @@
+//! Calls a group's service, with the view of consensus that it may use.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tailfold_consensus::RaftNode;
+use tailfold_health::{CommitTimer, PeerView, ProposalInterval};
+use tailfold_protocol::{
+    GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
+    replication::{EntryKind, ReplicaId},
+};
+use tailfold_service::{Consensus, Context, Service};
+use tailfold_storage::{GroupStore, StorageError};
+
+use super::clock::{GroupClock, list_node_times};
+use crate::lane_io::{Peers, ReplicationDelay, ServiceIo};
+
+struct ConsensusView<'a> {
+    raft: &'a mut RaftNode,
+    peers: &'a Peers,
+    placement: &'a [NodeId],
+    clock: &'a mut GroupClock,
+    commit_timer: &'a mut CommitTimer,
+    now: MonotonicTime,
+    max_unapplied_bytes: u64,
+    proposal_interval: &'a mut ProposalInterval,
+    replication_delay: &'a mut ReplicationDelay,
+}
+
+impl Consensus for ConsensusView<'_> {
+    fn get_leading_term(&self) -> Option<Term> {
+        self.raft.get_leading_term()
+    }
+
+    fn get_leader(&self) -> Option<NodeId> {
+        self.raft.get_leader()
+    }
+
+    fn list_voters(&self) -> Vec<ReplicaId> {
+        self.raft.get_membership().voters.clone()
+    }
+
+    fn get_override_count(&self) -> u32 {
+        self.raft.get_membership().version.override_count
+    }
+
+    fn can_propose(&self) -> bool {
+        self.raft.can_propose() && self.raft.get_unapplied_bytes() < self.max_unapplied_bytes
+    }
+
+    fn get_proposal_interval(&self) -> Duration {
+        self.proposal_interval.get_interval()
+    }
+
+    fn record_applied_inputs(&mut self, input_count: u64) {
+        self.proposal_interval.record_applied_inputs(input_count);
+    }
+
+    fn delay_replication(&mut self) {
+        self.replication_delay.request_delay();
+    }
+
+    fn get_commit_latency(&self) -> Duration {
+        self.commit_timer.get_latency()
+    }
+
+    fn get_commit_delay(&self) -> Duration {
+        self.commit_timer.get_delay(self.now)
+    }
+
+    fn propose_entry(&mut self, data: Bytes) -> LogIndex {
+        let index = self.raft.propose_entry(EntryKind::Command, data);
+        self.commit_timer.record_proposal(self.now, index);
+        index
+    }
+
+    fn request_read_barrier(&mut self, barrier_id: u64) {
+        self.raft.request_read_barrier(barrier_id);
+    }
+
+    fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
+        let membership = self.raft.get_membership();
+        let node_times = list_node_times(membership, self.placement, self.peers, now);
+        self.clock.compute_majority_time(now.monotonic, node_times, membership.get_majority_count())
+    }
+
+    fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
+        self.clock.record_time(now, time);
+    }
+
+    fn has_stable_majority(&self) -> bool {
+        let membership = self.raft.get_membership();
+        let nodes = membership.voters.iter().map(|voter| voter.get_node()).filter(|node| {
+            !self.peers.is_silent(*node)
+                && self.peers.get_health(*node).is_some_and(|health| !health.is_stopping)
+        });
+        nodes.count() >= membership.get_majority_count()
+    }
+
+    fn find_full_disk(&self) -> Option<NodeId> {
+        let membership = self.raft.get_membership();
+        let list_nodes = |is_full: bool| {
+            let nodes = membership.voters.iter().map(|voter| voter.get_node());
+            nodes.filter(move |node| {
+                self.peers.get_health(*node).is_some_and(|health| health.is_disk_full == is_full)
+            })
+        };
+        // A leader applies only what it has written, so its own disk must have space.
+        let leader = list_nodes(true).find(|node| Some(*node) == self.raft.get_leader());
+        let has_majority = list_nodes(false).count() >= membership.get_majority_count();
+        leader.or_else(|| list_nodes(true).next().filter(|_| !has_majority))
+    }
+}
+
+/// A group's service, and the time measurements that it reads.
+pub struct ServiceHost {
+    group: GroupId,
+    /// `None` only while a checkpoint replaces it.
+    service: Option<Box<dyn Service>>,
+    /// The leading term that the service last saw.
+    term: Option<Term>,
+    pub clock: GroupClock,
+    pub commit_timer: CommitTimer,
+}
+
+impl ServiceHost {
+    pub fn new(group: GroupId, service: Box<dyn Service>) -> Self {
+        Self {
+            group,
+            service: Some(service),
+            term: None,
+            clock: GroupClock::default(),
+            commit_timer: CommitTimer::default(),
+        }
+    }
+
+    pub fn get_service(&mut self) -> &mut dyn Service {
+        self.service.as_deref_mut().expect("a replica has a service between calls")
+    }
+
+    pub fn get_store(&mut self) -> &mut GroupStore {
+        self.get_service().get_store()
+    }
+
+    /// Discards the service's state, and creates the next service from its store.
+    pub fn replace_service(&mut self, create: impl FnOnce(GroupStore) -> Box<dyn Service>) {
+        assert!(
+            self.term.is_none(),
+            "the service of group {} is replaced while it leads",
+            self.group
+        );
+        self.service = self.service.take().map(|service| create(service.into_store()));
+    }
+
+    /// Closes the store, and frees the service's state off the lane.
+    pub fn discard_service(self) {
+        drop(self.service.map(|service| service.into_store()));
+    }
+
+    /// Calls the service, after reporting any change of leadership to it.
+    pub fn call_service<T>(
+        &mut self,
+        raft: &mut RaftNode,
+        io: &mut ServiceIo<'_>,
+        call: impl FnOnce(&mut dyn Service, &mut Context<'_>) -> T,
+    ) -> T {
+        let (lane, group, leading_term) = (io.lane, self.group, raft.get_leading_term());
+        let has_changed = std::mem::replace(&mut self.term, leading_term) != leading_term;
+        if has_changed && let Some(term) = leading_term {
+            tracing::debug!(%group, %term, "leading");
+            metrics::counter!("tailfold_elections_total").increment(1);
+            io.sessions.announce_leader(io.network, (group, term, lane.get_node_id()));
+            self.commit_timer = CommitTimer::default();
+        }
+        let service = self.service.as_deref_mut().expect("a replica has a service between calls");
+        let mut context = Context {
+            now: lane.now,
+            node: lane.get_node_id(),
+            group,
+            network: &mut io.sessions.wrap_network(io.network, group),
+            consensus: &mut ConsensusView {
+                raft,
+                now: lane.now.monotonic,
+                peers: io.peers,
+                placement: lane.get_placement(group),
+                clock: &mut self.clock,
+                commit_timer: &mut self.commit_timer,
+                max_unapplied_bytes: lane.get_config().max_unapplied_bytes,
+                proposal_interval: io.proposal_interval,
+                replication_delay: io.replication_delay,
+            },
+            executor: &lane.executor,
+            cluster_map: &lane.map,
+            stored_application_count: lane.node.get_stored_application_count(),
+        };
+        if has_changed {
+            service.handle_leadership_change(&mut context);
+        }
+        call(service, &mut context)
+    }
+
+    /// Steps down, so that the service fails its pending requests and closes its connections.
+    pub fn close_service(&mut self, raft: &mut RaftNode, io: &mut ServiceIo<'_>) {
+        raft.step_down();
+        self.call_service(raft, io, |_, _| {});
+    }
+
+    /// Returns whether a barrier was completed.
+    pub fn complete_read_barriers(&mut self, raft: &mut RaftNode, io: &mut ServiceIo<'_>) -> bool {
+        let Some(barrier_id) = raft.take_completed_barrier() else { return false };
+        self.call_service(raft, io, |service, context| {
+            service.handle_read_barrier(context, barrier_id)
+        });
+        true
+    }
+
+    /// Applies a committed entry that a service proposed.
+    pub fn apply_entry(
+        &mut self,
+        raft: &mut RaftNode,
+        io: &mut ServiceIo<'_>,
+        index: LogIndex,
+        data: &[u8],
+    ) -> Result<(), StorageError> {
+        if raft.is_leader()
+            && let Some(latency) = self.commit_timer.record_apply(io.lane.now.monotonic, index)
+        {
+            io.proposal_interval.record_commit_latency(latency);
+        }
+        self.call_service(raft, io, |service, context| service.apply_entry(context, index, data))
+    }
+}
