@@ -10,6 +10,7 @@ use tailfold_protocol::{
     AppId, Error, GroupId, NodeId,
     cluster::ClusterMap,
     limits::MAX_APPEND_BATCH_BYTES,
+    memory::MemoryBudget,
     message::{Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
     shard::{ShardRequest, ShardResponse},
@@ -20,7 +21,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::{
     ClientConfig, ConnectError,
     core::{ClientCore, CoreConfig, Recipient, RetryPolicy},
-    driver::Driver,
+    driver::{DrivenCore, Driver},
     error::describe_stopped_client,
     map_cache::MapCache,
     subscription_budget::SubscriptionBudget,
@@ -67,7 +68,7 @@ impl Client {
         let endpoint = Endpoint::open(&config.node)?;
         let ClientConfig { token, timeout, max_flush_interval, stops_at_key_conflict, .. } = config;
         let layout = Arc::new(config.cluster_map);
-        let map_cache = MapCache::new(&config.node, layout.clone());
+        let map_cache = MapCache::new(Some(&config.node), layout.clone());
         let core_config = CoreConfig { token, timeout, max_flush_interval, stops_at_key_conflict };
         let drivers = (0..config.thread_count.clamp(1, layout.lane_count.into())).map(|_| {
             let core = ClientCore::new(core_config.clone(), layout.clone());
@@ -87,6 +88,30 @@ impl Client {
             map_cache,
         };
         Ok(Self { shared: Arc::new(shared), retry_policy: timeout.into() })
+    }
+
+    /// Returns a client without threads or files. The caller drives the state machine, and polls it
+    /// after each use of the client.
+    pub fn new_without_threads(
+        cluster_id: &str,
+        config: CoreConfig,
+        layout: Arc<ClusterMap>,
+        subscription_memory: MemoryBudget,
+    ) -> (Self, DrivenCore) {
+        let (retry_policy, map_cache) = (config.timeout.into(), MapCache::new(None, layout.clone()));
+        let (driver, core) = Driver::new(ClientCore::new(config, layout.clone()), map_cache.clone());
+        let shared = Shared {
+            cluster_id: cluster_id.into(),
+            drivers: vec![driver],
+            append_budgets: Mutex::default(),
+            append_budget_bytes: 2 * MAX_APPEND_BATCH_BYTES,
+            subscription_budget: SubscriptionBudget::new(subscription_memory),
+            next_subscription_id: AtomicU64::new(0),
+            address_overrides: BTreeMap::new(),
+            layout,
+            map_cache,
+        };
+        (Self { shared: Arc::new(shared), retry_policy }, core)
     }
 
     /// Returns a handle whose reads and administrative requests use `timeout`. Appends and

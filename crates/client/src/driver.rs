@@ -23,11 +23,25 @@ type Command = Box<dyn FnOnce(&mut ClientCore, Now) + Send>;
 pub(crate) struct Driver {
     commands: mpsc::Sender<Command>,
     waker: Waker,
-    handle: LoopHandle,
+    /// `None` if the caller runs the event loop.
+    handle: Option<LoopHandle>,
     route_change_count: Arc<AtomicU64>,
 }
 
 impl Driver {
+    /// Also returns the state machine that executes the commands. No thread runs it.
+    pub(crate) fn new(core: ClientCore, map_cache: MapCache) -> (Self, DrivenCore) {
+        let (sender, commands) = mpsc::channel();
+        let route_change_count = Arc::<AtomicU64>::default();
+        let driver = Self {
+            commands: sender,
+            waker: Waker::noop().clone(),
+            handle: None,
+            route_change_count: route_change_count.clone(),
+        };
+        (driver, DrivenCore { core, commands, map_cache, route_change_count })
+    }
+
     pub(crate) fn start(
         endpoint: &Endpoint,
         core: ClientCore,
@@ -35,14 +49,8 @@ impl Driver {
     ) -> Result<Self, TransportError> {
         let event_loop = endpoint.create_event_loop()?;
         let handle = event_loop.get_handle();
-        let (sender, commands) = mpsc::channel();
-        let route_change_count = Arc::<AtomicU64>::default();
-        let mut driven = DrivenCore {
-            core,
-            commands,
-            map_cache,
-            route_change_count: route_change_count.clone(),
-        };
+        let (mut driver, mut driven) = Self::new(core, map_cache);
+        (driver.waker, driver.handle) = (handle.get_waker(), Some(handle));
         let run_loop = move || {
             if let Err(error) = event_loop.run(&mut driven) {
                 tracing::error!(%error, "the client's event loop failed");
@@ -50,7 +58,7 @@ impl Driver {
         };
         let thread = std::thread::Builder::new().name("client".into()).spawn(run_loop);
         thread.map_err(TransportError::map_system("starting the client's thread"))?;
-        Ok(Self { commands: sender, waker: handle.get_waker(), handle, route_change_count })
+        Ok(driver)
     }
 
     /// Queues `command` without waking the thread. If the thread has stopped, the command is
@@ -79,11 +87,12 @@ impl Driver {
 
 impl Drop for Driver {
     fn drop(&mut self) {
-        self.handle.request_shutdown();
+        self.handle.iter().for_each(LoopHandle::request_shutdown);
     }
 }
 
-struct DrivenCore {
+/// A [`ClientCore`] that executes the commands of a [`crate::Client`] when it is polled.
+pub struct DrivenCore {
     core: ClientCore,
     commands: mpsc::Receiver<Command>,
     map_cache: MapCache,

@@ -62,6 +62,7 @@ pub use call::CallResult;
 pub use client::Client;
 pub use config::{ADMIN_CLIENT_DIRECTORY, ClientConfig};
 pub use cursor::Cursor;
+pub use driver::DrivenCore;
 pub use error::{AppendError, ConnectError};
 pub use faults::{Fault, FaultSelection, RedriveSummary};
 pub use follower::OutputFollower;

@@ -21,8 +21,10 @@ pub(crate) struct MapCache {
 }
 
 impl MapCache {
-    pub(crate) fn new(node: &NodeConfig, map: Arc<ClusterMap>) -> Self {
-        let file = (node.id.role != Role::Log).then(|| node.directory.join(CLUSTER_MAP_FILE));
+    /// Without a `node`, no map is saved.
+    pub(crate) fn new(node: Option<&NodeConfig>, map: Arc<ClusterMap>) -> Self {
+        let node = node.filter(|node| node.id.role != Role::Log);
+        let file = node.map(|node| node.directory.join(CLUSTER_MAP_FILE));
         Self { state: watch::Sender::new(MapState { map, is_received: false }), file }
     }
 

@@ -31,6 +31,7 @@ impl KafkaService {
                 let gateway = gateway.clone();
                 async move { refresh_map(&gateway).await }.boxed()
             }),
+            random: rand::make_rng(),
         });
         Arc::new(Self { server, requests })
     }

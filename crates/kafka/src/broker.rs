@@ -4,6 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
+use rand::{
+    RngExt,
+    distr::{Distribution, StandardUniform},
+    rngs::StdRng,
+};
 use tailfold_client::Client;
 use tailfold_protocol::{
     Digest, Error, GroupId, NodeId,
@@ -29,6 +34,8 @@ pub struct BrokerConfig {
     /// Is charged for requests, decompressed batches, unfetched outputs and group members.
     pub memory: MemoryBudget,
     pub refresh_map: MapSource,
+    /// The only source of randomness, so that a seed reproduces a simulation.
+    pub random: StdRng,
 }
 
 /// One gateway in the role of a Kafka broker.
@@ -38,14 +45,23 @@ pub(crate) struct Broker {
     pub client: Client,
     pub memory: MemoryBudget,
     pub refresh_map: MapSource,
+    random: Mutex<StdRng>,
     token_budgets: Mutex<BTreeMap<Digest, MemoryBudget>>,
 }
 
 impl Broker {
     pub fn new(config: BrokerConfig) -> Self {
-        let BrokerConfig { node, cluster_id, client, memory, refresh_map } = config;
+        let BrokerConfig { node, cluster_id, client, memory, refresh_map, random } = config;
         let client = client.with_timeout(SHARD_TIMEOUT);
-        Self { node, cluster_id, client, memory, refresh_map, token_budgets: Mutex::default() }
+        let (random, token_budgets) = (random.into(), Mutex::default());
+        Self { node, cluster_id, client, memory, refresh_map, random, token_budgets }
+    }
+
+    pub fn draw_random<T>(&self) -> T
+    where
+        StandardUniform: Distribution<T>,
+    {
+        self.random.lock().random()
     }
 
     /// Returns the share of the memory that all connections of a token use together.

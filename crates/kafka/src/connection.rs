@@ -102,8 +102,9 @@ impl Session<'_> {
         };
         let read_until_shutdown = async {
             Ok(tokio::select! {
-                Err::<Infallible, ConnectionError>(error) = read_requests => Err(error),
+                biased;
                 () = shutdown => Ok(()),
+                Err::<Infallible, ConnectionError>(error) = read_requests => Err(error),
             })
         };
         let write_responses = async {

@@ -3,6 +3,9 @@
 //! The topic `APP` takes an application's inputs, and `APP.outputs` returns its outputs with one
 //! partition for each shard. Every gateway serves every partition, and all durable state is on the
 //! shards.
+//!
+//! The simulator runs this crate on a Tokio runtime with a virtual clock. So that a seed reproduces
+//! a run, each `select!` is `biased`, and random values come from [`BrokerConfig::random`].
 
 mod access;
 mod broker;

@@ -16,6 +16,7 @@ mod administration;
 mod check;
 mod faults;
 mod guest;
+mod kafka;
 mod pauses;
 mod profile;
 #[cfg(test)]
@@ -64,6 +65,9 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
     if variant.has_restores() {
         profile.round_count = 3;
     }
+    if variant == Variant::Kafka {
+        kafka::adapt_profile(&mut profile, &mut scheduler);
+    }
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
     for round_index in 0..simulation.profile.round_count {
@@ -72,6 +76,9 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
         } else if round_index > 0 {
             simulation.stop_faults()?;
         }
+        if round_index > 0 && variant == Variant::Kafka {
+            simulation.skip_time()?;
+        }
         run_round(&mut simulation)?;
     }
     Ok(summarize_run(&simulation))
@@ -79,9 +86,11 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
 
 fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
+    simulation.set_kafka_traffic(true);
     simulation.start_faults();
     simulation.run_upgrade(simulation.profile.fault_duration)?;
     simulation.traffic.next_operation_at = None;
+    simulation.set_kafka_traffic(false);
     simulation.stop_faults()?;
     if simulation.profile.is_targeted && simulation.world.scheduler.random.random_bool(0.4) {
         simulation.require_progress_without_one_node()?;
@@ -107,7 +116,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
 }
 
 fn summarize_run(
-    Simulation { world, history, faults, transfer_totals, .. }: &Simulation,
+    Simulation { world, history, faults, kafka, transfer_totals, .. }: &Simulation,
 ) -> RunSummary {
     let acknowledged =
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
@@ -141,6 +150,7 @@ fn summarize_run(
         .chain(
             history.pause_counts.iter().map(|(cause, count)| (format!("pause by {cause}"), *count)),
         )
+        .chain(kafka.iter().flat_map(kafka::KafkaClients::list_counts))
         .chain(fault_counts)
         .chain(trigger_counts);
     RunSummary { trace_hash: world.network.trace_hash, counts: counts.collect() }

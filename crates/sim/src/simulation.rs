@@ -16,9 +16,10 @@ use tailfold_protocol::{
 use crate::{
     check::{History, Violation, ensure, fail},
     faults::FaultSchedule,
+    kafka::KafkaClients,
     profile::{OUTDATED_NODE, Profile},
     traffic::Traffic,
-    world::{Scheduler, World, get_true_time},
+    world::{Scheduler, World},
 };
 
 /// The client that the checks use. No fault affects it.
@@ -33,6 +34,7 @@ pub struct Simulation {
     pub history: History,
     pub traffic: Traffic,
     pub faults: FaultSchedule,
+    pub kafka: Option<KafkaClients>,
     pub transfer_totals: tailfold_transfer_guest::Totals,
 }
 
@@ -47,6 +49,9 @@ impl Simulation {
         }
         if profile.variant.has_restores() {
             crate::restore::create_archive(&mut config, &mut scheduler);
+        }
+        if profile.variant == crate::Variant::Kafka {
+            crate::kafka::register_gateways(std::sync::Arc::make_mut(&mut config.initial_map));
         }
         let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
         let mut world = World::new(scheduler, config);
@@ -63,6 +68,7 @@ impl Simulation {
             history,
             traffic,
             faults: FaultSchedule::default(),
+            kafka: None,
             transfer_totals: Default::default(),
         };
         let request = simulation.build_deploy_request();
@@ -70,12 +76,15 @@ impl Simulation {
         if simulation.profile.variant.has_transfers() {
             simulation.deploy_transfers()?;
         }
+        if simulation.profile.variant == crate::Variant::Kafka {
+            simulation.start_kafka_clients()?;
+        }
         Traffic::CLIENTS.into_iter().try_for_each(|client| simulation.start_node(client))?;
         Ok(simulation)
     }
 
     pub fn get_true_time(&self) -> Timestamp {
-        get_true_time(self.world.scheduler.now)
+        self.world.scheduler.get_true_time()
     }
 
     pub fn list_groups(&self) -> Vec<GroupId> {
@@ -86,7 +95,7 @@ impl Simulation {
     pub fn start_node(&mut self, node: NodeId) -> Result<(), Violation> {
         if self.world.get_host(node).process.is_none() {
             self.world.start_process(node)?;
-            if node.role == Role::Gateway {
+            if Traffic::CLIENTS.contains(&node) {
                 self.handle_client_start(node);
             }
         }
@@ -105,6 +114,7 @@ impl Simulation {
                 select_earliest(self.traffic.next_operation_at, self.faults.get_next_time());
             if self.world.run_step(next_action_at.map_or(deadline, |time| time.min(deadline)))? {
                 self.handle_completions()?;
+                self.poll_kafka_clients()?;
                 self.handle_protocol_events();
             } else if self.world.scheduler.now >= deadline {
                 return Ok(false);

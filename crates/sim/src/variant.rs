@@ -34,6 +34,8 @@ pub enum Variant {
     Restore,
     /// Both `restore` and `transfers`
     RestoredTransfers,
+    /// Kafka producers and consumers use two gateways, and days pass between the rounds
+    Kafka,
 }
 
 impl Variant {
@@ -50,6 +52,7 @@ impl Variant {
             Self::Plain
             | Self::Upgrade
             | Self::Transfers
+            | Self::Kafka
             | Self::Restore
             | Self::RestoredTransfers => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),

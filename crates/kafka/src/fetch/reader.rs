@@ -104,8 +104,9 @@ impl SharedState {
         let subscription =
             self.broker.client.subscribe(app, options).await.map_err(convert_error)?;
         let Err(error) = tokio::select! {
-            result = self.fill_buffer(subscription) => result,
+            biased;
             result = self.follow_watermark() => result,
+            result = self.fill_buffer(subscription) => result,
         };
         Err(convert_error(error))
     }

@@ -86,7 +86,7 @@ impl GroupApi<'_> {
             let settings = parse_settings(&self.caller.memory, client_id, &request)?;
             let mut id = request.member_id.to_string();
             if id.is_empty() {
-                id = format!("{:032x}", rand::random::<u128>());
+                id = format!("{:032x}", self.caller.broker.draw_random::<u128>());
                 let (reserved_id, timeout) = (id.clone(), settings.session_timeout);
                 self.run_operation(&request.group_id, move |group, now| {
                     group.membership.reserve_id(reserved_id, now + timeout)

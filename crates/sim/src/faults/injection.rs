@@ -9,7 +9,7 @@ use tailfold_storage::fs::DiskImage;
 
 use super::{FaultKind, Repair, format_paths};
 use crate::{
-    check::Violation, guest::Behavior, simulation::Simulation, traffic::Traffic,
+    check::Violation, guest::Behavior, kafka, simulation::Simulation, traffic::Traffic,
     world::DATA_DIRECTORY,
 };
 
@@ -30,6 +30,9 @@ impl Simulation {
     }
 
     fn draw_node(&mut self) -> NodeId {
+        if self.kafka.is_some() && self.world.scheduler.random.random_bool(0.4) {
+            return self.world.scheduler.draw_item(&kafka::GATEWAYS);
+        }
         if self.profile.is_targeted {
             return self.draw_log_node();
         }
@@ -97,6 +100,7 @@ impl Simulation {
         if kind != FaultKind::Isolation {
             // Omitted nodes still reach both sides.
             nodes.extend(Traffic::CLIENTS);
+            nodes.extend(self.kafka.iter().flat_map(|_| kafka::NODES));
             nodes.retain(|_| self.world.scheduler.random.random_bool(0.8));
             side.extend(nodes.iter().filter(|_| self.world.scheduler.random.random_bool(0.3)));
         }

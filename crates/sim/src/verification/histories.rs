@@ -130,6 +130,7 @@ impl Simulation {
         if self.profile.variant.has_transfers() {
             self.verify_transfers()?;
         }
+        self.verify_kafka_clients()?;
         let request = Request::Shard(ShardRequest::GetStatus);
         for shard in self.world.config.initial_map.list_shards() {
             if let Response::Shard(ShardResponse::Status(status)) =

@@ -26,16 +26,10 @@ use tailfold_storage::{
     wal::WalConfig,
 };
 
-use super::scheduler::{LoopId, Task};
+use super::scheduler::{LoopId, Scheduler, Task};
+use crate::kafka::{self, KafkaProcess};
 
 pub const DATA_DIRECTORY: &str = "/data";
-
-/// The true wall time at the start of a run: 2027-01-01.
-const START_TIME: Timestamp = Timestamp(1_798_761_600_000_000);
-
-pub fn get_true_time(now: MonotonicTime) -> Timestamp {
-    Timestamp(START_TIME.0 + now.0 as i64)
-}
 
 /// What every process of a run starts with.
 pub struct ProcessConfig {
@@ -58,6 +52,7 @@ pub enum Machine {
     Lane(Box<Lane>),
     Agent(Box<Agent>),
     Client(Box<ClientCore>),
+    Kafka(Box<KafkaProcess>),
 }
 
 impl Machine {
@@ -66,6 +61,7 @@ impl Machine {
             Self::Lane(lane) => &mut **lane,
             Self::Agent(agent) => &mut **agent,
             Self::Client(client) => &mut **client,
+            Self::Kafka(process) => &mut **process,
         }
     }
 }
@@ -115,8 +111,9 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn read_clocks(&self, now: MonotonicTime) -> Now {
-        Now { monotonic: now, wall: Timestamp(get_true_time(now).0 + self.clock_offset_us) }
+    pub fn read_clocks(&self, scheduler: &Scheduler) -> Now {
+        let wall = Timestamp(scheduler.get_true_time().0 + self.clock_offset_us);
+        Now { monotonic: scheduler.now, wall }
     }
 
     pub fn get_max_write_latency(&self) -> Duration {
@@ -173,6 +170,9 @@ impl Host {
                 let agent =
                     Agent::new(config.agent, config.runtime.clone(), executors[0].clone(), seed);
                 vec![Machine::Agent(agent.into())]
+            }
+            _ if kafka::NODES.contains(&node) => {
+                vec![Machine::Kafka(KafkaProcess::new(node, config, seed).into())]
             }
             Role::Gateway | Role::Client => {
                 vec![Machine::Client(

@@ -19,12 +19,11 @@ use tailfold_storage::fs::MemoryFileSystem;
 pub use self::{
     archive::RecordingArchive,
     events::{EventKind, ProtocolEvent},
-    host::{DATA_DIRECTORY, Host, ProcessConfig, get_true_time},
+    host::{DATA_DIRECTORY, Host, Machine, ProcessConfig},
     scheduler::Scheduler,
 };
 use self::{
     events::EventDetector,
-    host::Machine,
     network::{LoopNetwork, SimulatedNetwork},
     scheduler::{LoopId, Task},
 };
@@ -155,8 +154,8 @@ impl World {
 
     pub fn stop_gracefully(&mut self, node: NodeId) {
         let now = self.scheduler.now;
-        let host = self.get_host(node);
-        let clocks = host.read_clocks(now);
+        let host = self.hosts.entry(node).or_default();
+        let clocks = host.read_clocks(&self.scheduler);
         let Some(process) = host.process.as_mut().filter(|process| process.stop_deadline.is_none())
         else {
             return;
@@ -190,7 +189,7 @@ impl World {
         let now = self.scheduler.now;
         self.request_poll(LoopId { node, lane: 0 }, now);
         let host = self.hosts.get_mut(&node)?;
-        let clocks = host.read_clocks(now);
+        let clocks = host.read_clocks(&self.scheduler);
         match &mut host.process.as_mut()?.event_loops[0].machine {
             Machine::Client(client) => Some((client, clocks)),
             _ => None,
@@ -279,7 +278,7 @@ impl World {
 
     fn deliver_events(&mut self, id: LoopId, connection: ConnectionId) -> Result<(), Violation> {
         let host = self.hosts.get_mut(&id.node).expect("the host exists");
-        let now = host.read_clocks(self.scheduler.now);
+        let now = host.read_clocks(&self.scheduler);
         let event_loop = &mut host.process.as_mut().expect("the process runs").event_loops[id.lane];
         let mut has_event = false;
         while let Some(event) = self.network.receive_event(&mut self.scheduler, connection, true) {
@@ -304,7 +303,7 @@ impl World {
 
     fn poll_event_loop(&mut self, id: LoopId) -> Result<(), Violation> {
         let host = self.hosts.get_mut(&id.node).expect("the host exists");
-        let now = host.read_clocks(self.scheduler.now);
+        let now = host.read_clocks(&self.scheduler);
         let process = host.process.as_mut().expect("the process runs");
         let event_loop = &mut process.event_loops[id.lane];
         if event_loop.poll_at.take_if(|poll_at| *poll_at <= now.monotonic).is_none() {

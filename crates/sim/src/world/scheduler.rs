@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_protocol::{ConnectionId, MonotonicTime, NodeId, machine::Job};
+use tailfold_protocol::{ConnectionId, MonotonicTime, NodeId, Timestamp, machine::Job};
+
+/// The true wall time at the start of a run: 2027-01-01.
+const START_TIME: Timestamp = Timestamp(1_798_761_600_000_000);
 
 /// One event loop of one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +23,8 @@ pub enum Task {
 
 pub struct Scheduler {
     pub now: MonotonicTime,
+    /// The time that has passed on the wall clocks only, so that long lifetimes end in a short run.
+    pub skipped_time: Duration,
     pub random: Xoshiro256PlusPlus,
     /// Tasks with equal times run in the order of their scheduling.
     tasks: BTreeMap<(MonotonicTime, u64), (LoopId, Task)>,
@@ -29,7 +34,12 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(seed: u64) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { now: MonotonicTime(0), random, tasks: BTreeMap::new(), scheduled_count: 0 }
+        let (now, skipped_time, tasks, scheduled_count) = Default::default();
+        Self { now, skipped_time, random, tasks, scheduled_count }
+    }
+
+    pub fn get_true_time(&self) -> Timestamp {
+        Timestamp(START_TIME.0 + self.now.0 as i64).saturating_add(self.skipped_time)
     }
 
     pub fn schedule_task(&mut self, time: MonotonicTime, event_loop: LoopId, task: Task) {

@@ -1,0 +1,79 @@
+//! Every output of the Kafka clients' applications, as a native subscription returns it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_client::{Cursor, OutputChunk, Start, SubscribeOptions};
+use tailfold_protocol::{AppId, GroupId, OutputSequence, Timestamp, records::OutputBody};
+use tokio::time::sleep;
+
+use super::{ClientContext, process::CLUSTER_ID};
+use crate::check::{Violation, ensure};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct ObservedOutput {
+    pub shard: GroupId,
+    pub sequence: OutputSequence,
+    /// The input, or `None` if it was rejected.
+    pub value: Option<Vec<u8>>,
+    /// The true time at which it was received.
+    pub observed_at: Timestamp,
+}
+
+/// Each input has one output, so a workload's outputs are also its saved inputs, in their order.
+#[derive(Default)]
+pub struct OutputLog {
+    /// By application and key, then by output offset.
+    pub workloads: BTreeMap<(AppId, String), Vec<ObservedOutput>>,
+}
+
+impl OutputLog {
+    pub fn get_outputs(&self, app: AppId, key: &str) -> &[ObservedOutput] {
+        self.workloads.get(&(app, key.to_owned())).map_or(&[], Vec::as_slice)
+    }
+
+    fn record_chunk(
+        &mut self,
+        app: AppId,
+        chunk: &OutputChunk,
+        observed_at: Timestamp,
+    ) -> Result<(), Violation> {
+        for output in chunk.outputs.iter() {
+            let output = output.expect("a node sends well-formed batches");
+            let outputs = self.workloads.entry((app, output.key.to_owned())).or_default();
+            let expected = outputs.len() as u64;
+            ensure!(
+                (output.offset.0, output.input_offset.0) == (expected, expected),
+                Outputs,
+                "application {app} has {output:?}, expected offset {expected}"
+            );
+            let value = match output.body {
+                OutputBody::Data(data) => Some(data.to_vec()),
+                OutputBody::Rejected { .. } => None,
+            };
+            let (shard, sequence) = (chunk.shard, output.sequence);
+            outputs.push(ObservedOutput { shard, sequence, value, observed_at });
+        }
+        Ok(())
+    }
+}
+
+/// Adds the outputs of `app` to the context's [`OutputLog`].
+pub(super) async fn observe_outputs(context: ClientContext, app: AppId) -> Result<(), Violation> {
+    let mut cursor = Cursor::new(CLUSTER_ID, app, "");
+    for shard in context.client.get_cluster_map().list_shards() {
+        cursor.set_position(shard, OutputSequence(0).into());
+    }
+    loop {
+        let options = SubscribeOptions { start: Start::Cursor(cursor.clone()), ..Default::default() };
+        if let Ok(mut subscription) = context.client.subscribe(app, options).await {
+            while let Ok(chunk) = subscription.next_batch().await {
+                let state = &mut *context.lock_state();
+                state.outputs.record_chunk(app, &chunk, state.true_time)?;
+            }
+            cursor = subscription.get_cursor().clone();
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}

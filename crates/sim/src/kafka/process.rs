@@ -1,0 +1,99 @@
+//! A process that runs Tokio tasks over a production client: a Kafka gateway, or all Kafka clients.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, future::Shared};
+use rand::{SeedableRng, rngs::StdRng};
+use tailfold_client::{Client, DrivenCore};
+use tailfold_kafka::{BrokerConfig, KafkaServer};
+use tailfold_protocol::{
+    MonotonicTime, NodeId, Now,
+    machine::{Event, Network, StateMachine},
+    memory::MemoryBudget,
+    time::select_earliest,
+};
+use tokio::{runtime::Handle, sync::oneshot};
+
+use super::{
+    GATEWAYS,
+    runtime::{POLL_INTERVAL, VirtualRuntime},
+    sockets::{Connector, Sockets},
+};
+use crate::world::ProcessConfig;
+
+pub const CLUSTER_ID: &str = "simulation";
+const MEMORY_BYTES: usize = 256 << 20;
+const MAP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct KafkaProcess {
+    pub client: Client,
+    pub connector: Connector,
+    core: DrivenCore,
+    runtime: VirtualRuntime,
+    sockets: Sockets,
+    /// `None` in the clients' process, and during a graceful stop. Dropping the sender ends the
+    /// connections.
+    server: Option<(Arc<KafkaServer>, oneshot::Sender<()>)>,
+    shutdown: Shared<oneshot::Receiver<()>>,
+}
+
+fn create_server(node: NodeId, client: &Client, seed: u64) -> Arc<KafkaServer> {
+    let map_client = client.with_timeout(MAP_REFRESH_TIMEOUT);
+    Arc::new(KafkaServer::new(BrokerConfig {
+        node,
+        cluster_id: CLUSTER_ID.into(),
+        client: client.clone(),
+        memory: MemoryBudget::new(MEMORY_BYTES),
+        refresh_map: Box::new(move || {
+            let client = map_client.clone();
+            async move { client.fetch_cluster_map().await }.boxed()
+        }),
+        random: StdRng::seed_from_u64(seed),
+    }))
+}
+
+impl KafkaProcess {
+    pub fn new(node: NodeId, config: &ProcessConfig, seed: u64) -> Self {
+        let (map, memory) = (config.initial_map.clone(), MemoryBudget::new(MEMORY_BYTES));
+        let (client, core) =
+            Client::new_without_threads(CLUSTER_ID, config.client.clone(), map, memory);
+        let ((sockets, connector), (stop_sender, shutdown)) = (Sockets::new(), oneshot::channel());
+        let server =
+            GATEWAYS.contains(&node).then(|| (create_server(node, &client, seed), stop_sender));
+        let (runtime, shutdown) = (VirtualRuntime::new(), shutdown.shared());
+        Self { client, connector, core, runtime, sockets, server, shutdown }
+    }
+
+    pub fn get_runtime(&self) -> Handle {
+        self.runtime.get_handle().clone()
+    }
+}
+
+impl StateMachine for KafkaProcess {
+    fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
+        if let Event::Connected { connection, is_inbound: true, .. } = event {
+            let stream = self.sockets.accept_connection(connection);
+            let Some((server, _)) = &self.server else { return };
+            let (server, shutdown) = (server.clone(), self.shutdown.clone().map(drop));
+            self.runtime.get_handle().spawn(async move {
+                server.serve_connection(stream, |_| ready(Ok(())), shutdown).await;
+            });
+        } else if let Some(event) = self.sockets.handle_event(event) {
+            self.core.handle_event(now, event, network);
+        }
+    }
+
+    fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
+        self.runtime.run_tasks(now.monotonic);
+        self.sockets.send_bytes(network);
+        select_earliest(self.core.poll(now, network), Some(now.monotonic + POLL_INTERVAL))
+    }
+
+    fn begin_shutdown(&mut self, _now: Now) {
+        self.server = None;
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.sockets.is_empty()
+    }
+}
