@@ -98,8 +98,10 @@ impl Client {
         layout: Arc<ClusterMap>,
         subscription_memory: MemoryBudget,
     ) -> (Self, DrivenCore) {
-        let (retry_policy, map_cache) = (config.timeout.into(), MapCache::new(None, layout.clone()));
-        let (driver, core) = Driver::new(ClientCore::new(config, layout.clone()), map_cache.clone());
+        let (retry_policy, map_cache) =
+            (config.timeout.into(), MapCache::new(None, layout.clone()));
+        let (driver, core) =
+            Driver::new(ClientCore::new(config, layout.clone()), map_cache.clone());
         let shared = Shared {
             cluster_id: cluster_id.into(),
             drivers: vec![driver],

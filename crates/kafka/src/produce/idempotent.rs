@@ -46,7 +46,8 @@ pub(crate) async fn allocate_producer_id(
         if request.transactional_id.is_some_and(|id| !id.is_empty()) {
             return Err(Refusal::for_transaction());
         }
-        let shard = GroupId(caller.broker.draw_random::<u32>() % caller.get_map().shards.len() as u32);
+        let shard =
+            GroupId(caller.broker.draw_random::<u32>() % caller.get_map().shards.len() as u32);
         let result = match caller
             .broker
             .send_command(shard, KafkaCommand::AllocateProducerId { shard })

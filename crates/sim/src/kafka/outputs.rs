@@ -66,7 +66,8 @@ pub(super) async fn observe_outputs(context: ClientContext, app: AppId) -> Resul
         cursor.set_position(shard, OutputSequence(0).into());
     }
     loop {
-        let options = SubscribeOptions { start: Start::Cursor(cursor.clone()), ..Default::default() };
+        let options =
+            SubscribeOptions { start: Start::Cursor(cursor.clone()), ..Default::default() };
         if let Ok(mut subscription) = context.client.subscribe(app, options).await {
             while let Ok(chunk) = subscription.next_batch().await {
                 let state = &mut *context.lock_state();

@@ -56,8 +56,10 @@ impl Sockets {
             Event::Connected { .. } => {}
             Event::Disconnected { .. } => drop(self.streams.remove(&connection)),
             Event::Message { message, .. } => {
-                let Message::Response { result: Ok(Response::Shard(ShardResponse::Bytes(bytes))), .. } =
-                    message
+                let Message::Response {
+                    result: Ok(Response::Shard(ShardResponse::Bytes(bytes))),
+                    ..
+                } = message
                 else {
                     panic!("a byte stream received {message:?}");
                 };

@@ -55,9 +55,12 @@ impl<'a> CoordinatorClient<'a> {
                 Some(connection) => connection,
                 None => self.connect().await.ok()?,
             };
-            let response = connection.exchange_request(version, request, attempt_timeout).await.ok()?;
+            let response =
+                connection.exchange_request(version, request, attempt_timeout).await.ok()?;
             let error = ResponseError::try_from_code(get_error_code(&response));
-            if let Some(NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress) = error {
+            if let Some(NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress) =
+                error
+            {
                 return None;
             }
             self.connection = Some(connection);
@@ -65,7 +68,9 @@ impl<'a> CoordinatorClient<'a> {
         };
         let result = timeout(attempt_timeout, attempt).await.ok().flatten();
         match result {
-            Some(_) => self.group.update_history(|history, state| history.record_use(state.true_time)),
+            Some(_) => {
+                self.group.update_history(|history, state| history.record_use(state.true_time))
+            }
             None => sleep(RETRY_DELAY).await,
         }
         result
@@ -79,7 +84,8 @@ impl<'a> CoordinatorClient<'a> {
         get_error_code: impl Fn(&R::Response) -> i16,
     ) -> (R::Response, Option<ResponseError>) {
         loop {
-            if let Some(result) = self.try_request(request, attempt_timeout, &get_error_code).await {
+            if let Some(result) = self.try_request(request, attempt_timeout, &get_error_code).await
+            {
                 return result;
             }
         }

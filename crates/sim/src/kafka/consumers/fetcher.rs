@@ -74,7 +74,9 @@ impl<'a> Fetcher<'a> {
 
     /// Sends one request, and returns the number of records for the application.
     pub async fn poll_records(&mut self) -> Result<usize, Violation> {
-        if let Some((&partition, _)) = self.positions.iter().find(|(_, position)| position.is_none()) {
+        if let Some((&partition, _)) =
+            self.positions.iter().find(|(_, position)| position.is_none())
+        {
             return self.reset_position(partition).await.map(|()| 0);
         }
         let partitions = self.list_positions().map(|(partition, offset)| {
@@ -83,9 +85,13 @@ impl<'a> Fetcher<'a> {
                 .with_fetch_offset(offset)
                 .with_partition_max_bytes(self.group.partition_max_bytes)
         });
-        let topic = FetchTopic::default().with_topic(get_topic_name()).with_partitions(partitions.collect());
-        let request =
-            FetchRequest::default().with_max_wait_ms(MAX_WAIT_MS).with_min_bytes(1).with_topics(vec![topic]);
+        let topic = FetchTopic::default()
+            .with_topic(get_topic_name())
+            .with_partitions(partitions.collect());
+        let request = FetchRequest::default()
+            .with_max_wait_ms(MAX_WAIT_MS)
+            .with_min_bytes(1)
+            .with_topics(vec![topic]);
         let response = self.try_request(11, &request).await;
         let mut record_count = 0;
         for topic in response.into_iter().flat_map(|response| response.responses) {
@@ -108,7 +114,11 @@ impl<'a> Fetcher<'a> {
                 group.context.count_event("offsets out of range");
                 self.positions.insert(partition, None);
                 let check = group.update_history(|history, state| {
-                    history.observe_out_of_range((partition, position), &state.outputs, state.true_time)
+                    history.observe_out_of_range(
+                        (partition, position),
+                        &state.outputs,
+                        state.true_time,
+                    )
                 });
                 return check.map(|()| 0);
             }
@@ -116,7 +126,9 @@ impl<'a> Fetcher<'a> {
         }
         let batches = RecordBatchDecoder::decode_all(&mut data.records.unwrap_or_default());
         let mut record_count = 0;
-        for record in batches.expect("the batches are valid").into_iter().flat_map(|batch| batch.records) {
+        for record in
+            batches.expect("the batches are valid").into_iter().flat_map(|batch| batch.records)
+        {
             // A batch can start before the position.
             if record.offset < position {
                 continue;
@@ -139,10 +151,14 @@ impl<'a> Fetcher<'a> {
         let target = ListOffsetsPartition::default()
             .with_partition_index(partition)
             .with_timestamp(if is_earliest { -2 } else { -1 });
-        let topic = ListOffsetsTopic::default().with_name(get_topic_name()).with_partitions(vec![target]);
-        let response = self.try_request(3, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
+        let topic =
+            ListOffsetsTopic::default().with_name(get_topic_name()).with_partitions(vec![target]);
+        let response =
+            self.try_request(3, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
         let result = response.as_ref().map(|response| &response.topics[0].partitions[0]);
-        let Some(offset) = result.filter(|result| result.error_code == 0).map(|result| result.offset) else {
+        let Some(offset) =
+            result.filter(|result| result.error_code == 0).map(|result| result.offset)
+        else {
             sleep(RETRY_DELAY).await;
             return Ok(());
         };

@@ -183,7 +183,11 @@ impl GroupHistory {
                 && get_header("output_offset") == Some(output_offset.to_string().as_bytes())
                 && get_header("rejected").is_some() == output.value.is_none()
                 && output.value.as_ref().is_none_or(|value| record.value.as_deref() == Some(value));
-            ensure!(is_equal, Outputs, "output {output_offset} of {key} is {output:?}, and was fetched as {record:?}");
+            ensure!(
+                is_equal,
+                Outputs,
+                "output {output_offset} of {key} is {output:?}, and was fetched as {record:?}"
+            );
         }
         Ok(())
     }

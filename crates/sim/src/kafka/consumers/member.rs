@@ -24,9 +24,7 @@ use kafka_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{
-    Group, Library, coordinator::CoordinatorClient, fetcher::Fetcher, get_topic_name,
-};
+use super::{Group, Library, coordinator::CoordinatorClient, fetcher::Fetcher, get_topic_name};
 use crate::{
     check::{Violation, ensure, fail},
     kafka::connection::REQUEST_TIMEOUT,
@@ -95,10 +93,14 @@ impl<'a> Member<'a> {
         Ok(None)
     }
 
-    async fn sync_group(&mut self, join: JoinGroupResponse) -> Result<Option<Assignment>, Violation> {
+    async fn sync_group(
+        &mut self,
+        join: JoinGroupResponse,
+    ) -> Result<Option<Assignment>, Violation> {
         // A gateway does not decode assignments, so each partition is simply one byte.
         let assignments = join.members.iter().enumerate().map(|(index, member)| {
-            let partitions = (0..self.group.partition_count).skip(index).step_by(join.members.len());
+            let partitions =
+                (0..self.group.partition_count).skip(index).step_by(join.members.len());
             SyncGroupRequestAssignment::default()
                 .with_member_id(member.member_id.clone())
                 .with_assignment(Bytes::from_iter(partitions))
@@ -138,14 +140,19 @@ impl<'a> Member<'a> {
             .with_group_id(self.coordinator.get_group_id())
             .with_topics(Some(vec![topic]));
         loop {
-            let (response, error) =
-                self.coordinator.send_request((5, &request), REQUEST_TIMEOUT, |r| r.error_code).await;
+            let (response, error) = self
+                .coordinator
+                .send_request((5, &request), REQUEST_TIMEOUT, |r| r.error_code)
+                .await;
             ensure!(error.is_none(), Liveness, "OffsetFetch returned {error:?}");
             let partitions = &response.topics[0].partitions;
             // A gateway that has just started does not know the topic yet.
             if partitions.iter().all(|partition| partition.error_code == 0) {
                 let offsets = partitions.iter().map(|partition| {
-                    (partition.partition_index, Some(partition.committed_offset).filter(|offset| *offset >= 0))
+                    (
+                        partition.partition_index,
+                        Some(partition.committed_offset).filter(|offset| *offset >= 0),
+                    )
                 });
                 return Ok(offsets.collect());
             }
@@ -188,8 +195,9 @@ impl<'a> Member<'a> {
         if partitions.is_empty() {
             return;
         }
-        let topic =
-            OffsetCommitRequestTopic::default().with_name(get_topic_name()).with_partitions(partitions);
+        let topic = OffsetCommitRequestTopic::default()
+            .with_name(get_topic_name())
+            .with_partitions(partitions);
         let request = OffsetCommitRequest::default()
             .with_group_id(self.coordinator.get_group_id())
             .with_member_id(assignment.member_id.clone())
@@ -197,10 +205,12 @@ impl<'a> Member<'a> {
             .with_topics(vec![topic]);
         let get_error_code =
             |response: &OffsetCommitResponse| response.topics[0].partitions[0].error_code;
-        let result = self.coordinator.try_request((6, &request), REQUEST_TIMEOUT, get_error_code).await;
+        let result =
+            self.coordinator.try_request((6, &request), REQUEST_TIMEOUT, get_error_code).await;
         for partition in result.iter().flat_map(|(response, _)| &response.topics[0].partitions) {
             if partition.error_code == 0 {
-                self.group.update_history(|history, _| history.record_commit(partition.partition_index));
+                self.group
+                    .update_history(|history, _| history.record_commit(partition.partition_index));
             }
         }
     }
@@ -217,8 +227,10 @@ async fn send_heartbeats(group: &Group, assignment: &Assignment) -> Result<(), V
     // When the last heartbeat that the coordinator accepted was sent.
     let mut accepted_at = assignment.requested_at;
     loop {
-        let (sent_at, attempt_timeout) = (Instant::now(), group.session_timeout.min(REQUEST_TIMEOUT));
-        let result = coordinator.try_request((2, &request), attempt_timeout, |r| r.error_code).await;
+        let (sent_at, attempt_timeout) =
+            (Instant::now(), group.session_timeout.min(REQUEST_TIMEOUT));
+        let result =
+            coordinator.try_request((2, &request), attempt_timeout, |r| r.error_code).await;
         let has_timed_out = accepted_at.elapsed() >= group.session_timeout;
         match result.map(|(_, error)| error) {
             None if has_timed_out && group.library == Library::Librdkafka => {

@@ -90,7 +90,7 @@ impl Group {
                     context.wait_for_activity(false).await;
                     if context.draw_bool(0.3) {
                         self.history.lock().is_closed = true;
- return Ok(());
+                        return Ok(());
                     }
                     context.wait_for_activity(true).await;
                 }
@@ -133,7 +133,8 @@ async fn append_inputs(context: ClientContext) -> Result<(), Violation> {
             let first_byte = if context.draw_bool(0.1) { REJECTED_BYTE } else { 0 };
             let data = &[[first_byte].as_slice(), &input_count.to_le_bytes()].concat();
             let (app, key) = (CONSUMER_APP.0, context.draw_item(&keys));
-            let _ = context.client.append(&AppendRecord { app, key, idempotency_key: &[], data }).await;
+            let _ =
+                context.client.append(&AppendRecord { app, key, idempotency_key: &[], data }).await;
             sleep(context.draw_duration(Duration::from_millis(10), max_gap)).await;
         }
         context.wait_for_activity(false).await;
@@ -141,7 +142,10 @@ async fn append_inputs(context: ClientContext) -> Result<(), Violation> {
 }
 
 /// Creates groups in the shard of `groups[0]` until it refuses one, which must not harm `groups`.
-async fn fill_group_table(context: ClientContext, groups: Vec<Arc<Group>>) -> Result<(), Violation> {
+async fn fill_group_table(
+    context: ClientContext,
+    groups: Vec<Arc<Group>>,
+) -> Result<(), Violation> {
     const CONNECTION_COUNT: usize = 64;
     let exists = |group: &Arc<Group>| {
         group.update_history(|history, state| history.is_recently_used(state.true_time))
@@ -149,7 +153,8 @@ async fn fill_group_table(context: ClientContext, groups: Vec<Arc<Group>>) -> Re
     while !groups.iter().all(exists) {
         sleep(RETRY_DELAY).await;
     }
-    let (context, locate_group) = (&context, |name: &str| context.client.locate_shard(AppId(0), name));
+    let (context, locate_group) =
+        (&context, |name: &str| context.client.locate_shard(AppId(0), name));
     let shard = locate_group(&groups[0].name);
     let create_groups = async |connection_index| {
         let mut connection = context.connect(context.draw_item(&GATEWAYS)).await?;
@@ -187,7 +192,9 @@ impl Consumers {
 impl ClientModel for Consumers {
     fn find_pending_work(&self, outputs: &OutputLog) -> Option<String> {
         let histories = self.0.iter().map(|group| group.history.lock());
-        histories.filter(|history| !history.is_closed).find_map(|history| history.find_unread_output(outputs))
+        histories
+            .filter(|history| !history.is_closed)
+            .find_map(|history| history.find_unread_output(outputs))
     }
 
     fn verify_outputs(&self, outputs: &OutputLog) -> Result<(), Violation> {
