@@ -104,10 +104,8 @@ pub fn select_answer(
         }
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
-            let from = state.history.resolve_start(describer.context.group, *start, outputs)?;
-            // Other applications' outputs can be in an unreachable archive.
-            let is_caught_up = from >= state.kafka.watermarks.get_tail(*app, outputs);
-            let from = if is_caught_up { outputs.tail } else { from };
+            let shard = (describer.context.group, &state.history, outputs);
+            let from = state.kafka.watermarks.resolve_start(shard, *app, *start)?;
             let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
             return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
         }

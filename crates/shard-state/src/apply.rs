@@ -480,7 +480,9 @@ impl ShardState {
             self.counters.rejection_count += u64::from(is_rejection);
             store.append_output(step.workload, sequence, &record);
             if self.active_version >= FormatVersion::V2 {
-                self.kafka.watermarks.record_output(workload.app, sequence);
+                let times =
+                    (self.active_version >= FormatVersion::V3).then_some(&self.output_times);
+                self.kafka.watermarks.record_output(workload.app, sequence, times);
             }
             observer.handle_output(workload, sequence, &record);
         }

@@ -3,7 +3,7 @@
 //! An output has no timestamp. The marks bound its commit time from above, by at most 100 ms or the
 //! smaller of 1/16 of its age and 1/512 of the horizon. No output is ever refused early.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{OutputSequence, Timestamp};
@@ -37,6 +37,16 @@ impl OutputTimes {
     pub fn find_first_unexpired(&self, horizon_start: Timestamp) -> OutputSequence {
         let expired_count = self.marks.partition_point(|(time, _)| *time < horizon_start);
         expired_count.checked_sub(1).map(|index| self.marks[index].1).unwrap_or_default()
+    }
+
+    pub fn count_marks(&self) -> usize {
+        self.marks.len()
+    }
+
+    /// Returns whether [`Self::find_first_unexpired`] can return one of `sequences`.
+    pub fn has_mark_within(&self, sequences: RangeInclusive<OutputSequence>) -> bool {
+        let index = self.marks.partition_point(|(_, sequence)| sequence < sequences.start());
+        self.marks.get(index).is_some_and(|(_, sequence)| sequences.contains(sequence))
     }
 
     fn thin_marks(&mut self, now: Timestamp, horizon_start: Timestamp) {

@@ -1,5 +1,10 @@
-//! The end of each application's outputs. A consumer that waits for the shard's own tail would
-//! wait forever if another application wrote the last output.
+//! Where each application's outputs lie among a shard's sequences.
+//!
+//! A consumer that waits for the shard's own tail would wait forever if another application wrote
+//! the last output. A consumer of an idle application keeps its position while the horizon passes it,
+//! and has lost nothing as long as only the outputs of others were trimmed.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
@@ -8,7 +13,10 @@ use tailfold_protocol::{
     shard::SubscriptionStart,
 };
 
-use crate::history::{History, OutputRange};
+use crate::{
+    history::{History, OutputRange},
+    output_times::OutputTimes,
+};
 
 /// Holds dense sequences.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -17,35 +25,88 @@ pub struct Watermarks {
     tails: Vec<OutputSequence>,
     /// Earlier outputs were committed in format version 1, and can belong to any application.
     first_recorded: Option<OutputSequence>,
+    /// By application id, ascending ranges without any of its outputs. The horizon advances from
+    /// one mark of [`OutputTimes`] to the next, so only the gaps around a mark must be kept.
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    gaps: Vec<Vec<Range<OutputSequence>>>,
+}
+
+/// Returns the public sequence after the output that precedes the dense sequence `end`. An epoch
+/// that starts at `end` must not move it.
+fn get_public_end(history: &History, end: OutputSequence) -> OutputSequence {
+    (end.0.checked_sub(1)).map_or(end, |last| history.get_public_sequence(OutputSequence(last)) + 1)
 }
 
 impl Watermarks {
+    /// `times` is `None` before format version 3, which has no gaps.
     #[inline]
-    pub fn record_output(&mut self, app: AppId, sequence: OutputSequence) {
+    pub fn record_output(
+        &mut self,
+        app: AppId,
+        sequence: OutputSequence,
+        times: Option<&OutputTimes>,
+    ) {
         let index = app.0 as usize;
         if index >= self.tails.len() {
             self.tails.resize(index + 1, *self.first_recorded.get_or_insert(sequence));
         }
-        self.tails[index] = sequence + 1;
+        let gap = std::mem::replace(&mut self.tails[index], sequence + 1)..sequence;
+        if let Some(times) = times.filter(|_| !gap.is_empty()) {
+            self.gaps.resize_with(self.tails.len(), Vec::new);
+            let gaps = &mut self.gaps[index];
+            if gaps.len() > 2 * times.count_marks() {
+                gaps.retain(|gap| times.has_mark_within(gap.start..=gap.end));
+            }
+            gaps.push(gap);
+        }
     }
 
     /// Returns a sequence from which `app` has no output.
-    pub fn get_tail(&self, app: AppId, outputs: OutputRange) -> OutputSequence {
+    fn get_tail(&self, app: AppId, outputs: OutputRange) -> OutputSequence {
         self.tails.get(app.0 as usize).copied().or(self.first_recorded).unwrap_or(outputs.tail)
+    }
+
+    /// Returns a range without outputs of `app`, which can be empty, such that
+    /// `start <= sequence <= end`.
+    fn find_gap(
+        &self,
+        app: AppId,
+        sequence: OutputSequence,
+        outputs: OutputRange,
+    ) -> Range<OutputSequence> {
+        let gaps = self.gaps.get(app.0 as usize).map_or(&[][..], Vec::as_slice);
+        let next_gap = gaps.get(gaps.partition_point(|gap| gap.end < sequence)).cloned();
+        let gap = next_gap.unwrap_or(self.get_tail(app, outputs)..outputs.tail);
+        if gap.start <= sequence { gap } else { sequence..sequence }
+    }
+
+    /// Returns the dense sequence from which a subscription to `app` reads. A position before the
+    /// horizon is refused only if an output of `app` at or after it was trimmed.
+    pub fn resolve_start(
+        &self,
+        (shard, history, outputs): (GroupId, &History, OutputRange),
+        app: AppId,
+        start: SubscriptionStart,
+    ) -> Result<OutputSequence, Error> {
+        let trimmed_end = get_public_end(history, self.find_gap(app, outputs.first, outputs).start);
+        let sequence = match history.resolve_start(shard, start, outputs) {
+            Err(Error::Trimmed { requested, .. }) if requested >= trimmed_end.0 => outputs.first,
+            result => result?,
+        };
+        // Other applications' outputs can be in an unreachable archive.
+        Ok(self.find_gap(app, sequence, outputs).end)
     }
 
     /// `find_first_since` returns a sequence before every output committed at or after a time.
     pub fn locate_outputs(
         &self,
-        (shard, history, outputs): (GroupId, &History, OutputRange),
+        shard @ (_, history, outputs): (GroupId, &History, OutputRange),
         app: AppId,
         target: OutputTarget,
         find_first_since: impl Fn(Timestamp) -> OutputSequence,
     ) -> OutputLocation {
         let tail = self.get_tail(app, outputs);
-        // An epoch that starts at `tail` must not move the end of the earlier outputs.
-        let end = (tail.0.checked_sub(1))
-            .map_or(tail, |last| history.get_public_sequence(OutputSequence(last)) + 1);
+        let end = get_public_end(history, tail);
         let first = history.get_public_sequence(outputs.first);
         let shard_tail = history.get_public_sequence(outputs.tail);
         let high_watermark = end.max(first);
@@ -59,8 +120,8 @@ impl Watermarks {
                 (sequence <= shard_tail).then_some(shard_tail)
             }
             OutputTarget::Sequence(sequence) => {
-                match history.resolve_start(shard, SubscriptionStart::At(sequence), outputs) {
-                    Ok(_) => Some(sequence),
+                match self.resolve_start(shard, app, SubscriptionStart::At(sequence)) {
+                    Ok(start) => Some(history.get_public_sequence(start)),
                     // The sequences that a rewind lost are a gap before the next epoch.
                     Err(Error::PositionLost { resume, .. }) => {
                         Some(resume.sequence).filter(|resume| *resume > sequence)
@@ -75,13 +136,50 @@ impl Watermarks {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
     use super::*;
+
+    #[test]
+    fn refuses_a_position_exactly_if_an_output_of_its_application_was_trimmed() {
+        let (mut watermarks, mut times) = (Watermarks::default(), OutputTimes::default());
+        let (mut random, history, mut apps) =
+            (SmallRng::seed_from_u64(1), History::default(), vec![]);
+        for second in 0..20_000 {
+            let time = Timestamp(second * 1_000_000);
+            let horizon_start = time.saturating_sub(Duration::from_secs(5_000));
+            for _ in 0..random.random_range(0..6) {
+                // Each application has an eighth of the outputs of the previous one.
+                let app = AppId(random.random::<u16>().leading_zeros() / 3);
+                watermarks.record_output(app, OutputSequence(apps.len() as u64), Some(&times));
+                apps.push(app);
+            }
+            let tail = OutputSequence(apps.len() as u64);
+            times.record_tail(time, tail, horizon_start);
+            let first = times.find_first_unexpired(horizon_start);
+            let shard = (GroupId(0), &history, OutputRange { first, tail });
+            let app = AppId(random.random_range(0..6));
+            let position =
+                (first.0 + 20).saturating_sub(1 << random.random_range(0..12)).min(tail.0);
+            let next = (position..tail.0).find(|sequence| apps[*sequence as usize] == app);
+            let start = SubscriptionStart::At(OutputSequence(position));
+            match (watermarks.resolve_start(shard, app, start), next.unwrap_or(tail.0)) {
+                (Ok(start), next) => {
+                    assert!((first.0..=next).contains(&start.0), "second={second}")
+                }
+                (Err(error), next) => assert!(next < first.0, "second={second}: {error}"),
+            }
+        }
+        assert!(watermarks.gaps.iter().all(|gaps| gaps.len() <= 4096));
+    }
 
     #[test]
     fn resolves_offsets_across_trimming_other_applications_and_a_rewind() {
         let (mut watermarks, mut history) = (Watermarks::default(), History::default());
         for (sequence, app) in (0..).zip([0, 1, 1, 2, 1, 1]) {
-            watermarks.record_output(AppId(app), OutputSequence(sequence));
+            watermarks.record_output(AppId(app), OutputSequence(sequence), None);
         }
         history.begin_epoch(Timestamp(1000), 1, OutputSequence(4));
         let outputs = OutputRange { first: OutputSequence(2), tail: OutputSequence(6) };
