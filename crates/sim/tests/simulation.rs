@@ -51,6 +51,19 @@ fn a_seed_reproduces_its_run_exactly() {
 }
 
 #[test]
+fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
+    let run_seeds = |count| (0..count).map(|seed| run_variant(seed, Variant::Kafka)).collect();
+    let runs: Vec<_> = run_seeds(40);
+    for (seed, run) in runs.iter().enumerate() {
+        assert_eq!(run.as_ref().err(), None, "seed={seed}");
+    }
+    for name in ["Kafka consumed records", "Kafka long batches", "Kafka offsets out of range"] {
+        assert!(runs.iter().flatten().any(|run| run.counts.contains_key(name)), "name={name}");
+    }
+    assert_eq!(std::thread::spawn(move || run_seeds(8)).join().unwrap(), runs[..8]);
+}
+
+#[test]
 fn an_old_disk_and_a_lagging_replica_form_no_majority() {
     for seed in 0..10 {
         assert_eq!(run_old_disk_scenario(seed), Ok(()), "seed={seed}");

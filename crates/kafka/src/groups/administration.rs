@@ -9,7 +9,10 @@ use kafka_protocol::{
         list_groups_response::ListedGroup,
     },
 };
-use tailfold_protocol::kafka::{GroupSummary, KafkaQuery, KafkaResponse};
+use tailfold_protocol::{
+    Role,
+    kafka::{GroupSummary, KafkaQuery, KafkaResponse},
+};
 
 use super::{
     api::{GroupApi, report_result},
@@ -18,10 +21,15 @@ use super::{
 use crate::{broker::describe_wrong_response, error::Refusal};
 
 impl GroupApi<'_> {
-    /// Tools ask every broker, so a gateway omits the groups of the other registered gateways.
+    /// Tools ask every broker and concatenate the results, so the gateways divide the shards among
+    /// them. A division by coordinator would omit a group that moves between two requests.
     pub async fn list_groups(self) -> ListGroupsResponse {
         let (caller, map) = (self.caller, self.caller.get_map());
-        let summaries = map.list_shards().map(|shard| async move {
+        let gateways = Vec::from_iter(map.list_nodes(Role::Gateway).map(|(node, _)| node));
+        let index = gateways.iter().position(|node| *node == caller.broker.node);
+        let shards = (map.list_shards())
+            .filter(|shard| index.is_none_or(|index| shard.0 as usize % gateways.len() == index));
+        let summaries = shards.map(|shard| async move {
             let query = KafkaQuery::ListGroups { key_prefix: caller.grant.key_prefix.clone() };
             match caller.broker.send_query(shard, query).await? {
                 KafkaResponse::Groups(groups) => Ok(groups),
@@ -35,10 +43,8 @@ impl GroupApi<'_> {
                 .map_err(Refusal::map_transient(ResponseError::CoordinatorNotAvailable))
         };
         let result = list.await;
-        let is_listed = |group: &GroupSummary| {
-            (group.coordinator == caller.broker.node || !map.nodes.contains_key(&group.coordinator))
-                && group.apps.iter().all(|app| caller.can_read_outputs(*app))
-        };
+        let is_listed =
+            |group: &GroupSummary| group.apps.iter().all(|app| caller.can_read_outputs(*app));
         let error_code = report_result(&result);
         let groups = result.into_iter().flatten().flatten().filter(is_listed).map(|group| {
             ListedGroup::default()

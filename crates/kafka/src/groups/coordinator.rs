@@ -94,13 +94,17 @@ async fn coordinate_group(
     let KafkaResponse::Group(stored) = broker.send_command(shard, load).await? else {
         return Ok(());
     };
-    let [mut renewed_at, mut used_at, mut deadline] = [Instant::now(); 3];
-    let membership = Membership::restore(stored.generation, renewed_at);
+    // The members' timeouts count only the time in which the coordinator could receive heartbeats.
+    // `now` therefore stops at `deadline` while the gateway is frozen or waits for the shard.
+    let [mut now, mut deadline, mut used_at, mut measured_at, mut renewed_at] = [Instant::now(); 5];
+    let membership = Membership::restore(stored.generation, now);
     let mut group = Group { membership, offsets: stored.offsets, update: None };
     let (mut revision, mut operations) = (stored.revision, Vec::new());
     loop {
-        let _ = timeout_at(deadline, queue.recv_many(&mut operations, usize::MAX)).await;
-        let now = Instant::now();
+        let wakeup_at = (measured_at + (deadline - now)).min(renewed_at + RENEWAL_INTERVAL);
+        let _ = timeout_at(wakeup_at, queue.recv_many(&mut operations, usize::MAX)).await;
+        let previous = std::mem::replace(&mut measured_at, Instant::now());
+        now = deadline.min(now + (measured_at - previous));
         if !operations.is_empty() || !group.membership.is_empty() {
             used_at = now;
         } else if now >= used_at + COORDINATOR_LEASE {
@@ -109,8 +113,9 @@ async fn coordinate_group(
         operations.drain(..).for_each(|operation| operation(&mut group, now));
         let member_deadline = group.membership.poll(now);
         let generation = group.membership.unsaved_generation.take();
-        if group.update.is_some() || generation.is_some() || now >= renewed_at + RENEWAL_INTERVAL {
-            (revision, renewed_at) = (revision + 1, now);
+        let is_renewal_due = measured_at >= renewed_at + RENEWAL_INTERVAL;
+        if group.update.is_some() || generation.is_some() || is_renewal_due {
+            (revision, renewed_at) = (revision + 1, measured_at);
             let update = GroupUpdate { generation, ..group.update.take().unwrap_or_default() };
             let command = KafkaCommand::UpdateGroup {
                 group: key.clone(),
@@ -123,6 +128,6 @@ async fn coordinate_group(
             }
         }
         group.membership.replies.send_all();
-        deadline = member_deadline.into_iter().fold(renewed_at + RENEWAL_INTERVAL, Instant::min);
+        deadline = member_deadline.into_iter().fold(now + RENEWAL_INTERVAL, Instant::min).max(now);
     }
 }

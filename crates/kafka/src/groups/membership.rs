@@ -16,11 +16,15 @@ use kafka_protocol::{
         join_group_response::JoinGroupResponseMember,
     },
 };
-use tailfold_protocol::kafka::Generation;
+use tailfold_protocol::kafka::{Assignments, Generation};
 use tokio::{sync::oneshot, time::Instant};
 
 pub(super) const PROTOCOL_TYPE: &str = "consumer";
 const MAX_MEMBER_COUNT: usize = 1024;
+/// A group with larger assignments rebalances when its coordinator changes.
+const MAX_STORED_ASSIGNMENT_BYTES: usize = 64 << 10;
+/// The clients' default `max.poll.interval.ms`, for a generation that format version 2 stored.
+const DEFAULT_REBALANCE_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) type Waiter<T> = oneshot::Sender<Result<T, ResponseError>>;
 
@@ -43,7 +47,6 @@ impl Replies {
 }
 
 /// What a member states when it joins.
-#[derive(Default)]
 pub(super) struct MemberSettings {
     pub client_id: String,
     pub session_timeout: Duration,
@@ -115,28 +118,52 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    /// The members of `generation` can commit their offsets, and must then rejoin.
+    /// Without stored assignments, the members can commit their offsets and must then rejoin.
     pub fn restore(generation: Generation, now: Instant) -> Self {
+        let is_stable = generation.assignments.is_some() || generation.members.is_empty();
+        let Assignments { protocol, members: assignments } =
+            generation.assignments.unwrap_or_default();
+        let mut assignments = assignments.into_iter();
+        let mut rebalance_timeouts = generation.rebalance_timeouts.into_iter();
         let members = generation.members.into_iter().map(|(id, session_timeout)| {
-            let settings = MemberSettings {
-                session_timeout,
-                rebalance_timeout: session_timeout,
-                ..Default::default()
-            };
-            (id, Member::new(settings, now, None))
+            let (client_id, assignment) = assignments.next().unwrap_or_default();
+            let rebalance_timeout =
+                rebalance_timeouts.next().unwrap_or(DEFAULT_REBALANCE_TIMEOUT.max(session_timeout));
+            let protocols = Vec::new();
+            let settings =
+                MemberSettings { client_id, session_timeout, rebalance_timeout, protocols };
+            (id, Member { assignment, ..Member::new(settings, now, None) })
         });
-        let members: BTreeMap<_, _> = members.collect();
-        let phase = if members.is_empty() { Phase::Stable } else { Phase::Joining { since: now } };
-        let (protocol, reserved_ids, unsaved_generation, replies) = Default::default();
+        let (reserved_ids, unsaved_generation, replies) = Default::default();
         Self {
             generation_id: generation.id,
-            phase,
+            phase: if is_stable { Phase::Stable } else { Phase::Joining { since: now } },
             protocol,
-            members,
+            members: members.collect(),
             reserved_ids,
             unsaved_generation,
             replies,
         }
+    }
+
+    fn save_generation(&mut self) {
+        let members = || self.members.values();
+        let size_bytes: usize =
+            members().map(|member| member.settings.client_id.len() + member.assignment.len()).sum();
+        let has_assignments = self.phase == Phase::Stable && !self.is_empty();
+        let assignments =
+            (has_assignments && size_bytes <= MAX_STORED_ASSIGNMENT_BYTES).then(|| {
+                let members = members()
+                    .map(|member| (member.settings.client_id.clone(), member.assignment.clone()));
+                Assignments { protocol: self.protocol.clone(), members: members.collect() }
+            });
+        let session_timeouts = members().map(|member| member.settings.session_timeout);
+        self.unsaved_generation = Some(Generation {
+            id: self.generation_id,
+            members: self.members.keys().cloned().zip(session_timeouts).collect(),
+            rebalance_timeouts: members().map(|member| member.settings.rebalance_timeout).collect(),
+            assignments,
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -196,6 +223,7 @@ impl Membership {
             for (id, member) in &mut self.members {
                 member.assignment = assignments.remove(id).unwrap_or_default();
             }
+            self.save_generation();
         }
         if self.phase == Phase::Stable {
             self.answer_sync_waiters(now, |member| Ok(member.assignment.clone()));
@@ -289,10 +317,7 @@ impl Membership {
 
     fn begin_generation(&mut self, now: Instant) {
         self.generation_id = self.generation_id.checked_add(1).unwrap_or(1);
-        let members =
-            self.members.iter().map(|(id, member)| (id.clone(), member.settings.session_timeout));
-        self.unsaved_generation =
-            Some(Generation { id: self.generation_id, members: members.collect() });
+        self.save_generation();
         let Some((leader_id, leader)) = self.members.first_key_value() else {
             self.phase = Phase::Stable;
             return;

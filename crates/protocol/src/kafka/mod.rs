@@ -110,6 +110,20 @@ pub struct Generation {
     pub id: i32,
     /// The id and the session timeout of each.
     pub members: Vec<(String, Duration)>,
+    /// In the order of `members`.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub rebalance_timeouts: Vec<Duration>,
+    /// With these, a new coordinator continues the generation without a rebalance.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub assignments: Option<Assignments>,
+}
+
+/// The result of a completed rebalance.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignments {
+    pub protocol: String,
+    /// The client id and the assignment of each member, in the order of [`Generation::members`].
+    pub members: Vec<(String, bytes::Bytes)>,
 }
 
 pub type GroupOffsets = BTreeMap<(AppId, GroupId), CommittedOffset>;
