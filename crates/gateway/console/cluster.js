@@ -69,7 +69,8 @@ function showReport(report) {
   replaceContent("health", report.problems.length === 0
     ? createElement("p.notice.healthy.live", {}, createElement("strong", {}, "Healthy. "), "Every shard has a leader and every node answers.")
     : report.problems.map(createProblem));
-  replaceContent("throttles", report.throttles.map(({ description }) => createElement("p.notice", {}, description)));
+  replaceContent("throttles", report.throttles.map(({ description }) => createElement("p.notice", {}, description)),
+    report.warnings.map(({ cause, action }) => createElement("p.notice", {}, `${cause} ${action}`)));
 
   const silentShardCount = report.shards.filter((shard) => !shard.counts).length;
   const formatTotal = (count) => (silentShardCount === 0 ? formatCount(count) : count > 0 ? ["unknown", createElement("small.muted", {}, ` at least ${formatCount(count)}`)] : "unknown");
@@ -94,6 +95,7 @@ function showReport(report) {
       ["Application", (workload) => workload.app],
       ["Key", ({ app, key }) => createLink("workload", { app, key }, key)],
       ["Waiting inputs", (workload) => formatCount(workload.input_tail - workload.next_input_offset), true],
+      ["Oldest input", (workload) => (workload.pause ? "paused" : formatMilliseconds(workload.wait_ms)), true],
       ["Without progress", (workload) => (workload.pause ? "paused" : formatMilliseconds(workload.stall_ms)), true],
       ["Owner", (workload) => workload.owner ?? "none"],
       ["Cause", (workload) => workload.problems[0]?.cause ?? "in progress"],

@@ -37,6 +37,7 @@ pub mod text;
 pub mod throttle;
 pub mod time;
 pub mod version;
+pub mod wait;
 
 pub use error::{ARCHIVE_UNAVAILABLE, Error};
 pub use ids::*;

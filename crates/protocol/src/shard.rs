@@ -21,6 +21,7 @@ use crate::{
     },
     relay::{Delivery, DeliveryReceipt},
     step::{Position, SnapshotRecord},
+    wait::{BatchWait, InputWait, Wait},
 };
 
 /// Each variant names the [`ShardResponse`] that it returns.
@@ -76,6 +77,8 @@ pub enum ShardRequest {
     DeliverMessages(Delivery),
     /// Returns `Producer`, for a session whose appends must have `secret`.
     OpenPortableProducer { secret: u64 },
+    /// From a producer: adds the wait to the leader's status. Returns empty `Bytes`.
+    ReportWait(BatchWait),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -246,6 +249,9 @@ pub struct WorkloadInfo {
     /// Whether a deployment after `position.deployment` governs new inputs.
     #[serde(default, with = "crate::version::since_v2")]
     pub has_newer_deployment: bool,
+    /// `None` if no input waits.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub wait: Option<InputWait>,
 }
 
 /// A shard's replicated counters and its leader's measurements.
@@ -279,7 +285,8 @@ pub struct ShardStatus {
     pub hedge_count: u64,
     /// Ended leases and moves because of load since this leader was elected.
     pub move_count: u64,
-    /// Up to ten workloads with waiting inputs, longest without progress first.
+    /// The ten workloads with waiting inputs that are longest without progress, and that of each
+    /// application's oldest input, in the order of their last progress.
     pub lagging_workloads: Vec<WorkloadInfo>,
     /// What the leader's node and the shard's agents delay or refuse.
     #[serde(default, with = "crate::version::since_v2")]
@@ -290,6 +297,9 @@ pub struct ShardStatus {
     /// By application id.
     #[serde(default, with = "crate::version::since_v2")]
     pub applications: Vec<ApplicationStatus>,
+    /// `None` if the leader's release does not measure them.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub waits: Option<Vec<Wait>>,
 }
 
 /// The length of [`ShardStatus::latency_counts`].

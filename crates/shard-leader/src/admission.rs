@@ -17,6 +17,8 @@ use tailfold_protocol::{
 use tailfold_service::{Context, Session, get_application_name};
 use tailfold_shard_state::ShardState;
 
+const MAX_REPORTED_ERROR_BYTES: usize = 4 << 10;
+
 pub fn check_request(
     context: &Context<'_>,
     state: &ShardState,
@@ -90,6 +92,13 @@ pub fn check_request(
             Role::Gateway => Ok(()),
             _ => Err(Error::PermissionDenied("only gateways report throttles".into())),
         },
+        ShardRequest::ReportWait(wait) => {
+            let error_bytes = wait.error.as_ref().map_or(0, String::len);
+            Error::check_size("the error", error_bytes, MAX_REPORTED_ERROR_BYTES)?;
+            let key_prefix = grant.map_or("", |grant| &grant.key_prefix);
+            session.authorize_workloads(map, Action::Append, wait.app, key_prefix)?;
+            check_installation(context, state, wait.app)
+        }
         ShardRequest::BeginEpoch => {
             session.authorize_action(map, Action::Administer, Scope::Cluster)?;
             state.active_version.require(FormatVersion::V2, "recording a recovery")

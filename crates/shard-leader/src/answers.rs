@@ -118,6 +118,7 @@ pub fn select_answer(
         | ShardRequest::Append(_)
         | ShardRequest::DeliverMessages(_)
         | ShardRequest::Redrive(_)
+        | ShardRequest::ReportWait(_)
         | ShardRequest::AddCredit { .. }
         | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
     };

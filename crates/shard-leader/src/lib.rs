@@ -7,6 +7,7 @@ mod admission;
 mod agent_commands;
 mod answers;
 mod backlog_digests;
+mod batch_waits;
 mod branch_start;
 mod calls;
 mod configuration;
@@ -24,7 +25,9 @@ mod status;
 mod step_wait;
 mod subscriptions;
 mod tenant_reader;
+mod timeline;
 mod timer_scheduler;
+mod waits;
 
 use std::sync::Arc;
 
@@ -38,7 +41,7 @@ use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_shard_state::{ShardState, WorkloadTable, measure_entry};
 use tailfold_storage::{GroupStore, StorageError};
 
-use self::leader::Leader;
+use self::{leader::Leader, timeline::Timeline};
 
 /// Smaller changes are not worth a write to the counter that all lanes share.
 const CHARGE_RESOLUTION_BYTES: usize = 64 << 10;
@@ -48,6 +51,8 @@ pub struct Shard {
     state: ShardState,
     store: GroupStore,
     leader: Option<Leader>,
+    /// While this replica leads, the leader has a copy and updates it too.
+    timeline: Timeline,
     last_barrier_id: u64,
     dispatch_config: DispatchConfig,
     isolation: Arc<Isolation>,
@@ -78,6 +83,7 @@ impl Shard {
             state,
             store,
             leader: None,
+            timeline: Timeline::default(),
             last_barrier_id: 0,
             dispatch_config,
             seed,
@@ -101,6 +107,7 @@ impl Service for Shard {
             .consensus
             .record_applied_inputs(self.state.counters.input_count - previous_input_count);
         context.consensus.record_committed_time(context.now.monotonic, self.state.time);
+        self.timeline.record_entry(context.now.monotonic, self.state.time);
         if let Some(leader) = self.leader.take_if(|_| result.is_err()) {
             leader.close(context);
         }
@@ -167,6 +174,7 @@ impl Service for Shard {
                 &self.state,
                 self.dispatch_config,
                 &self.isolation,
+                self.timeline.clone(),
                 term,
                 self.seed ^ term.0,
             )

@@ -1,6 +1,6 @@
 //! Scans of the workload table, for the status and for listings, in slices of bounded length.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_flow_control::{FairQueue, Shares, WorkClass, WorkSize};
 use tailfold_protocol::{
@@ -13,7 +13,7 @@ use tailfold_shard_state::{ShardState, Workload};
 use crate::reads::PendingRead;
 
 const WORKLOADS_PER_SLICE: usize = 4096;
-const SUMMARY_SLICE_INTERVAL: Duration = Duration::from_millis(10);
+const SUMMARY_SLICE_INTERVAL: Duration = Duration::from_millis(2);
 const DESCRIPTIONS_PER_SLICE: usize = 256;
 const KEY_BYTES_PER_SLICE: usize = 64 << 10;
 const MAX_LAGGING_WORKLOADS: usize = 10;
@@ -26,6 +26,14 @@ pub struct WorkloadSummary {
     pub oldest_snapshot_at: Option<Timestamp>,
     /// Workloads with waiting inputs, by the time of their last progress.
     pub lagging: Vec<(Timestamp, WorkloadIndex)>,
+    pub progress: BTreeMap<AppId, ApplicationProgress>,
+}
+
+#[derive(Default)]
+pub struct ApplicationProgress {
+    /// The workload that is not paused and has the oldest waiting input, with that input's time.
+    pub oldest_input: Option<(Timestamp, WorkloadIndex)>,
+    pub last_step_at: Timestamp,
 }
 
 impl WorkloadSummary {
@@ -37,7 +45,16 @@ impl WorkloadSummary {
         {
             self.oldest_snapshot_at = Some(snapshots.latest_at);
         }
-        if workload.count_runnable_inputs() > 0 {
+        let progress = self.progress.entry(workload.app).or_default();
+        let oldest_input_time = workload.find_oldest_input_time();
+        // Otherwise the last progress is the arrival of that input.
+        if oldest_input_time != Some(workload.last_progress_at) {
+            progress.last_step_at = progress.last_step_at.max(workload.last_progress_at);
+        }
+        if let Some(time) = oldest_input_time.filter(|_| workload.count_runnable_inputs() > 0) {
+            if progress.oldest_input.is_none_or(|(oldest_time, _)| time < oldest_time) {
+                progress.oldest_input = Some((time, index));
+            }
             let entry = (workload.last_progress_at, index);
             self.lagging.insert(self.lagging.partition_point(|other| *other < entry), entry);
             self.lagging.truncate(MAX_LAGGING_WORKLOADS);
@@ -45,7 +62,7 @@ impl WorkloadSummary {
     }
 }
 
-/// Summarizes a small table at once. For a larger one it has the result of the last complete pass.
+/// Summarizes a small table at once. A request for a larger one waits for the end of a pass.
 #[derive(Default)]
 pub struct SummaryScanner {
     summary: WorkloadSummary,
@@ -54,6 +71,7 @@ pub struct SummaryScanner {
     /// The shard time at the start of the last pass.
     started_at: Timestamp,
     next_slice_at: MonotonicTime,
+    requesters: Vec<Requester>,
 }
 
 impl SummaryScanner {
@@ -67,6 +85,20 @@ impl SummaryScanner {
             self.next_slice_at = now;
             self.poll(now, state);
         }
+    }
+
+    /// Keeps `requester` until the current pass ends. Returns false if there is none.
+    pub fn defer_request(&mut self, requester: Requester) -> bool {
+        self.requesters.extend(self.pass.is_some().then_some(requester));
+        self.pass.is_some()
+    }
+
+    pub fn take_ready_requesters(&mut self) -> Vec<Requester> {
+        if self.pass.is_some() { Vec::new() } else { std::mem::take(&mut self.requesters) }
+    }
+
+    pub fn into_requesters(self) -> impl Iterator<Item = Requester> {
+        self.requesters.into_iter()
     }
 
     pub fn poll(&mut self, now: MonotonicTime, state: &ShardState) -> Option<MonotonicTime> {

@@ -14,7 +14,8 @@ use tailfold_service::Context;
 use tailfold_shard_state::ShardState;
 
 use crate::{
-    latency::LatencyRecorder, relay::Relay, scans::WorkloadSummary, subscriptions::Subscriptions,
+    batch_waits::BatchWaits, latency::LatencyRecorder, proposals::Proposals, relay::Relay,
+    scans::WorkloadSummary, subscriptions::Subscriptions, timeline::Timeline,
 };
 
 pub struct Describer<'a, 'b> {
@@ -26,6 +27,9 @@ pub struct Describer<'a, 'b> {
     pub state: &'a ShardState,
     pub dispatcher: &'a Dispatcher,
     pub relay: &'a Relay,
+    pub proposals: &'a Proposals,
+    pub timeline: &'a Timeline,
+    pub batch_waits: &'a BatchWaits,
 }
 
 impl Describer<'_, '_> {
@@ -38,7 +42,6 @@ impl Describer<'_, '_> {
     pub fn describe_workload(&self, index: WorkloadIndex) -> Option<WorkloadInfo> {
         let workload = self.state.get_workload(index)?;
         let (owner, standby) = self.dispatcher.get_assignment(index, workload.app);
-        let majority_time = self.context.consensus.get_majority_time(self.context.now);
         Some(WorkloadInfo {
             app: workload.app,
             key: workload.key.to_string(),
@@ -49,8 +52,8 @@ impl Describer<'_, '_> {
             boundaries: workload.boundaries.clone(),
             snapshot_offset: workload.snapshots.latest_offset,
             last_progress_at: workload.last_progress_at,
-            // The committed time stands still in a shard whose agents are all down.
-            shard_time: majority_time.unwrap_or_default().max(self.state.time),
+            shard_time: self.get_shard_time(),
+            wait: self.find_input_wait(index),
             pause: self.state.find_pause(index),
             skips: workload.list_skips().to_vec(),
             open_faults: workload.get_faults().list_open().to_vec(),
@@ -76,7 +79,7 @@ impl Describer<'_, '_> {
     }
 
     pub fn describe_application(&self, app: AppId) -> ApplicationStatus {
-        let effects = self.relay.describe_effects(self.context, self.state, app);
+        let effects = self.relay.describe_effects(self, app);
         ApplicationStatus { effects, ..self.state.describe_application(app) }
     }
 
@@ -110,12 +113,17 @@ impl Describer<'_, '_> {
             degradations: self.dispatcher.list_degradations(),
             throttles: self.list_throttles(),
             lagging_workloads: self.list_lagging(),
+            waits: Some(self.list_waits()),
         }
     }
 
     fn list_lagging(&self) -> Vec<WorkloadInfo> {
-        let indexes = self.summary.lagging.iter().map(|(_, index)| *index);
-        let waiting = indexes.filter(|index| self.state.workloads[*index].has_waiting_inputs());
+        let WorkloadSummary { lagging, progress, .. } = self.summary;
+        let oldest_inputs = progress.values().flat_map(|progress| &progress.oldest_input);
+        let indexes: BTreeSet<_> =
+            lagging.iter().chain(oldest_inputs).map(|(_, index)| *index).collect();
+        let waiting =
+            indexes.into_iter().filter(|index| self.state.workloads[*index].has_waiting_inputs());
         let mut lagging: Vec<_> = waiting
             .filter_map(|index| self.describe_workload(index))
             .filter(|info| info.pause.is_none())

@@ -385,7 +385,7 @@ impl ShardState {
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");
         let releases = Releases(&self.deployments[workload.app.0 as usize]);
         workload.add_boundaries(releases, self.active_version);
-        let offset = workload.add_input(self.time);
+        let offset = workload.add_input(self.time, self.active_version);
         let input = InputRecord { offset, timestamp: self.time, data, cause };
         store.append_input(index, &input);
         if self.active_version >= FormatVersion::V2 {

@@ -186,6 +186,7 @@ impl From<WorkloadV1> for Workload {
             input_tail: stored.input_tail,
             position: stored.position,
             last_progress_at: stored.last_progress_at,
+            arrival_times: Default::default(),
             initial_deployment: stored.initial_deployment,
             input_deployment: stored.input_deployment,
             boundaries: stored.boundaries,

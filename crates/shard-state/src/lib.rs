@@ -8,6 +8,7 @@
 //!   version: see `tailfold_protocol::version`.
 
 mod apply;
+mod arrival_times;
 mod checkpoint;
 mod checkpoint_v1;
 mod command;

@@ -19,9 +19,13 @@ use tailfold_protocol::{
     records::OutputBody,
     snapshot_points,
     step::{Position, SnapshotManifest, SnapshotRecord, Step, StepVerdict},
+    version::FormatVersion,
 };
 
-use crate::{control::WorkloadControl, effects::has_valid_effects, input_digests::InputDigests};
+use crate::{
+    arrival_times::ArrivalTimes, control::WorkloadControl, effects::has_valid_effects,
+    input_digests::InputDigests,
+};
 
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
 const MAX_PENDING_CHUNKS: usize = 16_384;
@@ -36,6 +40,8 @@ pub struct Workload {
     pub position: Position,
     /// The last commit of a step, or the input that ended the last idle period if that is later.
     pub last_progress_at: Timestamp,
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub(crate) arrival_times: ArrivalTimes,
     /// The deployment that governs input 0.
     pub initial_deployment: DeploymentId,
     /// The deployment that governs the last input.
@@ -98,6 +104,7 @@ impl Workload {
             input_digests: InputDigests::default(),
             position: Position::new_initial(deployment),
             last_progress_at: time,
+            arrival_times: ArrivalTimes::default(),
             initial_deployment: deployment.id,
             input_deployment: deployment.id,
             boundaries: Vec::new(),
@@ -117,12 +124,22 @@ impl Workload {
         self.position.next_input_offset < self.input_tail
     }
 
+    /// Returns when the oldest waiting input was saved, or a little earlier. For an input from
+    /// before format version 3, returns the time of the last progress.
+    pub fn find_oldest_input_time(&self) -> Option<Timestamp> {
+        let find_time = || self.arrival_times.find_oldest_time().unwrap_or(self.last_progress_at);
+        self.has_waiting_inputs().then(find_time)
+    }
+
     /// Assigns the next input offset.
     #[inline]
-    pub(crate) fn add_input(&mut self, time: Timestamp) -> InputOffset {
+    pub(crate) fn add_input(&mut self, time: Timestamp, version: FormatVersion) -> InputOffset {
         let input_offset = self.input_tail;
         if !self.has_waiting_inputs() {
             self.last_progress_at = time;
+        }
+        if version >= FormatVersion::V3 {
+            self.arrival_times.record_input(input_offset, time, !self.has_waiting_inputs());
         }
         self.input_tail = input_offset + 1;
         input_offset
@@ -227,6 +244,7 @@ impl Workload {
             deployment: self.position.deployment,
         };
         self.last_progress_at = time;
+        self.arrival_times.discard_processed(self.position.next_input_offset);
         self.input_digests.retain_last(self.input_tail.0 - self.position.next_input_offset.0);
         if step.is_snapshot_point {
             let points = &mut self.snapshots.points;

@@ -19,6 +19,7 @@ use super::{
     degradation::{diagnose_degradation, find_degradations},
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
     throttles::{ThrottleReport, describe_throttles},
+    waits::{WaitReport, describe_waits, list_wait_problems},
 };
 
 const MAX_LAGGING_WORKLOAD_COUNT: usize = 10;
@@ -29,12 +30,14 @@ pub struct ClusterReport {
     /// When the report was requested, by the reporter's clock.
     pub time: String,
     pub is_healthy: bool,
-    /// Whether there is no problem apart from the backup's, and applications' pauses, faults and
-    /// failed migrations.
+    /// Whether there is no problem apart from the backup's, and applications' backlogs, pauses,
+    /// faults and failed migrations.
     pub are_nodes_healthy: bool,
     pub problems: Vec<Problem>,
     /// Risks that stop no work, and do not make the cluster unhealthy.
     pub warnings: Vec<Problem>,
+    /// Each application's longest waits. One above 15 s is a problem.
+    pub waits: Vec<WaitReport>,
     /// Throttling protects other work, and does not make the cluster unhealthy.
     pub throttles: Vec<ThrottleReport>,
     pub format_version: VersionReport,
@@ -49,7 +52,7 @@ pub struct ClusterReport {
     pub agents: Vec<AgentReport>,
     pub gateways: Vec<GatewayReport>,
     pub shards: Vec<ShardReport>,
-    /// Up to ten workloads with waiting inputs, longest without progress first.
+    /// Up to ten workloads with waiting inputs, longest wait first.
     pub lagging_workloads: Vec<WorkloadReport>,
     /// Up to ten paused workloads.
     pub paused_workloads: Vec<WorkloadReport>,
@@ -159,11 +162,11 @@ impl ClusterReport {
             .flat_map(|shard| &shard.lagging_workloads)
             .map(|info| WorkloadReport::from_info(map, info))
             .collect();
-        lagging_workloads.sort_by_key(|workload| Reverse(workload.stall_ms));
+        lagging_workloads.sort_by_key(|workload| Reverse(workload.wait_ms));
         lagging_workloads.truncate(MAX_LAGGING_WORKLOAD_COUNT);
         let totals = answered_shards().fold(Counts::default(), Counts::add_shard);
         let mut agents = describe_agents(&status);
-        let mut problems = diagnose_cluster(&status, time, &lagging_workloads);
+        let mut problems = diagnose_cluster(&status, time);
         problems.extend(diagnose_agents(&status, &agents));
         problems.extend(gateways.iter().filter_map(diagnose_gateway));
         let applications = describe_applications(&status);
@@ -178,7 +181,10 @@ impl ClusterReport {
             .for_each(|(_, state)| *state = NodeState::Degraded);
         let format_version = VersionReport::new(&status);
         problems.extend(format_version.diagnose_refusals());
+        let waits = describe_waits(&status);
+        problems.extend(list_wait_problems(&waits, &applications, true));
         let are_nodes_healthy = problems.is_empty();
+        problems.extend(list_wait_problems(&waits, &applications, false));
         let mut warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
         warnings.extend(applications.iter().filter_map(diagnose_old_rules));
         if status.shards.iter().all(Result::is_ok) {
@@ -194,6 +200,7 @@ impl ClusterReport {
             are_nodes_healthy,
             problems,
             warnings,
+            waits,
             format_version,
             backup,
             remote_file_count: count_remote_files(&status),

@@ -9,22 +9,24 @@ use std::{
 use serde::Serialize;
 use tailfold_client::ClusterStatus;
 use tailfold_protocol::{
-    GroupId, NodeId, Timestamp, deployment::MigrationVerdict, replication::ReplicaStatus,
+    GroupId, NodeId, Timestamp,
+    deployment::MigrationVerdict,
+    replication::ReplicaStatus,
     shard::WorkloadInfo,
+    wait::{InputWait, Wait, WaitKind},
 };
 
 use super::{
-    AgentReport, GatewayReport, NodeState, WorkloadReport,
+    AgentReport, GatewayReport, NodeState,
     applications::{diagnose_faults, diagnose_pause},
+    waits::{diagnose_wait, find_input_wait},
 };
 
-/// Longer than a takeover or an election.
-const STALL_THRESHOLD: Duration = Duration::from_secs(2);
 /// A divergence stops being a problem after this time, so that `status --check` can succeed again.
 const DIVERGENCE_REPORT_DURATION: Duration = Duration::from_hours(1);
 const LOW_DISK_BYTES: u64 = 2 << 30;
 const MAX_LISTED_ITEM_COUNT: usize = 8;
-const START_AGENT_ACTION: &str = "Start an agent, or check that the log nodes can connect to the \
+pub(super) const START_AGENT_ACTION: &str = "Start an agent, or check that the log nodes can connect to the \
      agents' addresses. Saved inputs are processed as soon as one agent answers.";
 
 /// A fault and what an operator should do about it.
@@ -42,25 +44,22 @@ impl Problem {
 
 pub(super) fn diagnose_workload(
     app_name: &str,
+    shard: GroupId,
     info: &WorkloadInfo,
-    stall: Duration,
 ) -> Vec<Problem> {
     let mut problems = Vec::from_iter(diagnose_pause(info));
-    let waiting_count = info.input_tail.0 - info.position.next_input_offset.0;
-    match info.owner {
-        None if waiting_count > 0 && info.pause.is_none() => {
-            problems.push(Problem::new("No agent holds a lease on the workload's shard.", START_AGENT_ACTION));
+    problems.extend(find_input_wait(info).and_then(|InputWait { duration, blocker, .. }| {
+        let (app, kind, subject) = (info.app, WaitKind::Input, info.key.clone());
+        match info.owner {
+            None => Some(Problem::new(
+                "No agent holds a lease on the workload's shard.",
+                START_AGENT_ACTION,
+            )),
+            Some(_) => {
+                diagnose_wait(app_name, shard, &Wait { app, kind, subject, duration, blocker })
+            }
         }
-        Some(owner) if stall >= STALL_THRESHOLD => problems.push(Problem::new(
-            format!("The owner {owner} has committed no step for {} s.", stall.as_secs()),
-            format!(
-                "Read the log of {owner}. It may be down, overloaded, or restoring the workload, which replays {} \
-                 inputs after the snapshot. Restarting it is safe, and so is adding agents.",
-                info.position.next_input_offset.0 - info.snapshot_offset.0
-            ),
-        )),
-        _ => {}
-    }
+    }));
     let last_verdict = info
         .boundaries
         .iter()
@@ -123,11 +122,7 @@ pub(super) fn diagnose_shard(status: &ClusterStatus, shard: GroupId) -> Problem 
 }
 
 /// Returns the cluster's problems, most severe first.
-pub(super) fn diagnose_cluster(
-    status: &ClusterStatus,
-    now: Timestamp,
-    lagging_workloads: &[WorkloadReport],
-) -> Vec<Problem> {
+pub(super) fn diagnose_cluster(status: &ClusterStatus, now: Timestamp) -> Vec<Problem> {
     let mut shards_by_problem = BTreeMap::<Problem, Vec<GroupId>>::new();
     for (shard, answer) in status.cluster_map.list_shards().zip(&status.shards) {
         let problem = match answer {
@@ -154,20 +149,6 @@ pub(super) fn diagnose_cluster(
     let last_divergence_at =
         status.shards.iter().flatten().filter_map(|shard| shard.last_divergence_at).max();
     problems.extend(last_divergence_at.and_then(|time| diagnose_divergence(time, now)));
-    let is_stalled = |workload: &&WorkloadReport| {
-        workload.owner.is_some() && u128::from(workload.stall_ms) >= STALL_THRESHOLD.as_millis()
-    };
-    if let Some(workload) = lagging_workloads.iter().find(is_stalled) {
-        problems.push(Problem::new(
-            format!(
-                "Workload {:?} of {} has made no progress for {} s.",
-                workload.key,
-                workload.app,
-                workload.stall_ms / 1000
-            ),
-            "Run `tailfold status APP KEY` for each lagging workload.",
-        ));
-    }
     problems.extend(status.log_nodes.keys().flat_map(|node| diagnose_log_node(status, *node)));
     problems
 }

@@ -12,6 +12,7 @@ mod observations;
 mod series;
 mod throttles;
 mod versions;
+mod waits;
 mod workload;
 
 pub use applications::{
@@ -25,4 +26,5 @@ pub use observations::{Observations, fetch_cluster_report};
 pub use series::render_cluster_metrics;
 pub use throttles::ThrottleReport;
 pub use versions::VersionReport;
+pub use waits::WaitReport;
 pub use workload::{WorkloadReport, fetch_workload_report, list_workload_reports};

@@ -5,7 +5,7 @@
 
 use std::fmt::{Display, Write};
 
-use tailfold_protocol::NodeId;
+use tailfold_protocol::{NodeId, wait::WaitKind};
 
 use super::{ApplicationHealth, ClusterReport, Counts, NodeState, ShardReport, ThrottleReport};
 
@@ -161,6 +161,16 @@ fn write_applications(exposition: &mut Exposition, report: &ClusterReport) {
         );
         for (labels, health) in list_applications(is_counter) {
             exposition.write_sample("", labels, get_count(health));
+        }
+    }
+    exposition.start_family("app_wait_seconds", "gauge", "The longest current wait of the kind.");
+    for app in &report.applications {
+        for kind in WaitKind::ALL {
+            let waits =
+                report.waits.iter().filter(|wait| wait.app == app.name && wait.kind == kind);
+            let wait_ms = waits.map(|wait| wait.wait_ms).max().unwrap_or(0);
+            let labels = format!("app=\"{}\",kind=\"{}\"", app.name, kind.as_str());
+            exposition.write_sample("", labels, wait_ms as f64 / 1000.0);
         }
     }
     exposition.start_family("app_faults_total", "counter", "Inputs that a fault rejected.");

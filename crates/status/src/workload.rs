@@ -15,6 +15,7 @@ use tailfold_protocol::{
 use super::{
     PauseReport, Problem,
     diagnosis::{diagnose_shard, diagnose_workload},
+    waits::find_input_wait,
 };
 
 /// Longer than an election, and short enough that a user soon learns why a shard is down.
@@ -43,26 +44,26 @@ pub struct WorkloadReport {
     pub output_tail: u64,
     /// The number of inputs that the latest snapshot covers.
     pub snapshot_offset: u64,
+    /// For how long the oldest unprocessed input has waited, to within a second.
+    pub wait_ms: u64,
     /// For how long inputs have been waiting without progress.
     pub stall_ms: u64,
-    /// Null unless the workload is paused, in which case `stall_ms` is 0.
+    /// Null unless the workload is paused, in which case `wait_ms` and `stall_ms` are 0.
     pub pause: Option<PauseReport>,
     pub problems: Vec<Problem>,
 }
 
 impl WorkloadReport {
     pub fn from_info(map: &ClusterMap, info: &WorkloadInfo) -> Self {
-        let stall = if info.input_tail > info.position.next_input_offset && info.pause.is_none() {
-            info.shard_time.duration_since(info.last_progress_at)
-        } else {
-            Duration::ZERO
-        };
+        let (wait, stall) =
+            find_input_wait(info).map(|wait| (wait.duration, wait.stall)).unwrap_or_default();
+        let shard = map.locate_shard(info.app, &info.key);
         let app_name = map.applications.get(info.app.0 as usize).map_or("", |app| &app.name);
         Self {
             app: app_name.to_owned(),
             pause: info.pause.as_ref().map(PauseReport::from),
             key: info.key.clone(),
-            shard: map.locate_shard(info.app, &info.key).0,
+            shard: shard.0,
             owner: info.owner,
             standby: info.standby,
             log_leader: Some(info.log_leader),
@@ -71,8 +72,9 @@ impl WorkloadReport {
             next_input_offset: info.position.next_input_offset.0,
             output_tail: info.position.output_tail.0,
             snapshot_offset: info.snapshot_offset.0,
+            wait_ms: wait.as_millis() as u64,
             stall_ms: stall.as_millis() as u64,
-            problems: diagnose_workload(app_name, info, stall),
+            problems: diagnose_workload(app_name, shard, info),
         }
     }
 }

@@ -18,10 +18,10 @@ pub struct Arguments {
     app: Option<String>,
     /// Describe this workload, and say why it is stalled if it is
     key: Option<String>,
-    /// Exit with status 1 if there is a problem
+    /// Exit with status 1 if there is a problem, such as any work that has waited for over 15 s
     #[arg(long)]
     check: bool,
-    /// Let --check ignore pauses, faults and failed migrations, as a rolling restart should
+    /// Let --check ignore the backup, and applications' backlogs, pauses and faults, as a rolling restart should
     #[arg(long, requires = "check", conflicts_with = "app")]
     nodes_only: bool,
     #[command(flatten)]
@@ -186,23 +186,24 @@ fn format_workload_table(reports: &[WorkloadReport]) -> String {
             report.key.clone(),
             report.input_tail.to_string(),
             (report.input_tail - report.next_input_offset).to_string(),
+            format!("{} ms", report.wait_ms),
             format!("{} ms", report.stall_ms),
             format_node(report.owner),
             report.problems.first().map(|problem| problem.cause.clone()).unwrap_or_default(),
         ]
     });
-    format_table(["APP", "KEY", "INPUTS", "WAITING", "STALL", "OWNER", "PROBLEM"], rows)
+    format_table(["APP", "KEY", "INPUTS", "WAITING", "OLDEST", "STALL", "OWNER", "PROBLEM"], rows)
 }
 
 fn format_workload(report: &WorkloadReport) -> String {
     let waiting_count = report.input_tail - report.next_input_offset;
     let summary = match (report.input_tail, waiting_count) {
-        (0, _) => "The workload has no inputs.",
-        (_, 0) => "The workload is up to date.",
-        _ => "The workload is making progress.",
+        (0, _) => "The workload has no inputs.".into(),
+        (_, 0) => "The workload is up to date.".into(),
+        _ => format!("The workload is {:.1} s behind.", report.wait_ms as f64 / 1000.0),
     };
     let replicas: Vec<_> = report.log_replicas.iter().map(NodeId::to_string).collect();
-    format_problems(&report.problems, summary)
+    format_problems(&report.problems, &summary)
         + &format_fields([
             (
                 "Inputs",

@@ -11,6 +11,7 @@ mod requests;
 mod router;
 mod send_interval;
 mod subscriptions;
+mod wait_reporter;
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,12 +24,14 @@ use tailfold_protocol::{
     metadata::MetadataResponse,
     shard::ShardRequest,
     time::select_earliest,
+    wait::{BATCH_REPORT_INTERVAL, BatchWait},
 };
 
 pub use self::{
     batch::{AppendCallback, FailureFlag, ShardAppend, TARGET_BATCH_RECORDS},
     requests::{Recipient, ResponseCallback, RetryPolicy},
     subscriptions::{OutputChunk, OutputSink, ShardSubscription, SubscriptionId},
+    wait_reporter::MIN_REPORTED_WAIT,
 };
 use self::{
     context::{Context, Owner},
@@ -36,6 +39,7 @@ use self::{
     requests::Requests,
     router::Router,
     subscriptions::Subscriptions,
+    wait_reporter::WaitReporter,
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -69,6 +73,7 @@ pub struct ClientCore {
     requests: Requests,
     producers: Producers,
     subscriptions: Subscriptions,
+    wait_reporter: WaitReporter,
     request_count: u64,
     route_change_count: u64,
     is_stopping: bool,
@@ -81,6 +86,7 @@ impl ClientCore {
             router: Router::new(cluster_map, config.token),
             requests: Requests::default(),
             subscriptions: Subscriptions::new(config.timeout),
+            wait_reporter: WaitReporter::default(),
             request_count: 0,
             route_change_count: 0,
             is_stopping: false,
@@ -117,6 +123,29 @@ impl ClientCore {
     /// or without one and of the same application. The caller bounds the size of its unfinished appends.
     pub fn submit_append(&mut self, now: Now, shard: GroupId, append: ShardAppend) {
         self.producers.submit_append(now.monotonic, shard, append);
+    }
+
+    /// Reports a batch that the caller retries itself. The core reports its own appends.
+    pub fn report_wait(&mut self, wait: BatchWait) {
+        self.wait_reporter.record_wait(wait);
+    }
+
+    fn submit_wait_report(&mut self, now: MonotonicTime) {
+        let waits = self.producers.list_waits(now).chain(self.requests.list_waits(now));
+        waits.for_each(|wait| self.wait_reporter.record_wait(wait));
+        let (shard, waits) = self.wait_reporter.take_report(self.router.get_cluster_map());
+        for wait in waits {
+            let request = Request::Shard(ShardRequest::ReportWait(wait));
+            let policy = BATCH_REPORT_INTERVAL.into();
+            // A lasting wait is reported again.
+            self.requests.submit_request(
+                now,
+                Recipient::Leader(shard),
+                request,
+                policy,
+                Box::new(drop),
+            );
+        }
     }
 
     /// Streams a shard's outputs to `subscription.sink`. The caller chooses a unique `id`.
@@ -176,6 +205,9 @@ impl StateMachine for ClientCore {
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
         self.router.set_time(now);
+        if self.wait_reporter.is_due(now) {
+            self.submit_wait_report(now);
+        }
         let has_route_changed = self.router.take_route_change();
         self.route_change_count += u64::from(has_route_changed);
         let context = &mut Context {
@@ -187,6 +219,8 @@ impl StateMachine for ClientCore {
         let mut deadline = self.producers.poll(context);
         deadline = select_earliest(deadline, self.requests.poll(context, has_route_changed));
         deadline = select_earliest(deadline, self.subscriptions.poll(context, has_route_changed));
+        let is_busy = !self.producers.is_idle() || !self.requests.is_idle();
+        deadline = select_earliest(deadline, self.wait_reporter.schedule_report(now, is_busy));
         select_earliest(deadline, self.router.poll(now, network))
     }
 

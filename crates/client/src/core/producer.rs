@@ -217,7 +217,16 @@ impl ShardProducer {
         }
     }
 
-    fn get_deadline(&self) -> Option<MonotonicTime> {
+    pub(super) fn describe_last_error(&self) -> Option<String> {
+        match (&self.last_error, self.destination) {
+            (Some(error), _) => Some(format!("shard {}: {error}", self.shard)),
+            (None, None) => Some(format!("the client reaches no leader of shard {}", self.shard)),
+            (None, Some(_)) => None,
+        }
+    }
+
+    /// Returns the deadline of the oldest append.
+    pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
         let batch_deadline = self.batches.front().map(|batch| batch.deadline);
         batch_deadline.or(self.queue.front().map(|(_, deadline)| *deadline))
     }

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use tailfold_protocol::{AppId, Error, GroupId, MonotonicTime, RequestId, message::Response};
+use tailfold_protocol::{
+    AppId, Error, GroupId, MonotonicTime, RequestId, message::Response, wait::BatchWait,
+};
 
 use super::{
     CoreConfig, batch::ShardAppend, context::Context, producer::ShardProducer,
@@ -31,6 +33,17 @@ impl Producers {
 
     pub(super) fn is_idle(&self) -> bool {
         self.busy.is_empty()
+    }
+
+    /// Returns the wait of each producer's oldest append.
+    pub(super) fn list_waits(&self, now: MonotonicTime) -> impl Iterator<Item = BatchWait> {
+        let new_deadline = now + self.config.timeout;
+        self.busy.iter().flat_map(move |(&app, producers)| {
+            producers.by_shard.values().filter_map(move |producer| {
+                let duration = new_deadline.duration_since(producer.get_deadline()?);
+                Some(BatchWait { app, duration, error: producer.describe_last_error() })
+            })
+        })
     }
 
     pub(super) fn submit_append(

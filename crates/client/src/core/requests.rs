@@ -6,8 +6,9 @@ use tailfold_protocol::{
     Error, GroupId, MonotonicTime, NodeId, RequestId,
     message::{Message, Request, Response},
     metadata::MetadataRequest,
-    shard::{ShardRequest, WorkloadQuery},
+    shard::{Append, ShardRequest, WorkloadQuery},
     time::select_earliest,
+    wait::BatchWait,
 };
 
 use super::{
@@ -47,6 +48,7 @@ struct PendingRequest {
     recipient: Recipient,
     message: Message,
     callback: ResponseCallback,
+    submitted_at: MonotonicTime,
     deadline: MonotonicTime,
     /// How long the node may hold the request by design.
     wait: Duration,
@@ -90,11 +92,13 @@ impl PendingRequest {
         }
     }
 
-    fn is_append(&self) -> bool {
-        matches!(
-            self.message,
-            Message::Request { request: Request::Shard(ShardRequest::Append(_)), .. }
-        )
+    fn find_append(&self) -> Option<&Append> {
+        match &self.message {
+            Message::Request { request: Request::Shard(ShardRequest::Append(append)), .. } => {
+                Some(append)
+            }
+            _ => None,
+        }
     }
 
     fn fail_request(self, error: Error) {
@@ -118,6 +122,21 @@ pub(super) struct Requests {
 }
 
 impl Requests {
+    pub(super) fn is_idle(&self) -> bool {
+        self.sent.is_empty() && self.delayed.is_empty()
+    }
+
+    pub(super) fn list_waits(&self, now: MonotonicTime) -> impl Iterator<Item = BatchWait> {
+        let requests = self.sent.values().chain(&self.delayed).chain(&self.submitted);
+        requests.filter_map(move |request| {
+            Some(BatchWait {
+                app: request.find_append()?.records.iter().next()?.ok()?.app,
+                duration: now.duration_since(request.submitted_at),
+                error: request.last_error.as_ref().map(Error::to_string),
+            })
+        })
+    }
+
     pub(super) fn submit_request(
         &mut self,
         now: MonotonicTime,
@@ -151,6 +170,7 @@ impl Requests {
             ),
             message: build_request(group, request),
             callback,
+            submitted_at: now,
             deadline: now + timeout + wait,
             wait,
             destination: None,
@@ -186,7 +206,7 @@ impl Requests {
                 self.submitted.push(request);
             }
             // The refusal of an append says nothing about an earlier transmission.
-            Err(error) if request.is_append() => request.fail_request(error),
+            Err(error) if request.find_append().is_some() => request.fail_request(error),
             result => (request.callback)(result),
         }
     }

@@ -20,6 +20,7 @@ use crate::{
     admission::build_activation_error,
     agent_commands::AgentCommands,
     backlog_digests::BacklogDigests,
+    batch_waits::BatchWaits,
     branch_start::BranchStart,
     calls::Calls,
     configuration::ConfigurationSync,
@@ -33,6 +34,7 @@ use crate::{
     status::Describer,
     step_wait::StepWait,
     subscriptions::Subscriptions,
+    timeline::Timeline,
     timer_scheduler::TimerScheduler,
 };
 
@@ -62,6 +64,8 @@ pub struct Leader {
     relay: Relay,
     timer_scheduler: TimerScheduler,
     latency: LatencyRecorder,
+    timeline: Timeline,
+    batch_waits: BatchWaits,
     last_entry_at: MonotonicTime,
 }
 
@@ -71,6 +75,7 @@ impl Leader {
         state: &ShardState,
         config: DispatchConfig,
         isolation: &Arc<Isolation>,
+        timeline: Timeline,
         term: Term,
         seed: u64,
     ) -> Self {
@@ -93,6 +98,8 @@ impl Leader {
             relay: Relay::default(),
             timer_scheduler: TimerScheduler::default(),
             latency: LatencyRecorder::default(),
+            timeline,
+            batch_waits: BatchWaits::default(),
             last_entry_at: context.now.monotonic,
         }
     }
@@ -152,6 +159,7 @@ impl Leader {
         )?;
         self.proposals.record_applied_entry(context.consensus.get_commit_latency());
         self.proposals.speculative_inputs.record_applied_entry(state.time);
+        self.timeline.record_entry(context.now.monotonic, state.time);
         self.last_entry_at = context.now.monotonic;
         Ok(())
     }
@@ -250,9 +258,14 @@ impl Leader {
             requester.send_shard_result(context, Ok(ShardResponse::Workloads(found)));
         }
         self.listings = listings;
+        let summary_deadline = self.summary_scanner.poll(now, state);
+        for requester in self.summary_scanner.take_ready_requesters() {
+            let status = self.create_describer(context, state).describe_shard();
+            requester.send_shard_result(context, Ok(ShardResponse::Status(Box::new(status))));
+        }
         let deadlines = [
             self.listings.find_ready_time(now, shares),
-            self.summary_scanner.poll(now, state),
+            summary_deadline,
             self.key_queries.poll(context, state, store, shares),
             self.subscriptions.read_history(context, state, store),
         ];
@@ -272,9 +285,19 @@ impl Leader {
         context: &'a Context<'b>,
         state: &'a ShardState,
     ) -> Describer<'a, 'b> {
-        let Self { relay, dispatcher, latency, subscriptions, isolation, .. } = self;
-        let summary = self.summary_scanner.get_summary();
-        Describer { relay, context, state, dispatcher, latency, summary, subscriptions, isolation }
+        Describer {
+            context,
+            state,
+            batch_waits: &self.batch_waits,
+            dispatcher: &self.dispatcher,
+            isolation: &self.isolation,
+            latency: &self.latency,
+            proposals: &self.proposals,
+            relay: &self.relay,
+            subscriptions: &self.subscriptions,
+            summary: self.summary_scanner.get_summary(),
+            timeline: &self.timeline,
+        }
     }
 
     fn replicate_workload_limit(&mut self, context: &Context<'_>, state: &ShardState) {
@@ -333,6 +356,7 @@ impl Leader {
         let requesters = (self.reads.into_requesters())
             .chain(self.subscriptions.into_requesters())
             .chain(self.key_queries.into_requesters())
+            .chain(self.summary_scanner.into_requesters())
             .chain(self.listings.into_requesters())
             .chain(self.calls.into_requesters())
             .chain(self.live_queries.into_requesters());

@@ -5,7 +5,7 @@ use tailfold_protocol::{
     kafka::KafkaCommand,
     live_query::MAX_ARGUMENT_BYTES,
     message::Request,
-    shard::{ShardRequest, WorkloadQuery, WorkloadRef},
+    shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
     version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, Session};
@@ -69,6 +69,10 @@ impl Leader {
             ShardRequest::Unsubscribe { subscription: id } => {
                 self.reads.cancel_reads(|other| other == Requester { id, ..requester });
                 self.subscriptions.remove_subscriptions(&[Requester { id, ..requester }]);
+            }
+            ShardRequest::ReportWait(wait) => {
+                self.batch_waits.record_report(context.now.monotonic, session.peer, wait);
+                requester.send_shard_result(context, Ok(ShardResponse::Bytes(Default::default())));
             }
             ShardRequest::BeginEpoch => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
@@ -147,6 +151,9 @@ impl Leader {
         }
         if let ShardRequest::GetStatus = read.request {
             self.summary_scanner.start_pass(context.now.monotonic, state);
+            if self.summary_scanner.defer_request(read.requester) {
+                return Ok(());
+            }
         }
         match select_answer(&self.create_describer(context, state), store, &read)? {
             Answer::Response(response) => read.requester.send_shard_result(context, Ok(response)),

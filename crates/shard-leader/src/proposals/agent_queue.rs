@@ -73,8 +73,11 @@ impl AgentQueue {
     }
 
     pub fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool {
-        self.steps.is_delayed(now, get_step_tenant(Some(app)))
-            || self.blocked_senders.contains(&app)
+        self.steps.is_delayed(now, get_step_tenant(Some(app))) || self.is_outbox_full(app)
+    }
+
+    pub fn is_outbox_full(&self, app: AppId) -> bool {
+        self.blocked_senders.contains(&app)
     }
 
     /// Adds the next entry's commands to `commands`. Returns whether it stopped at a budget.

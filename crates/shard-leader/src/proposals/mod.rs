@@ -205,6 +205,10 @@ impl Proposals {
         self.agent_queue.has_delayed_steps(now, app)
     }
 
+    pub fn is_outbox_full(&self, app: AppId) -> bool {
+        self.agent_queue.is_outbox_full(app)
+    }
+
     pub(super) fn pop_waiter(&mut self) -> Waiter {
         self.proposed_waiters.pop_front().expect("each proposed command with a result has a waiter")
     }

@@ -1,33 +1,31 @@
 //! Reports an application's pending timers and messages, and why messages are not delivered.
 
-use std::time::Duration;
-
 use tailfold_protocol::{
     AppId, Error,
     effect::InputCause,
     relay::{EffectStatus, MessageId, UndeliveredMessage},
+    wait::MAX_WAIT,
 };
-use tailfold_service::{Context, get_application_name};
-use tailfold_shard_state::{Channel, Destination, ShardState};
+use tailfold_service::get_application_name;
+use tailfold_shard_state::{Channel, Destination};
 
 use super::Relay;
-
-/// Longer than the failover of a receiving shard.
-const OVERDUE_AGE: Duration = Duration::from_secs(5);
+use crate::status::Describer;
 
 impl Relay {
-    pub fn describe_effects(
-        &self,
-        context: &Context<'_>,
-        state: &ShardState,
-        app: AppId,
-    ) -> EffectStatus {
+    pub fn find_last_error(&self, destination: &Destination) -> Option<&Error> {
+        let Destination::Channel(key) = destination else { return None };
+        self.channels.get(key)?.last_error.as_ref()
+    }
+
+    pub fn describe_effects(&self, describer: &Describer<'_, '_>, app: AppId) -> EffectStatus {
+        let state = describer.state;
         let pending_timer_count = state.workloads.effect_rows.timers.count_timers(app) as u64;
         let mut status = EffectStatus { pending_timer_count, ..EffectStatus::default() };
         for (destination, channel) in state.channels.outbox.list_channels() {
             if destination.get_sender() == app {
                 status.pending_message_count += channel.message_count;
-                if let Some(message) = self.find_undelivered(context, state, destination, channel) {
+                if let Some(message) = self.find_undelivered(describer, destination, channel) {
                     status.add_undelivered(message);
                 }
             }
@@ -37,15 +35,14 @@ impl Relay {
 
     fn find_undelivered(
         &self,
-        context: &Context<'_>,
-        state: &ShardState,
+        describer: &Describer<'_, '_>,
         destination: &Destination,
         channel: &Channel,
     ) -> Option<UndeliveredMessage> {
+        let Describer { context, state, .. } = describer;
         let (map, chunks) = (context.cluster_map, &state.workloads.effect_rows.messages);
         let first = channel.list_messages_after(chunks, MessageId::default()).next()?;
-        let time = context.consensus.get_majority_time(context.now).unwrap_or(state.time);
-        let is_overdue = time.duration_since(first.id.sent_at) >= OVERDUE_AGE;
+        let is_overdue = describer.measure_age(first.id.sent_at) > MAX_WAIT;
         let (receiver_app, reason) = match destination {
             Destination::UnknownApplication { receiver, .. } => {
                 (receiver.as_str(), map.find_application(receiver).err()?.to_string())
