@@ -87,6 +87,17 @@ impl Client {
         Ok(token)
     }
 
+    /// Gives or removes the right of the token `name` to append over Kafka without idempotence.
+    pub async fn update_token(
+        &self,
+        name: &str,
+        allow_non_idempotent: bool,
+        actor: Option<String>,
+    ) -> Result<(), Error> {
+        let change = Change::UpdateToken { name: name.to_owned(), allow_non_idempotent };
+        self.apply_change(change, actor).await.map(drop)
+    }
+
     /// Adds a node to the map, or changes its address or zone.
     pub async fn register_node(
         &self,

@@ -124,7 +124,10 @@ impl ClusterDirectory {
             return Err(ClusterError::AlreadyExists(path.to_owned()));
         }
         let token = tailfold_client::generate_token();
-        map.tokens.insert(token.compute_hash(), Grant::new_admin("admin"));
+        map.tokens.insert(
+            token.compute_hash(),
+            Grant::new_admin("admin").apply_defaults(map.active_version),
+        );
 
         let path = std::path::absolute(path).map_err(map_file_error("create", path))?;
         let partial = path.join(PARTIAL_DIRECTORY);

@@ -31,6 +31,8 @@ pub struct IsolationConfig {
     pub max_workloads_per_application: u64,
     /// In each shard.
     pub max_subscriptions_per_application: usize,
+    /// In each shard.
+    pub max_kafka_producers_per_application: usize,
 }
 
 impl Default for IsolationConfig {
@@ -40,6 +42,7 @@ impl Default for IsolationConfig {
             target_commit_delay: Duration::from_millis(3),
             max_workloads_per_application: 100_000_000,
             max_subscriptions_per_application: 4096,
+            max_kafka_producers_per_application: 32_768,
         }
     }
 }

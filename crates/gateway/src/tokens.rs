@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Error, Timestamp,
-    access::{Grant, Permission, TokenRole},
+    access::{Grant, NonIdempotentAppends, Permission, TokenRole},
     cluster::ClusterMap,
     text::{parse_duration, parse_time},
 };
@@ -31,6 +31,17 @@ pub struct TokenDefinition {
     /// In a request, instead of `expires_at`: a duration such as `12h`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_in: Option<String>,
+    /// Whether its Kafka producers may append without idempotence.
+    #[serde(default)]
+    pub allow_non_idempotent: bool,
+}
+
+/// A change to an existing token.
+#[derive(Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenUpdate {
+    /// Whether its Kafka producers may append without idempotence.
+    pub allow_non_idempotent: bool,
 }
 
 /// The only time that a token's secret is shown.
@@ -42,7 +53,16 @@ pub struct CreatedToken {
 
 impl TokenDefinition {
     pub fn into_grant(self, now: Timestamp) -> Result<Grant, Error> {
-        let Self { name, role, mut permissions, app, key_prefix, expires_at, expires_in } = self;
+        let Self {
+            name,
+            role,
+            mut permissions,
+            app,
+            key_prefix,
+            expires_at,
+            expires_in,
+            allow_non_idempotent,
+        } = self;
         if role.is_some() != permissions.is_empty() {
             return Err(Error::InvalidRequest("a token needs either a role or permissions".into()));
         }
@@ -59,16 +79,29 @@ impl TokenDefinition {
             }
         };
         let role = role.unwrap_or(TokenRole::Consumer);
-        Ok(Grant { name, role, app, key_prefix, permissions, expires_at })
+        let non_idempotent_appends = match allow_non_idempotent {
+            true => NonIdempotentAppends::Allowed,
+            false => NonIdempotentAppends::Unspecified,
+        };
+        Ok(Grant { name, role, app, key_prefix, permissions, expires_at, non_idempotent_appends })
     }
 }
 
 impl From<&Grant> for TokenDefinition {
     fn from(grant: &Grant) -> Self {
-        let Grant { name, role, app, key_prefix, permissions, expires_at } = grant.clone();
+        let Grant { name, role, app, key_prefix, permissions, expires_at, .. } = grant.clone();
         let (role, expires_at) =
             (permissions.is_empty().then_some(role), expires_at.map(|time| time.to_string()));
-        Self { name, role, permissions, app, key_prefix, expires_at, expires_in: None }
+        Self {
+            name,
+            role,
+            permissions,
+            app,
+            key_prefix,
+            expires_at,
+            expires_in: None,
+            allow_non_idempotent: grant.allows_non_idempotent(),
+        }
     }
 }
 

@@ -41,6 +41,11 @@ impl Caller {
         }
     }
 
+    /// Reads the cluster map, because an administrator can change this right of an existing token.
+    pub fn allows_non_idempotent(&self) -> bool {
+        self.get_map().find_grant(&self.token_hash).is_ok_and(Grant::allows_non_idempotent)
+    }
+
     /// Authorizes before the lookup, so that a refusal does not reveal whether `app` exists.
     pub fn authorize_application(&self, action: Action, app: &str) -> Result<AppId, Refusal> {
         let scope = Scope::Workloads { app, key_prefix: &self.grant.key_prefix };

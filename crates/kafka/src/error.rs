@@ -1,5 +1,7 @@
 //! Errors, classified by whether the connection continues.
 
+use std::ops::Range;
+
 use kafka_protocol::{ResponseError, messages::ApiKey, protocol::StrBytes};
 use tailfold_protocol::Error;
 
@@ -9,11 +11,17 @@ use tailfold_protocol::Error;
 pub struct Refusal {
     pub code: ResponseError,
     pub message: String,
+    /// The records of a produced batch that caused it.
+    pub record_indexes: Range<u32>,
 }
 
 impl Refusal {
     pub(crate) fn new(code: ResponseError, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), record_indexes: 0..0 }
+    }
+
+    pub(crate) fn with_records(self, record_indexes: Range<u32>) -> Self {
+        Self { record_indexes, ..self }
     }
 
     /// Clients treat this code as fatal in every response that can follow a transactional id.

@@ -16,7 +16,7 @@ use tailfold_protocol::{
 use crate::{
     applications::{Applications, describe_redrive},
     recovery::record_shard_recovery,
-    tokens::{create_token, expire_tokens, revoke_token},
+    tokens::{create_token, expire_tokens, revoke_token, update_token},
 };
 
 const MIN_RETENTION: Duration = Duration::from_secs(1);
@@ -87,6 +87,9 @@ impl MetadataState {
                 activate_version(&mut map, *version, *map_version)?
             }
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
+            Change::UpdateToken { name, allow_non_idempotent } => {
+                update_token(&mut map, name, *allow_non_idempotent)?
+            }
             Change::ExpireTokens => expire_tokens(&mut map, time),
             Change::RecordRecovery { shard, time } => {
                 record_shard_recovery(&mut map, *shard, *time)

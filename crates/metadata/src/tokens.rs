@@ -2,7 +2,7 @@
 
 use tailfold_protocol::{
     Digest, Error, Timestamp,
-    access::{Action, Grant, Scope},
+    access::{Action, Grant, NonIdempotentAppends, Scope},
     cluster::ClusterMap,
     limits::MAX_KEY_BYTES,
 };
@@ -15,7 +15,8 @@ pub fn create_token(
     grant: &Grant,
     time: Timestamp,
 ) -> Result<String, Error> {
-    let Grant { name, role, app, key_prefix, permissions, expires_at } = grant;
+    let Grant { name, role, app, key_prefix, permissions, expires_at, non_idempotent_appends } =
+        grant;
     check_name("token", name)?;
     app.as_ref().map_or(Ok(()), |app| check_name("application", app))?;
     Error::check_size("the key prefix", key_prefix.len(), MAX_KEY_BYTES)?;
@@ -29,13 +30,32 @@ pub fn create_token(
             "the expiry is in the past: time={time}{expiry}"
         )));
     }
-    map.tokens.insert(token_hash, grant.clone());
+    map.tokens.insert(token_hash, grant.clone().apply_defaults(map.active_version));
     let app = app.as_deref().unwrap_or("*");
     let rights = match permissions.is_empty() {
         true => format!("role={role:?}"),
         false => format!("permissions={}", grant.describe_rights()),
     };
-    Ok(format!("created token {name} with {rights}, app={app}, key_prefix={key_prefix:?}{expiry}"))
+    let is_allowed = *non_idempotent_appends == NonIdempotentAppends::Allowed;
+    let option = if is_allowed { ", allow_non_idempotent=true" } else { "" };
+    Ok(format!(
+        "created token {name} with {rights}, app={app}, key_prefix={key_prefix:?}{expiry}{option}"
+    ))
+}
+
+pub fn update_token(
+    map: &mut ClusterMap,
+    name: &str,
+    allow_non_idempotent: bool,
+) -> Result<String, Error> {
+    let grant = map.tokens.values_mut().find(|grant| grant.name == name);
+    grant.ok_or_else(|| Error::NotFound(format!("token {name:?}")))?.non_idempotent_appends =
+        if allow_non_idempotent {
+            NonIdempotentAppends::Allowed
+        } else {
+            NonIdempotentAppends::Refused
+        };
+    Ok(format!("set allow_non_idempotent={allow_non_idempotent} on token {name}"))
 }
 
 pub fn revoke_token(map: &mut ClusterMap, name: &str) -> Result<String, Error> {

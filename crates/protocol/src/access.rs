@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Error, Timestamp};
+use crate::{Digest, Error, Timestamp, version::FormatVersion};
 
 /// A bearer token. `Debug` does not print it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +100,18 @@ impl fmt::Display for Scope<'_> {
     }
 }
 
+/// Whether a token's Kafka producers may append without idempotence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NonIdempotentAppends {
+    /// Allowed for a token that was created before format version 3. From that version, the cluster
+    /// stores a new token with `Refused` instead.
+    #[default]
+    Unspecified,
+    Allowed,
+    Refused,
+}
+
 /// The role and the scope of one token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
@@ -115,6 +127,8 @@ pub struct Grant {
     pub permissions: Vec<Permission>,
     #[serde(default, with = "crate::version::since_v2")]
     pub expires_at: Option<Timestamp>,
+    #[serde(default, with = "crate::version::since_v3")]
+    pub non_idempotent_appends: NonIdempotentAppends,
 }
 
 impl Grant {
@@ -126,7 +140,22 @@ impl Grant {
             key_prefix: String::new(),
             permissions: Vec::new(),
             expires_at: None,
+            non_idempotent_appends: NonIdempotentAppends::Unspecified,
         }
+    }
+
+    /// Returns the grant as a cluster in `active_version` stores it for a new token.
+    pub fn apply_defaults(mut self, active_version: FormatVersion) -> Self {
+        if active_version >= FormatVersion::V3
+            && self.non_idempotent_appends == NonIdempotentAppends::Unspecified
+        {
+            self.non_idempotent_appends = NonIdempotentAppends::Refused;
+        }
+        self
+    }
+
+    pub fn allows_non_idempotent(&self) -> bool {
+        self.non_idempotent_appends != NonIdempotentAppends::Refused
     }
 
     pub fn has_expired(&self, time: Timestamp) -> bool {

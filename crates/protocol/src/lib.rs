@@ -26,6 +26,7 @@ pub mod origin;
 pub mod pause;
 pub mod placement;
 pub mod prefetch;
+pub mod quoted_string;
 pub mod records;
 pub mod relay;
 pub mod release;

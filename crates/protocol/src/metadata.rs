@@ -120,6 +120,11 @@ pub enum Change {
         key: Option<String>,
         is_dismissal: bool,
     },
+    /// Gives or removes a token's right to append over Kafka without idempotence.
+    UpdateToken {
+        name: String,
+        allow_non_idempotent: bool,
+    },
 }
 
 /// The result of a [`MetadataRequest`].

@@ -300,6 +300,8 @@ pub struct ShardStatus {
     /// `None` if the leader's release does not measure them.
     #[serde(default, with = "crate::version::since_v3")]
     pub waits: Option<Vec<Wait>>,
+    #[serde(default, with = "crate::version::since_v3")]
+    pub producer_warnings: crate::kafka::warnings::ProducerWarnings,
 }
 
 /// The length of [`ShardStatus::latency_counts`].

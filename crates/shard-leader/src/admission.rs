@@ -46,7 +46,21 @@ pub fn check_request(
             check_kafka_access(state, session)?;
             match &**command {
                 KafkaCommand::AppendPart(part) => {
-                    check_records(context, state, session, &part.records)
+                    check_records(context, state, session, &part.records)?;
+                    let mut records = part.records.iter().flatten();
+                    if state.active_version < FormatVersion::V3
+                        && records.any(|record| !record.idempotency_key.is_empty())
+                    {
+                        return Err(build_activation_error(context));
+                    }
+                    Ok(())
+                }
+                // Otherwise each new epoch would save the parts for the other shards again.
+                KafkaCommand::ResumeStream { .. } => check_disks(context),
+                KafkaCommand::SealStream { .. } | KafkaCommand::RecordWarning(_)
+                    if state.active_version < FormatVersion::V3 =>
+                {
+                    Err(build_activation_error(context))
                 }
                 _ => Ok(()),
             }
@@ -193,6 +207,10 @@ fn check_records(
             checked_app = Some(record.app);
         }
     }
+    check_disks(context)
+}
+
+fn check_disks(context: &Context<'_>) -> Result<(), Error> {
     context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
 }
 
@@ -228,7 +246,7 @@ fn check_delivery(
         check_shard(context, delivery.channel.receiver, message.key)?;
         check_caused_input(message.cause, message.data)?;
     }
-    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+    check_disks(context)
 }
 
 fn check_redrive(
@@ -246,7 +264,7 @@ fn check_redrive(
         let input = input?;
         check_caused_input(input.cause, input.data)
     })?;
-    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+    check_disks(context)
 }
 
 #[inline]

@@ -135,6 +135,9 @@ fn answer_kafka_query(
         KafkaQuery::ListGroups { ref key_prefix } => {
             KafkaResponse::Groups(state.kafka.groups.list_groups(key_prefix))
         }
+        KafkaQuery::CheckQuota { app, ref records } => state
+            .check_workload_quota(app, records)
+            .map_or_else(KafkaResponse::Refused, |()| KafkaResponse::Done),
         KafkaQuery::LocateOutputs { app, target } => {
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
             let shard = (describer.context.group, &state.history, outputs);

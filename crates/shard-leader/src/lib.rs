@@ -194,7 +194,7 @@ impl Service for Shard {
     fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let queued_bytes = self.leader.as_ref().map_or(0, Leader::get_size_bytes);
         let sizes = [
-            self.state.workloads.get_size_bytes(),
+            self.state.workloads.get_size_bytes() + self.state.kafka.get_stream_bytes(),
             self.store.get_buffered_bytes()
                 + self.state.channels.outbox.get_size_bytes()
                 + queued_bytes,

@@ -88,6 +88,7 @@ impl Describer<'_, '_> {
         let apps = (0..state.deployments.len() as u32).map(AppId);
         let WorkloadSummary { max_snapshot_lag, oldest_snapshot_at, .. } = *self.summary;
         ShardStatus {
+            producer_warnings: state.kafka.warnings.clone(),
             shard_time: state.time,
             horizon_start: state.horizon_start,
             retention: state.retention,

@@ -138,7 +138,15 @@ impl ShardState {
                     self.apply_append(&append, &found_keys, store, observer)?
                 }
                 Command::SetWorkloadLimit(limit) => self.workload_limit = Some(limit),
-                Command::Kafka(command) => self.apply_kafka_command(command, store, observer)?,
+                Command::Kafka(command) => {
+                    self.apply_kafka_command(command, &FoundKeys::new(), store, observer)?
+                }
+                Command::RetriedPart { part, found_keys } => self.apply_kafka_command(
+                    KafkaCommand::AppendPart(part),
+                    &found_keys,
+                    store,
+                    observer,
+                )?,
                 Command::Steps { agent, steps } => {
                     let steps = steps.iter().map_while(Result::ok).map(|step| {
                         let expected = LoggedPosition::Explicit(step.expected);
@@ -226,7 +234,7 @@ impl ShardState {
     fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
         self.time = compute_entry_time(self.time, proposed);
         self.producers.expire_sessions(self.time);
-        self.kafka.expire_entries(self.time, self.retention.audit_horizon);
+        self.expire_kafka_entries();
         self.apply_retention(store);
     }
 
@@ -258,38 +266,8 @@ impl ShardState {
         Ok(())
     }
 
-    fn apply_kafka_command(
-        &mut self,
-        command: KafkaCommand,
-        store: &mut GroupStore,
-        observer: &mut impl ApplyObserver,
-    ) -> Result<(), StorageError> {
-        let result = (self.check_workload_limit(&command))
-            .and_then(|()| self.kafka.apply_command(command, self.time));
-        if let Ok((_, Some(records))) = &result {
-            let limit = self.workload_limit.take();
-            self.apply_records(records, None, &FoundKeys::new(), store, observer)?;
-            self.workload_limit = limit;
-        }
-        observer.handle_result(CommandResult::Kafka(result.map(|(response, _)| response)));
-        Ok(())
-    }
-
-    /// Kafka has no result for a single record, so a part is saved or refused whole. The part that
-    /// reaches the limit can exceed it.
-    fn check_workload_limit(&self, command: &KafkaCommand) -> Result<(), Error> {
-        if let (KafkaCommand::AppendPart(part), Some(limit)) = (command, self.workload_limit)
-            && let Some(refusal) = limit.find_refusal(&self.workloads, part.stream.app)
-            && (part.records.iter().flatten())
-                .any(|record| self.find_workload(record.app, record.key).is_none())
-        {
-            return Err(refusal.into());
-        }
-        Ok(())
-    }
-
     /// `append` is the request that holds `batch`, if a producer session sent it.
-    fn apply_records(
+    pub(crate) fn apply_records(
         &mut self,
         batch: &AppendBatch,
         append: Option<&Append>,

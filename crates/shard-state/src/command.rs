@@ -15,7 +15,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     effect::TimerId,
     input_digest::InputDigest,
-    kafka::KafkaCommand,
+    kafka::{KafkaCommand, Part},
     origin::Redrive,
     pause::{Directive, Revision},
     records::AppendBatch,
@@ -132,6 +132,11 @@ pub enum Command {
     OpenPortableProducer {
         secret: u64,
     },
+    /// Like `RetriedAppend`, for a Kafka producer's part.
+    RetriedPart {
+        part: Part,
+        found_keys: FoundKeys,
+    },
 }
 
 impl Command {
@@ -139,7 +144,9 @@ impl Command {
     pub fn get_records(&self) -> Option<&AppendBatch> {
         match self {
             Self::Append(append) | Self::RetriedAppend { append, .. } => Some(&append.records),
-            Self::Kafka(KafkaCommand::AppendPart(part)) => Some(&part.records),
+            Self::Kafka(KafkaCommand::AppendPart(part)) | Self::RetriedPart { part, .. } => {
+                Some(&part.records)
+            }
             _ => None,
         }
     }

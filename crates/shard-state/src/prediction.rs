@@ -95,15 +95,18 @@ impl SpeculativeInputs {
             Command::Kafka(KafkaCommand::AppendPart(part)) if entry.is_certain => {
                 entry.appends.push((ProposedAppend::Kafka(part), FoundKeys::new()))
             }
+            Command::RetriedPart { part, found_keys } if entry.is_certain => {
+                entry.appends.push((ProposedAppend::Kafka(part), found_keys))
+            }
             Command::DeliverMessages(delivery) if entry.is_certain => {
                 entry.appends.push((ProposedAppend::Delivery(delivery), FoundKeys::new()))
             }
             Command::FireTimers { timers, .. } if entry.is_certain => {
                 entry.appends.push((ProposedAppend::Timers(timers), FoundKeys::new()))
             }
-            Command::Kafka(KafkaCommand::ResumeStream { epoch: 1.., .. }) => {
-                entry.is_certain = false
-            }
+            Command::Kafka(
+                KafkaCommand::ResumeStream { epoch: 1.., .. } | KafkaCommand::SealStream { .. },
+            ) => entry.is_certain = false,
             // A new session can expire others, a deployment creates boundaries, a shorter lifetime
             // expires keys, and a redrive takes offsets.
             Command::OpenProducer
@@ -124,6 +127,7 @@ impl SpeculativeInputs {
             | Command::BacklogStep { .. }
             | Command::Snapshot { .. }
             | Command::RetriedAppend { .. }
+            | Command::RetriedPart { .. }
             | Command::SetWorkloadLimit(_)
             | Command::DeliverMessages(_)
             | Command::FireTimers { .. }

@@ -116,6 +116,11 @@ impl ShardState {
         DeploymentId(self.list_deployments(app).len() as u32)
     }
 
+    /// Returns why `app` cannot have another workload.
+    pub(crate) fn find_workload_refusal(&self, app: AppId) -> Option<WorkloadRefusal> {
+        self.workload_limit?.find_refusal(&self.workloads, app)
+    }
+
     #[cold]
     pub(crate) fn find_or_create_workload(
         &mut self,
@@ -125,9 +130,7 @@ impl ShardState {
         if let Some(index) = self.find_workload(app, key) {
             return Ok(index);
         }
-        let refusal =
-            self.workload_limit.and_then(|limit| limit.find_refusal(&self.workloads, app));
-        refusal.map_or(Ok(()), Err)?;
+        self.find_workload_refusal(app).map_or(Ok(()), Err)?;
         let deployment = self.get_releases(app).select_target(key);
         Ok(self.workloads.push(Workload::new(app, key, deployment, self.time)))
     }

@@ -154,7 +154,7 @@ impl TestShard {
         while let Some(search) = lookup.search_memory(&self.state, &self.store, list_keys()) {
             lookup.found.extend(search.find_keys().unwrap());
         }
-        lookup.into_command(append)
+        lookup.complete_command(Command::Append(append))
     }
 
     pub fn apply_command(&mut self, command: Command) -> Effects {

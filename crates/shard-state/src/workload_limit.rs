@@ -13,6 +13,9 @@ pub struct WorkloadLimit {
     pub shard_count: u64,
     /// The leader's node, if its workload tables fill their share of its memory budget.
     pub full_node: Option<NodeId>,
+    /// Of each application, in this shard.
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub max_kafka_producer_count: Option<usize>,
 }
 
 impl WorkloadLimit {

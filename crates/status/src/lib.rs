@@ -8,6 +8,7 @@ mod cluster;
 mod degradation;
 mod diagnosis;
 mod gateways;
+mod kafka;
 mod observations;
 mod series;
 mod throttles;

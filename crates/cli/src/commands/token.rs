@@ -1,4 +1,4 @@
-//! `tailfold token`: creates, lists and revokes access tokens.
+//! `tailfold token`: creates, lists, updates and revokes access tokens.
 
 use tailfold_gateway::tokens::{CreatedToken, TokenDefinition, list_grants};
 use tailfold_protocol::{
@@ -35,11 +35,23 @@ pub enum Command {
         /// Restrict the token to the workloads whose key starts with this
         #[arg(long, value_name = "PREFIX")]
         key_prefix: Option<String>,
+        /// Let its Kafka producers append without idempotence, whose retries can save a record twice
+        #[arg(long)]
+        allow_non_idempotent: bool,
         #[command(flatten)]
         common: CommonArguments,
     },
     /// List the names, roles and scopes of the tokens
     List(CommonArguments),
+    /// Change whether a token's Kafka producers may append without idempotence
+    Update {
+        name: String,
+        /// Give the right, or remove it with =false
+        #[arg(long, value_name = "BOOL", required = true, action = clap::ArgAction::Set, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+        allow_non_idempotent: bool,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
     /// Revoke a token and end its streams
     Revoke {
         name: String,
@@ -61,8 +73,10 @@ fn parse_variant<T: serde::de::DeserializeOwned>(text: &str) -> serde_json::Resu
 }
 
 pub async fn run_command(command: Command) -> anyhow::Result<()> {
-    let (Command::Create { common, .. } | Command::List(common) | Command::Revoke { common, .. }) =
-        &command;
+    let (Command::Create { common, .. }
+    | Command::List(common)
+    | Command::Update { common, .. }
+    | Command::Revoke { common, .. }) = &command;
     let client = common.cluster.connect_client().await?;
     let output = common.output;
     match command {
@@ -74,6 +88,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
             expires_at,
             app,
             key_prefix,
+            allow_non_idempotent,
             ..
         } => {
             let key_prefix = key_prefix.unwrap_or_default();
@@ -85,6 +100,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
                 key_prefix,
                 expires_at,
                 expires_in,
+                allow_non_idempotent,
             };
             let grant = definition.into_grant(tailfold_transport::Clock::read_system_time())?;
             let name = grant.name.clone();
@@ -112,10 +128,16 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
                         grant.app.clone().unwrap_or("*".into()),
                         format!("{}*", grant.key_prefix),
                         grant.expires_at.map_or("never".into(), |time| time.to_string()),
+                        if grant.allows_non_idempotent() { "allowed" } else { "refused" }.into(),
                     ]
                 });
-                format_table(["NAME", "ROLE", "APP", "KEYS", "EXPIRES"], rows)
+                format_table(["NAME", "ROLE", "APP", "KEYS", "EXPIRES", "NON-IDEMPOTENT"], rows)
             })
+        }
+        Command::Update { name, allow_non_idempotent, .. } => {
+            client.update_token(&name, allow_non_idempotent, None).await?;
+            let result = serde_json::json!({ "updated": name, "allow_non_idempotent": allow_non_idempotent });
+            output.print_result(&result, |_| format!("Updated {name}."))
         }
         Command::Revoke { name, .. } => {
             client.apply_change(Change::RevokeToken { name: name.clone() }, None).await?;

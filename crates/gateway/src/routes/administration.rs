@@ -11,7 +11,7 @@ use crate::{
     error::ApiError,
     extract::{NoParameters, Path, Query},
     lines::LineEncoder,
-    tokens::{CreatedToken, TokenDefinition, list_grants},
+    tokens::{CreatedToken, TokenDefinition, TokenUpdate, list_grants},
 };
 
 /// Create a token
@@ -44,6 +44,23 @@ pub(super) async fn list_tokens(
     caller.authorize_cluster(Action::Administer)?;
     let map = caller.gateway.client.fetch_cluster_map().await?;
     Ok(Json(list_grants(&map).into_iter().map(TokenDefinition::from).collect()))
+}
+
+/// Change whether a token's Kafka producers may append without idempotence
+#[utoipa::path(
+    patch, path = "/v1/tokens/{name}", tag = "administration", params(("name" = String, Path)),
+    request_body = TokenUpdate, responses((status = 204, description = "Changed"))
+)]
+pub(super) async fn update_token(
+    caller: Caller,
+    Path(name): Path<String>,
+    _: Query<NoParameters>,
+    request: Request,
+) -> Result<StatusCode, ApiError> {
+    caller.authorize_cluster(Action::Administer)?;
+    let TokenUpdate { allow_non_idempotent } = caller.read_json(request).await?;
+    caller.gateway.client.update_token(&name, allow_non_idempotent, caller.get_actor()).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Revoke a token, and end its streams

@@ -58,7 +58,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(audit::verify_application))
         .routes(routes!(audit::export_period))
         .routes(routes!(administration::list_tokens, administration::create_token))
-        .routes(routes!(administration::revoke_token))
+        .routes(routes!(administration::update_token, administration::revoke_token))
         .routes(routes!(administration::get_retention, administration::change_retention))
         .routes(routes!(administration::read_admin_log))
         .routes(routes!(health::get_status))

@@ -1,42 +1,40 @@
-//! Sends the batches of idempotent producers to the shards, by the rules of
-//! [`tailfold_protocol::kafka::sequences`].
+//! Orders the batches of one connection's idempotent producers, and decides when one of them can
+//! receive a definitive error.
+//!
+//! After a definitive error, the Java client and librdkafka raise their epoch and renumber every
+//! batch that has no result, librdkafka in all topics. A saved part of such a batch would be saved
+//! again. The error is therefore replaced by a retriable one, unless this connection has
+//! acknowledged every earlier batch that the producer still held.
+//!
+//! Both clients retry from their oldest pending batch. So that batch is known once the connection
+//! receives sequence 0, or a sequence that it has already passed.
+//! journal/kafka-producer-errors.md has the clients' rules.
 
-use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::ready};
 
-use futures_util::{
-    FutureExt,
-    future::{Shared, try_join_all},
-};
+use futures_util::{FutureExt, future::Shared};
 use kafka_protocol::{
     ResponseError,
     messages::{InitProducerIdRequest, InitProducerIdResponse, ProducerId},
 };
-use parking_lot::Mutex;
 use tailfold_protocol::{
-    Error, GroupId,
+    GroupId,
     kafka::{
-        KafkaCommand, KafkaProducerId, KafkaResponse, Part, StreamId,
-        sequences::{BatchId, Pipeline, ResumeError},
+        KafkaCommand, KafkaProducerId, KafkaResponse, StreamId,
+        sequences::{BatchId, FirstBatch, WIRE_SEQUENCE_MODULUS},
     },
-    records::AppendBatch,
 };
-use tokio::time::sleep;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{PendingAppend, validation::InputBatch};
+use super::{PendingAppend, parts::PartSender, segments::divide_batch, validation::InputBatch};
 use crate::{
     access::Caller,
-    broker::{Broker, describe_wrong_response},
+    broker::describe_wrong_response,
     error::Refusal,
-    records::ProducerSequence,
+    records::{BatchHeader, ProducerSequence},
 };
 
-/// A segment ends when one part has this size, so the part stays valid with the largest record.
-/// All gateways must divide a batch alike, so the value never changes.
-const FULL_PART_BYTES: usize = 512 << 10;
-const MAX_STREAM_COUNT: usize = 1024;
-/// A missing batch can be in flight through another gateway, so a gap is checked again after these.
-const GAP_RETRY_DELAYS_MS: [u64; 3] = [10, 40, 200];
+const MAX_RUN_COUNT: usize = 1024;
 
 pub(crate) async fn allocate_producer_id(
     caller: &Caller,
@@ -65,175 +63,173 @@ pub(crate) async fn allocate_producer_id(
     }
 }
 
-/// Consecutive records of a batch, which the shards treat as a batch of their own.
-struct Segment {
-    /// By shard: its records and their count.
-    parts: Vec<(AppendBatch, u32)>,
-    record_count: u32,
-    is_full: bool,
+/// Returns whether every client retries `code` without renumbering its batches.
+fn is_retriable(code: ResponseError) -> bool {
+    matches!(code, ResponseError::RequestTimedOut | ResponseError::UnknownTopicOrPartition)
 }
 
-impl Segment {
-    /// Excludes the timestamps, which kafkajs renews when it retries.
-    fn compute_checksum(&self) -> u32 {
-        self.parts.iter().fold(0, |hash, (records, _)| xxh3_64_with_seed(&records.0, hash)) as u32
-    }
+fn build_predecessor_error() -> Refusal {
+    Refusal::new(ResponseError::RequestTimedOut, "an earlier batch of the producer has failed")
 }
 
-fn divide_batch(caller: &Caller, batch: &InputBatch<'_>) -> Result<Vec<Segment>, Refusal> {
-    let map = caller.get_map();
-    let expected_part_bytes = (batch.get_size_bytes() / map.shards.len()).min(FULL_PART_BYTES);
-    let mut segments = Vec::<Segment>::new();
-    batch.visit_inputs(|record| {
-        record.check_limits()?;
-        if segments.last().is_none_or(|segment| segment.is_full) {
-            let parts = vec![Default::default(); map.shards.len()];
-            segments.push(Segment { parts, record_count: 0, is_full: false });
-        }
-        let segment = segments.last_mut().expect("a segment was added");
-        let (records, record_count) =
-            &mut segment.parts[map.locate_shard(record.app, record.key).0 as usize];
-        if *record_count == 0 {
-            records.0.reserve(expected_part_bytes);
-        }
-        records.push(record);
-        *record_count += 1;
-        segment.record_count += 1;
-        segment.is_full = records.get_size_bytes() >= FULL_PART_BYTES;
-        Ok(())
-    })?;
-    Ok(segments)
-}
-
-struct Stream {
-    id: StreamId,
-    pipeline: Arc<Mutex<Pipeline>>,
-    /// Succeeds once the last segment and all earlier ones are saved.
+/// Batches of one producer and partition that arrived with consecutive sequences.
+struct BatchRun {
+    epoch: i16,
+    next_sequence: u64,
+    /// Whether the producer held no earlier batch when it sent the first one.
+    has_oldest_batch: bool,
+    /// Whether the producer's oldest pending batch is refused, so that none of the later is saved.
+    is_refused: bool,
+    /// `None` until the shards have accepted the start of the run.
+    sender: Option<PartSender>,
+    /// Succeeds once all batches are saved.
     completion: Shared<PendingAppend>,
 }
 
-impl Stream {
-    async fn resume(
-        broker: &Broker,
-        id: StreamId,
-        epoch: i16,
-        batch: BatchId,
-    ) -> Result<Self, Refusal> {
-        let mut delays_ms = GAP_RETRY_DELAYS_MS.into_iter();
-        loop {
-            let reports = broker.client.get_cluster_map().list_shards().map(|shard| async move {
-                match broker
-                    .send_command(shard, KafkaCommand::ResumeStream { stream: id, epoch })
-                    .await?
-                {
-                    KafkaResponse::Stream(report) => Ok(report),
-                    other => Err(describe_wrong_response(other)),
-                }
-            });
-            let reports = try_join_all(reports).await.map_err(convert_shard_error)?;
-            let error =
-                match Pipeline::resume(epoch, batch, id.producer.get_allocation_time(), &reports) {
-                    Ok(pipeline) => {
-                        let completion = ready(Ok(())).boxed().shared();
-                        return Ok(Self { id, pipeline: Arc::new(pipeline.into()), completion });
-                    }
-                    Err(error) => error,
-                };
-            let code = match (error, delays_ms.next()) {
-                (ResumeError::Gap { .. } | ResumeError::PartlySaved { .. }, Some(delay_ms)) => {
-                    sleep(Duration::from_millis(delay_ms)).await;
-                    continue;
-                }
-                (ResumeError::StaleEpoch { .. }, _) => ResponseError::InvalidProducerEpoch,
-                (ResumeError::Gap { .. } | ResumeError::SequenceReused, _) => {
-                    ResponseError::OutOfOrderSequenceNumber
-                }
-                (ResumeError::PartlySaved { .. }, _) => ResponseError::RequestTimedOut,
-            };
-            return Err(Refusal::new(code, error));
+impl BatchRun {
+    fn new(sequence: ProducerSequence, is_retry: bool) -> Self {
+        Self {
+            epoch: sequence.epoch,
+            next_sequence: sequence.first_sequence as u64,
+            has_oldest_batch: is_retry || sequence.first_sequence == 0,
+            is_refused: false,
+            sender: None,
+            completion: ready(Ok(())).boxed().shared(),
         }
     }
 
-    fn can_continue(&self, epoch: i16, first_sequence: u64) -> bool {
-        self.pipeline.lock().is_next_batch(epoch, first_sequence)
-            && !matches!(self.completion.peek(), Some(Err(_)))
+    /// Returns how many sequences `sequence` is behind the next one, or `None` if it is ahead of it
+    /// or in another epoch.
+    fn measure_rewind(&self, sequence: ProducerSequence) -> Option<u64> {
+        let distance = self.next_sequence.wrapping_sub(sequence.first_sequence as u64);
+        Some(distance % WIRE_SEQUENCE_MODULUS).filter(|distance| {
+            sequence.epoch == self.epoch && *distance < WIRE_SEQUENCE_MODULUS / 2
+        })
     }
 
-    fn send_segment(&mut self, broker: &Broker, segment: Segment) {
-        let mut pipeline = self.pipeline.lock();
-        let batch = pipeline.begin_batch(segment.record_count, segment.compute_checksum());
-        let parts = (0..).map(GroupId).zip(segment.parts).filter(|(_, (_, count))| *count > 0);
-        let responses = parts.map(|(shard, (records, record_count))| {
-            let header = pipeline.add_part(batch, shard, record_count);
-            broker.send_command(
-                shard,
-                KafkaCommand::AppendPart(Part { stream: self.id, header, records }),
-            )
-        });
-        let responses: Vec<_> = responses.collect();
-        let (previous, pipeline) = (self.completion.clone(), self.pipeline.clone());
-        let completion = async move {
-            previous.await?;
-            for response in responses {
-                response.await.map_err(convert_shard_error)?;
-            }
-            pipeline.lock().record_completion(batch.end);
-            Ok(())
-        };
-        self.completion = completion.boxed().shared();
-    }
-}
-
-/// Other shards can have saved their parts, so the producer must retry under the same sequence,
-/// unless it has itself left the epoch.
-fn convert_shard_error(error: Error) -> Refusal {
-    match error {
-        Error::ProducerExpired => {
-            Refusal::new(ResponseError::InvalidProducerEpoch, "the producer has a later epoch")
-        }
-        error => Refusal::new(ResponseError::RequestTimedOut, error),
-    }
-}
-
-/// The streams of one connection.
-#[derive(Default)]
-pub(super) struct Streams(BTreeMap<StreamId, Stream>);
-
-impl Streams {
-    pub async fn start_append(
+    async fn send_batch(
         &mut self,
         caller: &Caller,
         partition: i32,
-        ProducerSequence { producer_id, epoch, first_sequence }: ProducerSequence,
-        batch: &InputBatch<'_>,
-    ) -> Result<PendingAppend, Refusal> {
-        let segments = divide_batch(caller, batch)?;
-        let scope_hash = xxh3_64(caller.grant.key_prefix.as_bytes());
-        let id = StreamId {
-            app: batch.app,
-            scope_hash,
-            producer: KafkaProducerId(producer_id),
-            partition,
+        sequence: ProducerSequence,
+        batch: InputBatch<'_>,
+    ) -> Result<(), Refusal> {
+        let broker = &caller.broker;
+        let segments = divide_batch(&caller.get_map(), &batch)?;
+        let sender = match &self.sender {
+            Some(sender) => sender,
+            None => {
+                let producer = KafkaProducerId(sequence.producer_id);
+                let scope_hash = xxh3_64(caller.grant.key_prefix.as_bytes());
+                let stream = StreamId { app: batch.app, scope_hash, producer, partition };
+                let first = sequence.first_sequence as u64;
+                let end = first + u64::from(segments[0].record_count);
+                let first_batch = FirstBatch {
+                    epoch: self.epoch,
+                    id: BatchId { first, end, checksum: segments[0].compute_checksum() },
+                    is_oldest_pending: self.has_oldest_batch,
+                    created_at: batch.get_max_timestamp(),
+                    allocated_at: producer.get_allocation_time(),
+                };
+                self.sender.insert(PartSender::resume(broker, stream, &first_batch).await?)
+            }
         };
-        let first = first_sequence as u64;
-        let mut stream = match self.0.remove(&id) {
-            Some(stream) if stream.can_continue(epoch, first) => stream,
+        sender.check_quota(broker, &segments).await?;
+        for segment in segments {
+            let previous = self.completion.clone().boxed();
+            self.completion = sender.send_segment(broker, segment, previous).shared();
+        }
+        Ok(())
+    }
+}
+
+/// The idempotent producers of one connection.
+#[derive(Default)]
+pub(super) struct IdempotentProducers {
+    /// The latest run, by producer id, topic and partition.
+    runs: BTreeMap<(i64, String, i32), BatchRun>,
+    /// The producer id and the epoch of the last definitive error. librdkafka will renumber the
+    /// batches that follow it, so none is saved until a retry shows that the producer does not.
+    refused_epoch: Option<(i64, i16)>,
+}
+
+impl IdempotentProducers {
+    /// `batch` is the result of decoding the batch that has `header` and `sequence`.
+    pub async fn start_append(
+        &mut self,
+        caller: &Caller,
+        (topic, partition): (&str, i32),
+        (header, sequence): (BatchHeader, ProducerSequence),
+        batch: Result<InputBatch<'_>, Refusal>,
+    ) -> PendingAppend {
+        let producer_epoch = (sequence.producer_id, sequence.epoch);
+        let key = (sequence.producer_id, topic.to_owned(), partition);
+        let previous = self.runs.remove(&key);
+        let rewind = previous.as_ref().and_then(|run| run.measure_rewind(sequence));
+        let mut run = match previous {
+            Some(run) if rewind == Some(0) => run,
             previous => {
                 if let Some(previous) = previous {
                     // Its batches would look like a gap. Their own responses report a failure.
                     let _ = previous.completion.await;
                 }
-                let end = first + u64::from(segments[0].record_count);
-                let batch = BatchId { first, end, checksum: segments[0].compute_checksum() };
-                Stream::resume(&caller.broker, id, epoch, batch).await?
+                self.refused_epoch.take_if(|epoch| *epoch == producer_epoch && rewind.is_some());
+                BatchRun::new(sequence, rewind.is_some())
             }
         };
-        segments.into_iter().for_each(|segment| stream.send_segment(&caller.broker, segment));
-        let completion = stream.completion.clone().boxed();
-        if self.0.len() >= MAX_STREAM_COUNT {
-            self.0.pop_first();
+        run.next_sequence = run.next_sequence.wrapping_add(header.record_count.into());
+        let has_failed = matches!(run.completion.clone().now_or_never(), Some(Err(_)));
+        let result = match batch {
+            _ if has_failed || self.refused_epoch == Some(producer_epoch) => {
+                Err(build_predecessor_error())
+            }
+            Ok(batch) => run.send_batch(caller, partition, sequence, batch).await,
+            Err(refusal) => Err(refusal),
+        };
+        let pending = match result {
+            Ok(()) => run.completion.clone().boxed(),
+            Err(refusal) => {
+                ready(Err(self.fail_run(producer_epoch, &mut run, refusal).await)).boxed()
+            }
+        };
+        if self.runs.len() >= MAX_RUN_COUNT {
+            self.runs.pop_first();
         }
-        self.0.insert(id, stream);
-        Ok(completion)
+        self.runs.insert(key, run);
+        pending
+    }
+
+    /// Returns the error that the producer can receive for the last batch of `run`.
+    async fn fail_run(
+        &mut self,
+        producer_epoch: (i64, i16),
+        run: &mut BatchRun,
+        refusal: Refusal,
+    ) -> Refusal {
+        let failure = ready(Err(build_predecessor_error())).boxed().shared();
+        let are_earlier_saved = std::mem::replace(&mut run.completion, failure).await.is_ok();
+        if is_retriable(refusal.code) {
+            return refusal;
+        }
+        run.is_refused = run.has_oldest_batch && are_earlier_saved;
+        if run.is_refused && self.are_other_runs_settled(producer_epoch).await {
+            self.refused_epoch = Some(producer_epoch);
+            return refusal;
+        }
+        let message = format!("earlier batches may lack an acknowledgement; then {refusal}");
+        Refusal::new(ResponseError::RequestTimedOut, message)
+    }
+
+    /// Returns whether no batch of the producer's other partitions is saved and unacknowledged.
+    async fn are_other_runs_settled(&self, producer_epoch: (i64, i16)) -> bool {
+        for ((producer_id, ..), run) in &self.runs {
+            if (*producer_id, run.epoch) == producer_epoch
+                && !run.is_refused
+                && run.completion.clone().await.is_err()
+            {
+                return false;
+            }
+        }
+        true
     }
 }

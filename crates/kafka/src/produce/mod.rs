@@ -1,33 +1,39 @@
 //! Appends the records of `Produce` requests. A batch is validated whole before any of it is sent.
 
 mod idempotent;
+mod non_idempotent;
+mod parts;
+mod segments;
 mod validation;
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::future::BoxFuture;
 use kafka_protocol::{
     ResponseError,
     messages::{
         ProduceRequest, ProduceResponse, TopicName,
         produce_request::PartitionProduceData,
-        produce_response::{PartitionProduceResponse, TopicProduceResponse},
+        produce_response::{
+            BatchIndexAndErrorMessage, PartitionProduceResponse, TopicProduceResponse,
+        },
     },
 };
-use tailfold_client::{AppendError, Producer, Receipt};
-use tailfold_protocol::{AppId, Error};
 
 pub(crate) use self::idempotent::allocate_producer_id;
 use self::{
-    idempotent::Streams,
+    idempotent::IdempotentProducers,
+    non_idempotent::NonIdempotentProducers,
     validation::{InputBatch, check_partition_count},
 };
 use crate::{
     access::Caller,
     error::{ConnectionError, Refusal},
     frames::{Envelope, MAX_FRAME_BYTES, Request},
+    records::BatchHeader,
 };
+
+/// Bounds the size of a response. A client fails the batch's other records without their cause.
+const MAX_RECORD_ERROR_COUNT: usize = 100;
 
 type PendingAppend = BoxFuture<'static, Result<(), Refusal>>;
 type PendingPartition = (i32, Result<PendingAppend, Refusal>);
@@ -35,9 +41,8 @@ type PendingPartition = (i32, Result<PendingAppend, Refusal>);
 /// The producers of one connection.
 #[derive(Default)]
 pub(crate) struct Appender {
-    /// For batches without a producer id.
-    producers: HashMap<AppId, Producer>,
-    streams: Streams,
+    idempotent: IdempotentProducers,
+    non_idempotent: NonIdempotentProducers,
 }
 
 /// A request whose records are on their way to the shards.
@@ -88,48 +93,21 @@ impl Appender {
         partition: &PartitionProduceData,
         size_bytes: &mut usize,
     ) -> Result<PendingAppend, Refusal> {
-        let app = caller.resolve_input(topic, partition.index)?;
         let mut charge = caller.memory.charge(0);
         let encoded = partition.records.as_deref().unwrap_or_default();
-        let batch = InputBatch::decode(app, &caller.grant, encoded, &mut charge);
+        let batch = (caller.resolve_input(topic, partition.index))
+            .and_then(|app| InputBatch::decode(caller, app, encoded, &mut charge));
         // A refused batch counts too, which bounds the time that one request spends decompressing.
         *size_bytes += charge.get_size_bytes().max(encoded.len());
-        let batch = batch?;
-        if let Some(sequence) = batch.get_sequence() {
-            return self.streams.start_append(caller, partition.index, sequence, &batch).await;
+        // The sequence of an invalid batch decides when its producer can receive the error.
+        match BatchHeader::peek(encoded) {
+            Some(header @ BatchHeader { sequence: Some(sequence), .. }) => {
+                let partition = (topic, partition.index);
+                Ok(self.idempotent.start_append(caller, partition, (header, sequence), batch).await)
+            }
+            _ => self.non_idempotent.start_append(caller, batch?).await,
         }
-        let client = &caller.broker.client;
-        let mut records = client.create_batch();
-        batch.visit_inputs(|record| records.push(record))?;
-        let producer = self.producers.entry(app).or_insert_with(|| client.create_producer());
-        if producer.has_failed() {
-            *producer = client.create_producer();
-        }
-        let pending = producer.submit_batch(records).await;
-        Ok(pending.wait_for_results().map(|results| combine_results(&results)).boxed())
     }
-}
-
-/// A retry repeats the saved records of a batch without a producer id. A partly saved batch
-/// therefore gets a retriable error only if the cause can end without an operator.
-fn combine_results(results: &[Result<Receipt, AppendError>]) -> Result<(), Refusal> {
-    let Some(error) = results.iter().find_map(|result| result.as_ref().err()) else {
-        return Ok(());
-    };
-    let is_unsaved = results.iter().all(|result| matches!(result, Err(AppendError::NotSaved(_))));
-    let code = match error {
-        AppendError::NotSaved(Error::QuotaExceeded(_)) if is_unsaved => {
-            ResponseError::PolicyViolation
-        }
-        AppendError::NotSaved(Error::DiskFull { .. }) if is_unsaved => {
-            ResponseError::KafkaStorageError
-        }
-        AppendError::NotSaved(Error::QuotaExceeded(_) | Error::DiskFull { .. }) => {
-            ResponseError::UnknownServerError
-        }
-        _ => ResponseError::RequestTimedOut,
-    };
-    Err(Refusal::new(code, error))
 }
 
 impl PendingProduce {
@@ -147,7 +125,13 @@ impl PendingProduce {
                     Err(refusal) if !self.has_response => return Err(refusal.into()),
                     Err(refusal) => {
                         partition.error_code = refusal.report_code();
+                        let indexes = refusal.record_indexes.clone().take(MAX_RECORD_ERROR_COUNT);
                         partition.error_message = refusal.into_message();
+                        partition.record_errors = Vec::from_iter(indexes.map(|index| {
+                            BatchIndexAndErrorMessage::default()
+                                .with_batch_index(index as i32)
+                                .with_batch_index_error_message(partition.error_message.clone())
+                        }));
                     }
                 }
                 topic.partition_responses.push(partition);

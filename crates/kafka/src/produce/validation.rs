@@ -1,17 +1,23 @@
 //! Converts the records of a Kafka batch to inputs, or refuses the batch.
 
+use std::borrow::Cow;
+
 use anyhow::Context;
 use kafka_protocol::ResponseError;
 use tailfold_protocol::{
-    AppId, Error,
+    AppId, Error, Timestamp,
     access::{Grant, has_prefix},
+    limits::MAX_RECORD_BYTES,
     memory::MemoryCharge,
+    quoted_string::remove_quotes,
     records::AppendRecord,
+    version::FormatVersion,
 };
 
 use crate::{
+    access::Caller,
     error::{ConnectionError, Refusal},
-    records::{Batch, FieldReader, ProducerSequence, Record},
+    records::{Batch, FieldReader, IDEMPOTENCY_KEY_HEADER, Record},
 };
 
 /// The limit on the sum of a request's topics and partitions.
@@ -46,13 +52,15 @@ pub(super) fn check_partition_count(body: &[u8]) -> Result<(), ConnectionError> 
 pub(super) struct InputBatch<'a> {
     pub app: AppId,
     grant: &'a Grant,
+    /// Shards look up the idempotency keys of Kafka records from format version 3.
+    has_idempotency_keys: bool,
     batch: Batch<'a>,
 }
 
 impl<'a> InputBatch<'a> {
     pub fn decode(
+        caller: &'a Caller,
         app: AppId,
-        grant: &'a Grant,
         mut encoded: &'a [u8],
         charge: &mut MemoryCharge,
     ) -> Result<Self, Refusal> {
@@ -71,13 +79,14 @@ impl<'a> InputBatch<'a> {
         {
             "the batch has a producer id with a negative epoch or sequence"
         } else {
-            return Ok(Self { app, grant, batch });
+            let has_idempotency_keys = caller.get_map().active_version >= FormatVersion::V3;
+            return Ok(Self { app, grant: &caller.grant, has_idempotency_keys, batch });
         };
         Err(Refusal::new(ResponseError::InvalidRecord, defect))
     }
 
-    pub fn get_sequence(&self) -> Option<ProducerSequence> {
-        self.batch.sequence
+    pub fn get_max_timestamp(&self) -> Timestamp {
+        Timestamp(self.batch.max_timestamp_ms.max(0).saturating_mul(1000))
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -91,13 +100,16 @@ impl<'a> InputBatch<'a> {
         mut visit: impl FnMut(&AppendRecord<'_>) -> Result<(), Error>,
     ) -> Result<(), Refusal> {
         self.batch.visit_records(|index, record| {
-            let result = self.convert_record(record).and_then(|input| visit(&input));
+            let result = self.find_idempotency_key(record).and_then(|idempotency_key| {
+                visit(&AppendRecord {
+                    idempotency_key: &idempotency_key,
+                    ..self.convert_record(record)?
+                })
+            });
             result.map_err(|error| {
                 let code = match error {
                     Error::TooLarge { .. }
-                        if record.key.is_some_and(|key| {
-                            key.len() <= tailfold_protocol::limits::MAX_KEY_BYTES
-                        }) =>
+                        if record.value.is_some_and(|value| value.len() > MAX_RECORD_BYTES) =>
                     {
                         ResponseError::MessageTooLarge
                     }
@@ -105,8 +117,26 @@ impl<'a> InputBatch<'a> {
                     _ => ResponseError::InvalidRecord,
                 };
                 Refusal::new(code, format!("record {index} of the batch: {error}"))
+                    .with_records(index..index + 1)
             })
         })
+    }
+
+    /// Returns an empty key for a record without the header.
+    #[inline]
+    fn find_idempotency_key<'b>(&self, record: Record<'b>) -> Result<Cow<'b, [u8]>, Error> {
+        let mut headers = (record.list_headers())
+            .filter(|(name, _)| name.eq_ignore_ascii_case(IDEMPOTENCY_KEY_HEADER.as_bytes()));
+        let Some((_, value)) = headers.next().filter(|_| self.has_idempotency_keys) else {
+            return Ok(Cow::default());
+        };
+        let value = value.unwrap_or_default();
+        let key = remove_quotes(value).map_or(Cow::Borrowed(value), Cow::Owned);
+        if key.is_empty() || headers.next().is_some() {
+            let message = format!("the {IDEMPOTENCY_KEY_HEADER} header is empty or repeated");
+            return Err(Error::InvalidRequest(message));
+        }
+        Ok(key)
     }
 
     #[inline]

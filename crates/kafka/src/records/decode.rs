@@ -12,6 +12,8 @@ use super::{
 };
 use crate::error::Refusal;
 
+const MAGIC_INDEX: usize = 16;
+const CHECKSUM_END: usize = 21;
 const CODEC_MASK: i16 = 0b111;
 /// The attributes of a transactional batch and of a control batch.
 pub(super) const TRANSACTION_MASK: i16 = 0b11_0000;
@@ -88,9 +90,47 @@ pub struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    pub fn find_header(&self, name: &str) -> Option<&'a [u8]> {
+    /// Returns the name and the value of each header.
+    #[inline]
+    pub fn list_headers(&self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + use<'a> {
         let mut fields = FieldReader(self.headers);
-        std::iter::from_fn(|| fields.read_header()).find(|header| header.0 == name.as_bytes())?.1
+        std::iter::from_fn(move || if fields.0.is_empty() { None } else { fields.read_header() })
+    }
+
+    pub fn find_header(&self, name: &str) -> Option<&'a [u8]> {
+        self.list_headers().find(|header| header.0 == name.as_bytes())?.1
+    }
+}
+
+/// The fields of a batch between its checksum and its records.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchHeader {
+    attributes: i16,
+    last_offset_delta: i32,
+    max_timestamp_ms: i64,
+    /// `None` unless the producer is idempotent.
+    pub sequence: Option<ProducerSequence>,
+    pub record_count: u32,
+}
+
+impl BatchHeader {
+    /// Reads the header of the first batch of `input`, which can be invalid otherwise.
+    pub fn peek(input: &[u8]) -> Option<Self> {
+        let fields = input.get(CHECKSUM_END..).filter(|_| input[MAGIC_INDEX] == MAGIC)?;
+        Self::read_fields(&mut FieldReader(fields))
+    }
+
+    fn read_fields(fields: &mut FieldReader<'_>) -> Option<Self> {
+        let (attributes, last_offset_delta) = (fields.read_i16()?, fields.read_i32()?);
+        let (_first_timestamp_ms, max_timestamp_ms) = (fields.read_i64()?, fields.read_i64()?);
+        let sequence = ProducerSequence {
+            producer_id: fields.read_i64()?,
+            epoch: fields.read_i16()?,
+            first_sequence: fields.read_i32()?,
+        };
+        let sequence = (sequence.producer_id >= 0).then_some(sequence);
+        let record_count = fields.read_i32()?.try_into().ok()?;
+        Some(Self { attributes, last_offset_delta, max_timestamp_ms, sequence, record_count })
     }
 }
 
@@ -99,6 +139,7 @@ impl<'a> Record<'a> {
 pub struct Batch<'a> {
     pub base_offset: i64,
     pub last_offset_delta: i32,
+    pub max_timestamp_ms: i64,
     pub record_count: u32,
     /// `None` unless the producer is idempotent.
     pub sequence: Option<ProducerSequence>,
@@ -132,22 +173,16 @@ impl<'a> Batch<'a> {
             let message = "the record batch does not match its checksum";
             return Some(Err(Refusal::new(ResponseError::CorruptMessage, message)));
         }
-        let (attributes, last_offset_delta) = (fields.read_i16()?, fields.read_i32()?);
-        let _timestamps = (fields.read_i64()?, fields.read_i64()?);
-        let sequence = ProducerSequence {
-            producer_id: fields.read_i64()?,
-            epoch: fields.read_i16()?,
-            first_sequence: fields.read_i32()?,
-        };
-        let sequence = (sequence.producer_id >= 0).then_some(sequence);
-        let (record_count, records) = (fields.read_i32()?.try_into().ok()?, fields.0.into());
+        let BatchHeader { attributes, last_offset_delta, max_timestamp_ms, sequence, record_count } =
+            BatchHeader::read_fields(&mut fields)?;
         Some(Ok(Self {
             base_offset,
             last_offset_delta,
+            max_timestamp_ms,
             record_count,
             sequence,
             attributes,
-            records,
+            records: fields.0.into(),
         }))
     }
 

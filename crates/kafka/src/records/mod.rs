@@ -8,7 +8,7 @@ mod decode;
 mod encode;
 
 pub(crate) use decode::FieldReader;
-pub use decode::{Batch, Record};
+pub use decode::{Batch, BatchHeader, Record};
 pub use encode::BatchWriter;
 
 /// The offset of an output's input in its workload's input log, in decimal.
@@ -17,6 +17,8 @@ pub const INPUT_OFFSET_HEADER: &str = "input_offset";
 pub const OUTPUT_OFFSET_HEADER: &str = "output_offset";
 /// The reason for a rejection, whose record has a null value.
 pub const REJECTED_HEADER: &str = "rejected";
+/// A produced record's idempotency key.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
 const MAGIC: u8 = 2;
 

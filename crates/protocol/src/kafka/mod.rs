@@ -1,13 +1,20 @@
 //! What gateways keep on the shards for Kafka clients: producer sequences and consumer groups.
 
 pub mod sequences;
+pub mod warnings;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use self::sequences::{PartHeader, StreamReport};
-use crate::{AppId, GroupId, NodeId, OutputSequence, Timestamp, records::AppendBatch};
+use self::{
+    sequences::{PartHeader, StreamReport},
+    warnings::ProducerWarning,
+};
+use crate::{
+    AppId, GroupId, NodeId, OutputSequence, Timestamp,
+    records::{AppendBatch, WorkloadRefusal},
+};
 
 /// Another gateway can claim a consumer group that was not written for this long.
 pub const COORDINATOR_LEASE: Duration = Duration::from_secs(5);
@@ -20,7 +27,7 @@ pub enum KafkaCommand {
     AllocateProducerId { shard: GroupId },
     /// Returns `Stream`. From then on the shard refuses the parts of lower epochs.
     ResumeStream { stream: StreamId, epoch: i16 },
-    /// Returns `Done` once the part is saved, by this request or an earlier one.
+    /// Returns `Done` or `DoneAtQuota` once the part is saved, by this request or an earlier one.
     AppendPart(Part),
     /// Returns `Coordinator`, which is `candidate` unless another gateway holds the lease.
     FindCoordinator { group: GroupKey, candidate: NodeId },
@@ -29,6 +36,10 @@ pub enum KafkaCommand {
     /// Renews the lease and returns `Done`, or returns `Fenced` if `coordinator` does not hold the
     /// group or `revision` is below the stored one.
     UpdateGroup { group: GroupKey, coordinator: NodeId, revision: u64, update: GroupUpdate },
+    /// Like `ResumeStream`, and from then on the shard refuses the parts of `epoch` too.
+    SealStream { stream: StreamId, epoch: i16 },
+    /// Returns `Done`.
+    RecordWarning(ProducerWarning),
 }
 
 /// A linearizable read by a gateway.
@@ -38,6 +49,8 @@ pub enum KafkaQuery {
     LocateOutputs { app: AppId, target: OutputTarget },
     /// Returns `Groups`: those that have members or offsets.
     ListGroups { key_prefix: String },
+    /// Returns `Refused` if `records` need a workload that `app` cannot have, and otherwise `Done`.
+    CheckQuota { app: AppId, records: AppendBatch },
 }
 
 /// The result of a [`KafkaCommand`] or a [`KafkaQuery`].
@@ -51,10 +64,15 @@ pub enum KafkaResponse {
     Group(StoredGroup),
     Groups(Vec<GroupSummary>),
     Outputs(OutputLocation),
+    /// Like `Done`, and the application can have no more workloads in the shard.
+    DoneAtQuota,
+    Refused(WorkloadRefusal),
 }
 
 /// A count that follows the allocating shard's time in milliseconds, then that shard's id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct KafkaProducerId(pub i64);
 
 impl KafkaProducerId {
@@ -69,7 +87,9 @@ impl KafkaProducerId {
 }
 
 /// The records that one idempotent producer sends to one partition.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct StreamId {
     pub app: AppId,
     /// The hash of the token's key prefix, so that no tenant can advance another's sequence.

@@ -13,15 +13,19 @@
 //! - Every shard has saved all of its records below any `complete_end`.
 //! - A batch is acknowledged only after all earlier batches of its epoch are saved, because clients
 //!   take an acknowledgement to cover those too.
+//! - The first two invariants exclude the records below `start`, whose state has expired. No batch
+//!   below `start` is saved or acknowledged.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, GroupId, Timestamp};
+use crate::{Error, GroupId, Timestamp, version::since_v3};
 
 /// A shard keeps a stream for at least this long after its last part.
 pub const MIN_STREAM_LIFETIME: Duration = Duration::from_secs(30 * 60);
+/// The tolerated difference between two shards' times, or a shard's time and a client's clock.
+const TIME_MARGIN: Duration = Duration::from_secs(15 * 60);
 /// Sequences on the Kafka wire wrap to 0 at this value.
 pub const WIRE_SEQUENCE_MODULUS: u64 = 1 << 31;
 
@@ -49,6 +53,9 @@ pub struct PartHeader {
     /// The `end` of the pipeline's previous batch with a part for this shard, or 0.
     pub predecessor_end: u64,
     pub complete_end: u64,
+    /// The sequence at which the stream continued after its state had expired, or 0.
+    #[serde(default, with = "since_v3")]
+    pub start: u64,
 }
 
 /// What a shard does with a part that it does not refuse.
@@ -65,6 +72,11 @@ pub struct StreamState {
     complete_end: u64,
     /// The saved parts that end after `complete_end`, in order, each with its record count.
     parts: Vec<(BatchId, u32)>,
+    #[serde(default, with = "since_v3")]
+    start: u64,
+    /// Whether the shard saves no more parts of `epoch`.
+    #[serde(default, with = "since_v3")]
+    is_sealed: bool,
 }
 
 impl StreamState {
@@ -78,12 +90,18 @@ impl StreamState {
         }
     }
 
+    pub fn seal_epoch(&mut self, epoch: i16) {
+        self.raise_epoch(epoch);
+        self.is_sealed |= epoch == self.epoch;
+    }
+
     /// Records the part if the verdict is `Save`.
     pub fn accept_part(&mut self, header: &PartHeader) -> Result<PartVerdict, Error> {
-        let PartHeader { epoch, batch, record_count, predecessor_end, complete_end } = *header;
+        let PartHeader { epoch, batch, record_count, predecessor_end, complete_end, start } =
+            *header;
         self.raise_epoch(epoch);
         let saved_end = self.get_saved_end().max(complete_end);
-        if epoch < self.epoch {
+        if epoch < self.epoch || self.is_sealed || batch.first < self.start {
             Err(Error::ProducerExpired)
         } else if self.parts.iter().any(|(saved, _)| saved.conflicts_with(&batch))
             || (batch.first < saved_end && saved_end < batch.end)
@@ -95,6 +113,7 @@ impl StreamState {
             Err(Error::SequenceGap { expected: saved_end, actual: batch.first })
         } else {
             self.complete_end = self.complete_end.max(complete_end);
+            self.start = self.start.max(start);
             self.parts.retain(|(saved, _)| saved.end > complete_end);
             self.parts.push((batch, record_count));
             Ok(PartVerdict::Save)
@@ -107,9 +126,30 @@ impl StreamState {
 pub struct StreamReport {
     /// The default if the shard does not know the stream.
     pub state: StreamState,
+    /// The time of the stream's last part in any epoch. The default if the shard knows of none.
     pub last_active_at: Timestamp,
     /// The latest activity of any stream of the application that the shard has removed.
     pub expired_through: Option<Timestamp>,
+    /// The same for the streams that a full table has removed before the end of their lifetime.
+    #[serde(default, with = "since_v3")]
+    pub evicted_through: Option<Timestamp>,
+    /// Whether the application can have no more workloads in the shard.
+    #[serde(default, with = "since_v3")]
+    pub is_at_quota: bool,
+}
+
+/// The batch at which a gateway resumes a stream.
+#[derive(Clone, Copy, Debug)]
+pub struct FirstBatch {
+    pub epoch: i16,
+    /// Has the sequences of the wire.
+    pub id: BatchId,
+    /// Whether the producer is known to await no result for an earlier batch.
+    pub is_oldest_pending: bool,
+    /// The greatest timestamp of its records.
+    pub created_at: Timestamp,
+    /// The time at which the producer received its id.
+    pub allocated_at: Timestamp,
 }
 
 /// Why a pipeline cannot start at a batch.
@@ -119,7 +159,12 @@ pub enum ResumeError {
     StaleEpoch { current_epoch: i16 },
     #[error("the batch's sequences were already used for other records")]
     SequenceReused,
-    /// No record of the batch is saved.
+    #[error(
+        "the cluster has removed the state of this idle producer, and cannot tell whether it has \
+         already saved the batch; send it with a new producer and idempotency keys"
+    )]
+    StateRemoved,
+    /// No record of the batch or of a later one is saved. Only a sealed epoch keeps that true.
     #[error("earlier records of the producer are not saved: missing_count={missing_count}")]
     Gap { missing_count: u64 },
     /// The producer must not renumber the batch, so it must not receive a definitive error.
@@ -133,45 +178,64 @@ pub struct Pipeline {
     epoch: i16,
     next_sequence: u64,
     complete_end: u64,
+    start: u64,
+    /// The end of the last batch of which an earlier pipeline saved a part.
+    resumed_saved_end: u64,
     part_ends: BTreeMap<GroupId, u64>,
 }
 
 impl Pipeline {
-    /// Starts before `batch`, which has the sequences of the wire. `reports` has one item for each
-    /// shard, and `allocated_at` is the time at which the producer received its id.
-    pub fn resume(
-        epoch: i16,
-        batch: BatchId,
-        allocated_at: Timestamp,
-        reports: &[StreamReport],
-    ) -> Result<Self, ResumeError> {
+    /// Starts before `first_batch`. `reports` has one item for each shard.
+    pub fn resume(first_batch: &FirstBatch, reports: &[StreamReport]) -> Result<Self, ResumeError> {
+        let FirstBatch { epoch, id: batch, is_oldest_pending, created_at, allocated_at } =
+            *first_batch;
         let states =
             reports.iter().map(|report| &report.state).filter(|state| state.epoch >= epoch);
         if let Some(state) = states.clone().find(|state| state.epoch > epoch) {
             return Err(ResumeError::StaleEpoch { current_epoch: state.epoch });
         }
-        let saved_end = states.clone().map(StreamState::get_saved_end).max().unwrap_or(0);
-        let complete_end = states.clone().map(|state| state.complete_end).max().unwrap_or(0);
+        let find_maximum = |get: fn(&StreamState) -> u64| states.clone().map(get).fold(0, u64::max);
+        let saved_end = find_maximum(StreamState::get_saved_end);
+        let complete_end = find_maximum(|state| state.complete_end);
+        let mut start = find_maximum(|state| state.start);
+        let is_sealed = states.clone().any(|state| state.is_sealed);
         let first = unwrap_sequence(batch.first, saved_end);
         let batch = BatchId { first, end: first + (batch.end - batch.first), ..batch };
         let parts = states.flat_map(|state| &state.parts);
         if parts.clone().any(|(saved, _)| saved.conflicts_with(&batch)) {
             return Err(ResumeError::SequenceReused);
         }
+        let evicted_through = find_removal(allocated_at, reports, |report| report.evicted_through);
+        if first < start || evicted_through >= Some(created_at.saturating_sub(TIME_MARGIN)) {
+            return Err(ResumeError::StateRemoved);
+        }
         let earlier = parts.filter(|(saved, _)| saved.first >= complete_end && saved.end <= first);
         let saved_count: u64 = earlier.map(|(_, record_count)| u64::from(*record_count)).sum();
         let missing_count = first.saturating_sub(complete_end + saved_count);
-        if missing_count > 0 && saved_end > first {
-            return Err(ResumeError::PartlySaved { missing_count });
-        } else if missing_count > 0 && !may_have_expired(allocated_at, reports) {
-            return Err(ResumeError::Gap { missing_count });
+        if missing_count > 0 || is_sealed {
+            let may_have_expired =
+                find_removal(allocated_at, reports, |report| report.expired_through).is_some();
+            if saved_end > first {
+                return Err(ResumeError::PartlySaved { missing_count });
+            } else if is_sealed || !(may_have_expired && is_oldest_pending) {
+                return Err(ResumeError::Gap { missing_count });
+            }
+            // The producer has the results of all earlier batches, so no acknowledgement covers them.
+            start = first;
         }
-        let complete_end = complete_end.max(first);
-        Ok(Self { epoch, next_sequence: first, complete_end, part_ends: BTreeMap::new() })
+        Ok(Self {
+            epoch,
+            next_sequence: first,
+            complete_end: complete_end.max(first),
+            start,
+            resumed_saved_end: saved_end,
+            part_ends: BTreeMap::new(),
+        })
     }
 
-    pub fn is_next_batch(&self, epoch: i16, wire_sequence: u64) -> bool {
-        (epoch, wire_sequence) == (self.epoch, self.next_sequence % WIRE_SEQUENCE_MODULUS)
+    /// Returns whether an earlier pipeline has saved a part of the next batch or of a later one.
+    pub fn is_next_batch_started(&self) -> bool {
+        self.next_sequence < self.resumed_saved_end
     }
 
     /// Assigns the next `record_count` sequences.
@@ -183,8 +247,8 @@ impl Pipeline {
 
     pub fn add_part(&mut self, batch: BatchId, shard: GroupId, record_count: u32) -> PartHeader {
         let predecessor_end = self.part_ends.insert(shard, batch.end).unwrap_or(0);
-        let Self { epoch, complete_end, .. } = *self;
-        PartHeader { epoch, batch, record_count, predecessor_end, complete_end }
+        let Self { epoch, complete_end, start, .. } = *self;
+        PartHeader { epoch, batch, record_count, predecessor_end, complete_end, start }
     }
 
     /// Records that every part of every batch before `end` is saved.
@@ -200,18 +264,22 @@ fn unwrap_sequence(wire_sequence: u64, reference: u64) -> u64 {
     wire_sequence + distance / WIRE_SEQUENCE_MODULUS * WIRE_SEQUENCE_MODULUS
 }
 
-/// Returns whether a shard can have removed its part of the stream's last batches. Such a stream
-/// has been idle for longer than clients retry, and continues at any sequence, as in Kafka.
-fn may_have_expired(allocated_at: Timestamp, reports: &[StreamReport]) -> bool {
-    let (mut active_at, mut expired_at) = (allocated_at, None);
+/// Returns the latest of the shards' `get_removal` times, if it shows that a shard can have removed
+/// its part of the stream's last batches.
+fn find_removal(
+    allocated_at: Timestamp,
+    reports: &[StreamReport],
+    get_removal: impl Fn(&StreamReport) -> Option<Timestamp>,
+) -> Option<Timestamp> {
+    let (mut active_at, mut removed_through) = (allocated_at, None);
     for report in reports {
-        if report.state.parts.is_empty() {
-            expired_at = expired_at.max(report.expired_through);
+        if report.last_active_at == Timestamp::default() {
+            removed_through = removed_through.max(get_removal(report));
         } else {
             active_at = active_at.max(report.last_active_at);
         }
     }
-    expired_at >= Some(active_at.saturating_sub(MIN_STREAM_LIFETIME / 2))
+    removed_through.filter(|time| *time >= active_at.saturating_sub(TIME_MARGIN))
 }
 
 #[cfg(test)]
@@ -222,35 +290,74 @@ mod tests {
 
     fn build_report(first: u64, end: u64, record_count: u32) -> StreamReport {
         let parts = vec![(BatchId { first, end, checksum: 0 }, record_count)];
-        let state = StreamState { epoch: 0, complete_end: first, parts };
-        StreamReport { state, last_active_at: Timestamp(10 * HOUR_US), expired_through: None }
+        let state = StreamState { complete_end: first, parts, ..Default::default() };
+        StreamReport { state, last_active_at: Timestamp(10 * HOUR_US), ..Default::default() }
     }
 
-    fn resume_at(first: u64, checksum: u32, reports: &[StreamReport]) -> Result<u64, ResumeError> {
-        let batch = BatchId { first, end: first + 4, checksum };
-        Pipeline::resume(0, batch, Timestamp(0), reports).map(|pipeline| pipeline.next_sequence)
+    fn build_batch(first: u64) -> FirstBatch {
+        FirstBatch {
+            epoch: 0,
+            id: BatchId { first, end: first + 4, checksum: 0 },
+            is_oldest_pending: true,
+            created_at: Timestamp(11 * HOUR_US),
+            allocated_at: Timestamp(0),
+        }
+    }
+
+    fn resume_at(batch: FirstBatch, reports: &[StreamReport]) -> Result<u64, ResumeError> {
+        Pipeline::resume(&batch, reports).map(|pipeline| pipeline.next_sequence)
     }
 
     #[test]
     fn resumes_on_both_sides_of_a_wrapped_sequence() {
         let wrap = 3 * WIRE_SEQUENCE_MODULUS;
         let reports = [build_report(wrap - 1, wrap + 3, 4), build_report(0, 4, 1)];
-        assert_eq!(resume_at(3, 0, &reports), Ok(wrap + 3));
-        assert_eq!(resume_at(WIRE_SEQUENCE_MODULUS - 1, 0, &reports), Ok(wrap - 1));
-        assert_eq!(resume_at(5, 0, &reports), Err(ResumeError::Gap { missing_count: 2 }));
+        assert_eq!(resume_at(build_batch(3), &reports), Ok(wrap + 3));
+        assert_eq!(resume_at(build_batch(WIRE_SEQUENCE_MODULUS - 1), &reports), Ok(wrap - 1));
+        assert_eq!(resume_at(build_batch(5), &reports), Err(ResumeError::Gap { missing_count: 2 }));
     }
 
     #[test]
     fn refuses_other_records_under_a_saved_sequence() {
-        assert_eq!(resume_at(8, 1, &[build_report(8, 12, 1)]), Err(ResumeError::SequenceReused));
+        let mut batch = build_batch(8);
+        batch.id.checksum = 1;
+        assert_eq!(resume_at(batch, &[build_report(8, 12, 1)]), Err(ResumeError::SequenceReused));
     }
 
     #[test]
-    fn accepts_a_gap_only_if_a_shard_can_have_removed_the_missing_part() {
-        for (hour, expected) in [(9, Err(ResumeError::Gap { missing_count: 3 })), (10, Ok(12))] {
+    fn continues_an_expired_stream_only_at_the_oldest_pending_batch() {
+        let gap = Err(ResumeError::Gap { missing_count: 3 });
+        for (hour, is_oldest_pending, expected) in
+            [(9, true, gap), (10, false, gap), (10, true, Ok(12))]
+        {
             let expired_through = Some(Timestamp(hour * HOUR_US));
             let unknown = StreamReport { expired_through, ..Default::default() };
-            assert_eq!(resume_at(12, 0, &[build_report(8, 12, 1), unknown]), expected);
+            let batch = FirstBatch { is_oldest_pending, ..build_batch(12) };
+            assert_eq!(resume_at(batch, &[build_report(8, 12, 1), unknown]), expected);
+        }
+    }
+
+    #[test]
+    fn never_reports_a_duplicate_below_the_start_of_a_continued_stream() {
+        let mut reports =
+            [StreamReport { expired_through: Some(Timestamp(0)), ..Default::default() }];
+        let [earlier, later] = [8, 12].map(|first| {
+            let mut pipeline = Pipeline::resume(&build_batch(first), &reports).unwrap();
+            let batch = pipeline.begin_batch(4, 0);
+            pipeline.add_part(batch, GroupId(0), 4)
+        });
+        assert_eq!(reports[0].state.accept_part(&later), Ok(PartVerdict::Save));
+        assert_eq!(reports[0].state.accept_part(&earlier), Err(Error::ProducerExpired));
+        assert_eq!(resume_at(build_batch(8), &reports), Err(ResumeError::StateRemoved));
+    }
+
+    #[test]
+    fn an_evicted_stream_takes_only_batches_that_were_created_after_its_eviction() {
+        for (hour, expected) in [(10, Ok(0)), (11, Err(ResumeError::StateRemoved))] {
+            let time = Some(Timestamp(hour * HOUR_US));
+            let report =
+                StreamReport { expired_through: time, evicted_through: time, ..Default::default() };
+            assert_eq!(resume_at(build_batch(0), &[report]), expected);
         }
     }
 }

@@ -306,6 +306,8 @@ impl Leader {
             quota: self.isolation.config.max_workloads_per_application,
             shard_count: context.cluster_map.shards.len().max(1) as u64,
             full_node: (memory.get_used_bytes() > memory.get_limit_bytes()).then_some(context.node),
+            max_kafka_producer_count: (state.active_version >= FormatVersion::V3)
+                .then_some(self.isolation.config.max_kafka_producers_per_application),
         };
         if state.active_version >= FormatVersion::V2
             && !state.deployments.is_empty()

@@ -11,7 +11,9 @@ use std::{
 use hashbrown::HashSet;
 use tailfold_flow_control::{FairQueue, Isolation, Shares, Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{
-    AppId, ConnectionId, Digest, Error, MonotonicTime, ProducerId, machine::Executor,
+    AppId, ConnectionId, Digest, Error, MonotonicTime, ProducerId,
+    kafka::{KafkaCommand, StreamId},
+    machine::Executor,
     records::AppendRecord,
 };
 use tailfold_service::Requester;
@@ -36,6 +38,13 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer wait is reported as throttling.
 const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The source of appends that keep their order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Producer {
+    Session(ProducerId),
+    Kafka(StreamId),
+}
 
 /// A command that a client waits for.
 pub struct QueuedAppend {
@@ -99,9 +108,10 @@ impl QueuedAppend {
         }
     }
 
-    fn get_producer(&self) -> Option<ProducerId> {
+    fn get_producer(&self) -> Option<Producer> {
         match &self.command {
-            Command::Append(append) => Some(append.producer),
+            Command::Append(append) => Some(Producer::Session(append.producer)),
+            Command::Kafka(KafkaCommand::AppendPart(part)) => Some(Producer::Kafka(part.stream)),
             _ => None,
         }
     }
@@ -113,16 +123,13 @@ impl QueuedAppend {
 
     /// Returns the command with the records that the lookup found.
     pub fn into_command(self) -> Command {
-        match self.command {
-            Command::Append(append) => self.lookup.into_command(append),
-            command => command,
-        }
+        self.lookup.complete_command(self.command)
     }
 }
 
 /// The tenant under which each producer's appends are queued, and their count.
 #[derive(Default)]
-struct QueuedProducers(hashbrown::HashMap<ProducerId, (Tenant, usize)>);
+struct QueuedProducers(hashbrown::HashMap<Producer, (Tenant, usize)>);
 
 impl QueuedProducers {
     fn find_tenant(&self, append: &QueuedAppend) -> Option<Tenant> {
@@ -150,14 +157,14 @@ pub struct AppendQueue {
     queue: FairQueue<QueuedAppend>,
     producers: QueuedProducers,
     /// The first of each waits for a file search, or for an entry that has one of its keys.
-    held: BTreeMap<ProducerId, VecDeque<QueuedAppend>>,
-    waiting_for_entry: Vec<ProducerId>,
+    held: BTreeMap<Producer, VecDeque<QueuedAppend>>,
+    waiting_for_entry: Vec<Producer>,
     /// Were held, and precede those in `queue`.
     released: VecDeque<QueuedAppend>,
     /// The size of each tenant's appends in `held` and `released`.
     held_bytes: BTreeMap<Tenant, usize>,
-    searches: FairQueue<(ProducerId, FileSearch)>,
-    key_reader: KeyReader<ProducerId>,
+    searches: FairQueue<(Producer, FileSearch)>,
+    key_reader: KeyReader<Producer>,
     /// The fingerprints of the keys in each unapplied entry, and in the entry that is being built.
     unapplied_keys: VecDeque<HashSet<u64>>,
     entry_keys: HashSet<u64>,
@@ -238,8 +245,8 @@ impl AppendQueue {
         store: &GroupStore,
         mut append: QueuedAppend,
     ) -> Option<QueuedAppend> {
-        let Command::Append(batch) = &append.command else { return Some(append) };
-        let (producer, fingerprints) = (batch.producer, &append.key_fingerprints);
+        let Some(producer) = append.get_producer() else { return Some(append) };
+        let fingerprints = &append.key_fingerprints;
         if !self.held.contains_key(&producer) {
             if fingerprints.is_empty() {
                 return Some(append);
@@ -337,7 +344,7 @@ if is_overdue {
         });
     }
 
-    fn release_appends(&mut self, producer: ProducerId) {
+    fn release_appends(&mut self, producer: Producer) {
         // `released` can have later appends of the producer.
         for append in self.held.remove(&producer).expect("the producer is held").into_iter().rev() {
             self.released.push_front(append);

@@ -1,5 +1,6 @@
 //! The replicated state that a shard keeps for Kafka clients.
 
+mod apply;
 mod groups;
 mod streams;
 mod watermarks;
@@ -12,11 +13,16 @@ use tailfold_protocol::{
     kafka::{
         KafkaCommand, KafkaProducerId, KafkaResponse, Part, StreamId,
         sequences::{PartVerdict, StreamState},
+        warnings::ProducerWarnings,
     },
     records::AppendBatch,
 };
 
-use self::{groups::Groups, streams::Streams, watermarks::Watermarks};
+use self::{
+    groups::Groups,
+    streams::{StreamRules, Streams},
+    watermarks::Watermarks,
+};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -27,19 +33,27 @@ pub struct KafkaState {
     pub groups: Groups,
     pub watermarks: Watermarks,
     next_expiry_at: Timestamp,
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub warnings: ProducerWarnings,
 }
 
 impl KafkaState {
+    /// Returns the memory of the producers' state.
+    pub fn get_stream_bytes(&self) -> usize {
+        self.streams.values().map(Streams::get_size_bytes).sum()
+    }
+
     /// Returns the response, and the records that the caller must save.
-    pub fn apply_command(
+    fn apply_command(
         &mut self,
         command: KafkaCommand,
-        time: Timestamp,
+        rules: &StreamRules,
     ) -> Result<(KafkaResponse, Option<AppendBatch>), Error> {
+        let time = rules.time;
         let response = match command {
             KafkaCommand::AppendPart(Part { stream, header, records }) => {
                 let streams = self.streams.entry(stream.app).or_default();
-                let is_new = streams.accept_part(stream, &header, time)? == PartVerdict::Save;
+                let is_new = streams.accept_part(stream, &header, rules)? == PartVerdict::Save;
                 return Ok((KafkaResponse::Done, is_new.then_some(records)));
             }
             KafkaCommand::AllocateProducerId { shard } => {
@@ -48,7 +62,15 @@ impl KafkaState {
             }
             KafkaCommand::ResumeStream { stream, epoch } => {
                 let streams = self.streams.entry(stream.app).or_default();
-                KafkaResponse::Stream(streams.resume_stream(stream, epoch, time)?)
+                KafkaResponse::Stream(streams.resume_stream(stream, epoch, rules)?)
+            }
+            KafkaCommand::SealStream { stream, epoch } => {
+                let streams = self.streams.entry(stream.app).or_default();
+                KafkaResponse::Stream(streams.seal_stream(stream, epoch, rules)?)
+            }
+            KafkaCommand::RecordWarning(warning) => {
+                self.warnings.record_warning(warning, time);
+                KafkaResponse::Done
             }
             KafkaCommand::FindCoordinator { group, candidate } => {
                 let group = self.groups.claim_group(group, candidate, time)?;
@@ -64,11 +86,15 @@ impl KafkaState {
         Ok((response, None))
     }
 
-    pub fn expire_entries(&mut self, time: Timestamp, audit_horizon: Duration) {
+    fn expire_entries(&mut self, rules: &StreamRules) {
+        let StreamRules { time, audit_horizon, .. } = *rules;
         // A shard in format version 1 has no entries, and must keep the default state.
-        if time >= self.next_expiry_at && !(self.streams.is_empty() && self.groups.is_empty()) {
+        if time >= self.next_expiry_at
+            && !(self.streams.is_empty() && self.groups.is_empty() && self.warnings.is_empty())
+        {
             self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
-            self.streams.values_mut().for_each(|streams| streams.expire_streams(time));
+            self.streams.values_mut().for_each(|streams| streams.expire_streams(rules));
+            self.warnings.expire_warnings(time);
             self.groups.expire_groups(time, audit_horizon);
         }
     }

@@ -1,4 +1,7 @@
 //! The sequences of idempotent Kafka producers, and their expiry.
+//!
+//! A stream is kept for the audit horizon after its last part. A table above half of its limit
+//! evicts the streams that have been idle longest, and a full one refuses new streams.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,70 +12,156 @@ use tailfold_protocol::{
         StreamId,
         sequences::{MIN_STREAM_LIFETIME, PartHeader, PartVerdict, StreamReport, StreamState},
     },
+    version::{FormatVersion, since_v3},
 };
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
-/// Above half of this count, streams expire after `MIN_STREAM_LIFETIME`.
-const MAX_STREAM_COUNT: usize = 32_768;
+/// The lifetime of an idle stream before format version 3, and its minimum from then on.
+const DAY: Duration = Duration::from_hours(24);
+/// The limit of format version 2.
+const DEFAULT_MAX_STREAM_COUNT: usize = 32_768;
+/// An entry with one part, and its share of the tree's unused capacity.
+const STREAM_BYTES: usize = 256;
+
+/// The values of the shard on which a change to its streams depends.
+#[derive(Clone, Copy)]
+pub struct StreamRules {
+    pub time: Timestamp,
+    pub version: FormatVersion,
+    pub audit_horizon: Duration,
+    /// Of each application.
+    pub max_stream_count: Option<usize>,
+}
+
+impl StreamRules {
+    fn get_max_stream_count(&self) -> usize {
+        self.max_stream_count.unwrap_or(DEFAULT_MAX_STREAM_COUNT)
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Stream {
+    state: StreamState,
+    /// The time of the last part, or else of the entry's creation.
+    last_active_at: Timestamp,
+    /// Whether the entry has received a part, in any epoch.
+    #[serde(default, with = "since_v3")]
+    has_received_part: bool,
+}
+
+impl Stream {
+    fn is_idle_for(&self, duration: Duration, time: Timestamp) -> bool {
+        time.duration_since(self.last_active_at) >= duration
+    }
+}
 
 /// The streams of one application.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Streams {
-    /// The state and the last activity of each.
-    by_id: BTreeMap<StreamId, (StreamState, Timestamp)>,
+    by_id: BTreeMap<StreamId, Stream>,
     expired_through: Option<Timestamp>,
+    #[serde(default, with = "since_v3")]
+    evicted_through: Option<Timestamp>,
 }
 
 impl Streams {
+    pub fn get_size_bytes(&self) -> usize {
+        self.by_id.len() * STREAM_BYTES
+    }
+
     pub fn resume_stream(
         &mut self,
         id: StreamId,
         epoch: i16,
-        time: Timestamp,
+        rules: &StreamRules,
     ) -> Result<StreamReport, Error> {
         if epoch > 0 {
-            self.open_stream(id, time)?.0.raise_epoch(epoch);
+            self.open_stream(id, rules)?.state.raise_epoch(epoch);
+        } else if rules.version >= FormatVersion::V3 {
+            // A refusal of the first part would come after other shards had saved theirs.
+            self.check_capacity(id, rules)?;
         }
-        let (state, last_active_at) = self.by_id.get(&id).cloned().unwrap_or_default();
-        Ok(StreamReport { state, last_active_at, expired_through: self.expired_through })
+        Ok(self.build_report(id))
+    }
+
+    pub fn seal_stream(
+        &mut self,
+        id: StreamId,
+        epoch: i16,
+        rules: &StreamRules,
+    ) -> Result<StreamReport, Error> {
+        self.open_stream(id, rules)?.state.seal_epoch(epoch);
+        Ok(self.build_report(id))
+    }
+
+    fn build_report(&self, id: StreamId) -> StreamReport {
+        let Self { expired_through, evicted_through, .. } = *self;
+        let mut report = StreamReport { expired_through, evicted_through, ..Default::default() };
+        if let Some(stream) = self.by_id.get(&id) {
+            report.state = stream.state.clone();
+            if stream.has_received_part || stream.state.get_saved_end() > 0 {
+                report.last_active_at = stream.last_active_at;
+            }
+        }
+        report
     }
 
     pub fn accept_part(
         &mut self,
         id: StreamId,
         header: &PartHeader,
-        time: Timestamp,
+        rules: &StreamRules,
     ) -> Result<PartVerdict, Error> {
-        let (state, last_active_at) = self.open_stream(id, time)?;
-        *last_active_at = time;
-        state.accept_part(header)
+        let stream = self.open_stream(id, rules)?;
+        stream.last_active_at = rules.time;
+        stream.has_received_part = rules.version >= FormatVersion::V3;
+        stream.state.accept_part(header)
     }
 
     /// Returns the state of a stream that cannot have expired by `time`.
     pub fn find_active_stream(&self, id: StreamId, time: Timestamp) -> Option<&StreamState> {
-        let (state, last_active_at) = self.by_id.get(&id)?;
-        (time.duration_since(*last_active_at) < MIN_STREAM_LIFETIME).then_some(state)
+        let stream = self.by_id.get(&id)?;
+        (!stream.is_idle_for(MIN_STREAM_LIFETIME, time)).then_some(&stream.state)
     }
 
-    pub fn expire_streams(&mut self, time: Timestamp) {
-        let is_large = self.by_id.len() > MAX_STREAM_COUNT / 2;
-        let timeout = if is_large { MIN_STREAM_LIFETIME } else { IDLE_TIMEOUT };
-        let expired = self.by_id.extract_if(.., |_, (_, at)| time.duration_since(*at) >= timeout);
-        self.expired_through = self.expired_through.max(expired.map(|(_, (_, at))| at).max());
+    pub fn expire_streams(&mut self, rules: &StreamRules) {
+        let (time, kept_count) = (rules.time, rules.get_max_stream_count() / 2);
+        if rules.version < FormatVersion::V3 {
+            let lifetime = if self.by_id.len() > kept_count { MIN_STREAM_LIFETIME } else { DAY };
+            self.remove_streams(time.saturating_sub(lifetime));
+            return;
+        }
+        self.remove_streams(time.saturating_sub(rules.audit_horizon.max(DAY)));
+        if let Some(index) = self.by_id.len().checked_sub(kept_count + 1) {
+            let mut times = Vec::from_iter(self.by_id.values().map(|stream| stream.last_active_at));
+            let (_, last_excess_time, _) = times.select_nth_unstable(index);
+            let through = time.saturating_sub(MIN_STREAM_LIFETIME).min(*last_excess_time);
+            self.evicted_through = self.remove_streams(through).max(self.evicted_through);
+        }
     }
 
-    fn open_stream(
-        &mut self,
-        id: StreamId,
-        time: Timestamp,
-    ) -> Result<&mut (StreamState, Timestamp), Error> {
-        if self.by_id.len() >= MAX_STREAM_COUNT && !self.by_id.contains_key(&id) {
+    /// Removes the streams without activity after `through`, and returns their latest activity.
+    fn remove_streams(&mut self, through: Timestamp) -> Option<Timestamp> {
+        let removed = self.by_id.extract_if(.., |_, stream| stream.last_active_at <= through);
+        let last_active_at = removed.map(|(_, stream)| stream.last_active_at).max();
+        self.expired_through = self.expired_through.max(last_active_at);
+        last_active_at
+    }
+
+    fn check_capacity(&self, id: StreamId, rules: &StreamRules) -> Result<(), Error> {
+        let limit = rules.get_max_stream_count();
+        if self.by_id.len() >= limit && !self.by_id.contains_key(&id) {
             return Err(Error::QuotaExceeded(format!(
-                "the application had {MAX_STREAM_COUNT} idempotent Kafka producers in the last \
-                 {MIN_STREAM_LIFETIME:?}; reuse producers"
+                "the application had max_kafka_producers_per_application={limit} idempotent \
+                 producers in the last {MIN_STREAM_LIFETIME:?}; reuse producers"
             )));
         }
-        Ok(self.by_id.entry(id).or_insert_with(|| (StreamState::default(), time)))
+        Ok(())
+    }
+
+    fn open_stream(&mut self, id: StreamId, rules: &StreamRules) -> Result<&mut Stream, Error> {
+        self.check_capacity(id, rules)?;
+        let create_stream = || Stream { last_active_at: rules.time, ..Default::default() };
+        Ok(self.by_id.entry(id).or_insert_with(create_stream))
     }
 }
 
@@ -82,19 +171,49 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_full_table_refuses_new_streams_until_the_minimum_lifetime_has_passed() {
-        let build_id = |id| StreamId { producer: KafkaProducerId(id), ..Default::default() };
-        let (mut streams, start) = (Streams::default(), Timestamp(5));
-        for id in 0..MAX_STREAM_COUNT as i64 {
-            streams.resume_stream(build_id(id), 1, start).unwrap();
+    const HORIZON: Duration = Duration::from_hours(30 * 24);
+
+    fn build_id(id: i64) -> StreamId {
+        StreamId { producer: KafkaProducerId(id), ..Default::default() }
+    }
+
+    fn build_rules(elapsed: Duration) -> StreamRules {
+        let time = Timestamp(1 << 50).saturating_add(elapsed);
+        let (version, max_stream_count) = (FormatVersion::V3, Some(4));
+        StreamRules { time, version, audit_horizon: HORIZON, max_stream_count }
+    }
+
+    /// Stream `id` was last active after `id` seconds.
+    fn build_streams(count: u64) -> Streams {
+        let mut streams = Streams::default();
+        for id in 0..count {
+            let rules = build_rules(Duration::from_secs(id));
+            streams.resume_stream(build_id(id as i64), 1, &rules).unwrap();
         }
-        streams.expire_streams(start.saturating_add(MIN_STREAM_LIFETIME / 2));
-        assert!(streams.resume_stream(build_id(0), 2, start).is_ok());
-        assert!(streams.resume_stream(build_id(-1), 1, start).is_err());
-        let end = start.saturating_add(MIN_STREAM_LIFETIME);
-        streams.expire_streams(end);
-        let report = streams.resume_stream(build_id(-1), 1, end).unwrap();
-        assert_eq!(report.expired_through, Some(start));
+        streams
+    }
+
+    #[test]
+    fn keeps_a_stream_for_the_horizon_from_version_3() {
+        for (version, lifetime) in [(FormatVersion::V2, DAY), (FormatVersion::V3, HORIZON)] {
+            let mut streams = build_streams(2);
+            streams.expire_streams(&StreamRules { version, ..build_rules(lifetime) });
+            assert_eq!(Vec::from_iter(streams.by_id.keys().copied()), [build_id(1)]);
+            assert_eq!(streams.expired_through, Some(build_rules(Duration::ZERO).time));
+            assert_eq!(streams.evicted_through, None);
+        }
+    }
+
+    #[test]
+    fn a_full_table_refuses_new_streams_until_it_can_evict_the_oldest() {
+        let (mut streams, rules) = (build_streams(4), build_rules(MIN_STREAM_LIFETIME / 2));
+        streams.expire_streams(&rules);
+        assert!(streams.resume_stream(build_id(0), 2, &rules).is_ok());
+        assert!(streams.resume_stream(build_id(4), 0, &rules).is_err());
+        let rules = build_rules(DAY);
+        streams.expire_streams(&rules);
+        assert_eq!(Vec::from_iter(streams.by_id.keys().copied()), [2, 3].map(build_id));
+        let report = streams.resume_stream(build_id(4), 0, &rules).unwrap();
+        assert_eq!(report.evicted_through, Some(build_rules(Duration::from_secs(1)).time));
     }
 }

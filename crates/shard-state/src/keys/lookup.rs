@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tailfold_protocol::{AppId, LogIndex, shard::Append};
+use tailfold_protocol::{AppId, LogIndex, kafka::KafkaCommand};
 use tailfold_storage::{GroupStore, KeyFiles, KeyRecord, KeySearch, StorageError};
 
 use super::hash_idempotency_key;
@@ -39,12 +39,16 @@ impl FileSearch {
 }
 
 impl KeyLookup {
-    /// Returns the command for `append`, whose keys this lookup has covered.
-    pub fn into_command(self, append: Append) -> Command {
-        if self.found.is_empty() {
-            Command::Append(append)
-        } else {
-            Command::RetriedAppend { append, found_keys: self.found }
+    /// Adds the found records to `command`, whose keys this lookup has covered.
+    pub fn complete_command(self, command: Command) -> Command {
+        let found_keys = self.found;
+        match command {
+            command if found_keys.is_empty() => command,
+            Command::Append(append) => Command::RetriedAppend { append, found_keys },
+            Command::Kafka(KafkaCommand::AppendPart(part)) => {
+                Command::RetriedPart { part, found_keys }
+            }
+            command => unreachable!("{command:?} has no idempotency keys"),
         }
     }
 

@@ -42,7 +42,7 @@ async fn a_token_reaches_only_the_topics_keys_and_groups_of_its_scope() {
     Peer::connect(&fixture).await.commit_offset((&StrBytes::default(), -1), 5).await.unwrap();
     let (denied, no_group) = (Err(TopicAuthorizationFailed), Err(GroupAuthorizationFailed));
     for (arguments, expected) in [
-        ("a --role producer", (4, Ok(()), denied, no_group)),
+        ("a --role producer --allow-non-idempotent", (4, Ok(()), denied, no_group)),
         ("b --role consumer --app echo", (2, denied, Ok(()), Ok(Some(5)))),
         ("c --permissions append,outputs --app other", (2, denied, denied, no_group)),
         (

@@ -75,7 +75,8 @@ async fn a_consumer_reaches_the_end_of_what_it_may_read() {
     // The second application has the name of the first one's output topic.
     fixture.send("PUT /v1/apps/echo.outputs", ECHO_MODULE).await.parse_json();
     for topic in ["echo", "echo.outputs", "echo", "echo.outputs"] {
-        peer.produce_batch(topic, build_batch(topic).finish_batch(None)).await.unwrap();
+        let sequence = peer.create_producer().await(0, 0);
+        peer.produce_batch(topic, build_batch(topic).finish_batch(sequence)).await.unwrap();
         fixture.wait_until_processed().await;
     }
     assert_eq!(read_values(peer, "echo.outputs", 0).await, ["echo"; 2 * KEY_COUNT]);

@@ -1,4 +1,4 @@
-//! A batch that one shard saves and another refuses.
+//! A batch for several shards, of which one is at its workload quota.
 
 use kafka_protocol::ResponseError::RequestTimedOut;
 use tailfold_bench::{
@@ -15,7 +15,7 @@ use crate::{
 };
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_partly_saved_batch_is_neither_acknowledged_repeated_nor_passed() -> anyhow::Result<()> {
+async fn a_batch_above_the_quota_is_neither_partly_saved_nor_passed() -> anyhow::Result<()> {
     let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster("--tuning isolation.max_workloads_per_application=1").await?;
     let access = cluster.get_access();
@@ -44,7 +44,7 @@ async fn a_partly_saved_batch_is_neither_acknowledged_repeated_nor_passed() -> a
     assert!(produce_batch(0, 2, &[&first]).await.is_err());
     // A producer whose delivery timeout has ended continues in its next epoch.
     assert_eq!(produce_batch(1, 0, &[&first, &second]).await, Ok(()));
-    for (key, expected) in [(&first, 3 * KEY_COUNT / 2), (&second, KEY_COUNT), (&refused, 0)] {
+    for (key, expected) in [(&first, KEY_COUNT), (&second, KEY_COUNT), (&refused, 0)] {
         let info = client.describe_workload(app, key).await?;
         assert_eq!(info.map_or(0, |info| info.input_tail.0 as usize), expected, "{key}");
     }

@@ -2,7 +2,7 @@
 
 use super::{
     consumers::{LATEST, fetch_records, find_offset},
-    support::{Peer, assert_input_count, build_batch},
+    support::{Peer, assert_input_count, build_keyed_batch},
 };
 use crate::{
     interface::{backup::wait_for_backup, fixture::Fixture},
@@ -25,13 +25,16 @@ async fn a_restore_keeps_producers_and_reuses_no_id_or_offset() {
     let archive = Some(create_directory_archive(directory.path()));
     let mut fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
     let peer = &mut Peer::connect(&fixture).await;
-    let kept_batch = build_batch("kept").finish_batch(peer.create_producer().await(0, 0));
+    let kept_batch =
+        build_keyed_batch("kept", Some("p1")).finish_batch(peer.create_producer().await(0, 0));
     peer.produce_batch("echo", kept_batch.clone()).await.unwrap();
     fixture.wait_until_processed().await;
     let kept_end = find_offset(peer, "echo.outputs", 0, LATEST).await;
     let time = wait_for_backup(&fixture).await;
     let lost_producer = peer.create_producer().await(0, 0);
-    peer.produce_batch("echo", build_batch("lost").finish_batch(lost_producer)).await.unwrap();
+    peer.produce_batch("echo", build_keyed_batch("lost", Some("p2")).finish_batch(lost_producer))
+        .await
+        .unwrap();
     fixture.wait_until_processed().await;
     let lost_end = find_offset(peer, "echo.outputs", 0, LATEST).await;
 
@@ -39,9 +42,13 @@ async fn a_restore_keeps_producers_and_reuses_no_id_or_offset() {
     let peer = &mut Peer::connect(&fixture).await;
     assert_eq!(fetch_records(peer, "echo.outputs", (0, lost_end)).await.err(), None);
     peer.produce_batch("echo", kept_batch).await.unwrap();
-    let new_producer = peer.create_producer().await(0, 0);
-    assert_ne!(new_producer.unwrap().producer_id, lost_producer.unwrap().producer_id);
-    peer.produce_batch("echo", build_batch("new").finish_batch(new_producer)).await.unwrap();
+    let get_sequence = peer.create_producer().await;
+    assert_ne!(get_sequence(0, 0).unwrap().producer_id, lost_producer.unwrap().producer_id);
+    // The new producer resends from before the restored time.
+    for (index, (value, key)) in [("kept", "p1"), ("lost", "p2")].into_iter().enumerate() {
+        let batch = build_keyed_batch(value, Some(key)).finish_batch(get_sequence(0, index));
+        peer.produce_batch("echo", batch).await.unwrap();
+    }
     assert_input_count(&fixture, 2).await;
     let first_new_offset = find_next_offset(peer, kept_end).await;
     assert!(first_new_offset > lost_end);

@@ -5,11 +5,12 @@ use kafka_protocol::{
     messages::{
         GroupId, InitProducerIdRequest, OffsetCommitRequest, OffsetFetchRequest, TopicName,
         offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic},
+        produce_response::PartitionProduceResponse,
     },
     protocol::{Request, StrBytes},
 };
 use tailfold_bench::kafka_client::{KafkaConnection, build_produce_request};
-use tailfold_kafka::records::{BatchWriter, ProducerSequence};
+use tailfold_kafka::records::{BatchWriter, IDEMPOTENCY_KEY_HEADER, ProducerSequence};
 
 use crate::interface::fixture::Fixture;
 
@@ -27,13 +28,18 @@ pub fn get_group_id() -> GroupId {
 
 /// Returns a batch with one record for each of the keys `m0`, `m1` and so on.
 pub fn build_batch(value: &str) -> BatchWriter {
+    build_keyed_batch(value, None)
+}
+
+pub fn build_keyed_batch(value: &str, idempotency_key: Option<&str>) -> BatchWriter {
+    let header = idempotency_key.map(|key| (IDEMPOTENCY_KEY_HEADER, key.as_bytes()));
     let mut batch = BatchWriter::new(0, 0);
     for index in 0..KEY_COUNT {
         batch.push_record(
             index as i64,
             format!("m{index}").as_bytes(),
             Some(value.as_bytes()),
-            &[],
+            header.as_slice(),
         );
     }
     batch
@@ -75,13 +81,17 @@ impl Peer {
         self.0.exchange_request(&request).await.unwrap()
     }
 
+    pub async fn send_batch(&mut self, topic: &str, batch: Vec<u8>) -> PartitionProduceResponse {
+        let mut response = self.send_request(build_produce_request(topic, batch)).await;
+        response.responses[0].partition_responses.remove(0)
+    }
+
     pub async fn produce_batch(
         &mut self,
         topic: &str,
         batch: Vec<u8>,
     ) -> Result<(), ResponseError> {
-        let response = self.send_request(build_produce_request(topic, batch)).await;
-        parse_code(response.responses[0].partition_responses[0].error_code)
+        parse_code(self.send_batch(topic, batch).await.error_code)
     }
 
     /// Returns a function from an epoch and a batch's index to its sequence.

@@ -1,0 +1,113 @@
+//! Applies Kafka commands, and saves the records of their parts.
+
+use tailfold_protocol::{
+    AppId, Error,
+    kafka::{
+        KafkaCommand, KafkaResponse,
+        warnings::{KeyConflict, ProducerWarning},
+    },
+    records::{AppendBatch, AppendOutcome, WorkloadRefusal},
+    version::FormatVersion,
+};
+use tailfold_storage::{GroupStore, StorageError};
+
+use super::streams::StreamRules;
+use crate::{
+    apply::{ApplyObserver, CommandResult},
+    keys::FoundKeys,
+    state::ShardState,
+};
+
+impl ShardState {
+    fn get_stream_rules(&self) -> StreamRules {
+        StreamRules {
+            time: self.time,
+            version: self.active_version,
+            audit_horizon: self.retention.audit_horizon,
+            max_stream_count: self.workload_limit.and_then(|limit| limit.max_kafka_producer_count),
+        }
+    }
+
+    pub(crate) fn expire_kafka_entries(&mut self) {
+        self.kafka.expire_entries(&self.get_stream_rules());
+    }
+
+    /// `found_keys` are those of a part's records.
+    pub(crate) fn apply_kafka_command(
+        &mut self,
+        command: KafkaCommand,
+        found_keys: &FoundKeys,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        let app = match &command {
+            KafkaCommand::AppendPart(part) => Some(part.stream.app),
+            KafkaCommand::ResumeStream { stream, .. } => Some(stream.app),
+            _ => None,
+        };
+        let result = (self.check_v2_quota(&command))
+            .and_then(|()| self.kafka.apply_command(command, &self.get_stream_rules()));
+        if let Ok((_, Some(records))) = &result {
+            self.save_part(records, found_keys, store, observer)?;
+        }
+        let is_at_quota = self.active_version >= FormatVersion::V3
+            && app.is_some_and(|app| self.find_workload_refusal(app).is_some());
+        let result = result.map(|(mut response, _)| {
+            match &mut response {
+                KafkaResponse::Done if is_at_quota => response = KafkaResponse::DoneAtQuota,
+                KafkaResponse::Stream(report) => report.is_at_quota = is_at_quota,
+                _ => {}
+            }
+            response
+        });
+        observer.handle_result(CommandResult::Kafka(result));
+        Ok(())
+    }
+
+    /// Kafka has no result for a single record, so a part can exceed the workload quota, and a key
+    /// conflict becomes a warning.
+    fn save_part(
+        &mut self,
+        records: &AppendBatch,
+        found_keys: &FoundKeys,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), StorageError> {
+        let limit = self.workload_limit.take();
+        let outcomes = self.apply_records(records, None, found_keys, store, observer)?;
+        self.workload_limit = limit;
+        if outcomes.iter().any(|outcome| matches!(outcome, AppendOutcome::KeyConflict { .. })) {
+            for (record, outcome) in records.iter().flatten().zip(outcomes) {
+                if let AppendOutcome::KeyConflict { offset } = outcome {
+                    let conflict = KeyConflict { key: record.key.to_owned(), offset };
+                    let warning = ProducerWarning::KeyConflict(record.app, conflict);
+                    self.kafka.warnings.record_warning(warning, self.time);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// From format version 3, the gateway checks a whole batch before it sends a part.
+    fn check_v2_quota(&self, command: &KafkaCommand) -> Result<(), Error> {
+        match command {
+            KafkaCommand::AppendPart(part) if self.active_version < FormatVersion::V3 => {
+                Ok(self.check_workload_quota(part.stream.app, &part.records)?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if `records` need a workload that `app` cannot have.
+    pub fn check_workload_quota(
+        &self,
+        app: AppId,
+        records: &AppendBatch,
+    ) -> Result<(), WorkloadRefusal> {
+        let mut keys = records.iter().flatten().map(|record| record.key);
+        match self.find_workload_refusal(app) {
+            Some(refusal) if keys.any(|key| self.find_workload(app, key).is_none()) => Err(refusal),
+            _ => Ok(()),
+        }
+    }
+}
