@@ -87,7 +87,7 @@ test("names a stalled workload and a failed node", async () => {
   await page.getByRole("link", { name: "State and history" }).click();
   await waitForText("No processed inputs");
   assert.equal(await page.getByLabel("Workload key").inputValue(), MARKUP);
-  assert.equal(await page.title(), "Tailfold");
+  assert.equal(await page.title(), `ledger / ${MARKUP} · Audit · Tailfold`);
 });
 
 test("marks the totals as unknown without a majority of log nodes", async () => {
