@@ -26,7 +26,7 @@ pub struct CallResult {
 
 impl Client {
     /// Appends `record`, and then waits up to `wait` for its outputs or its rejection. A retry with
-    /// the same idempotency key returns those of the original input.
+    /// the same idempotency key returns those of the original input or, after a redrive, of its copy.
     pub async fn call(
         &self,
         record: &AppendRecord<'_>,

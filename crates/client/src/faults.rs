@@ -12,11 +12,11 @@ use futures_util::{
 use serde::Serialize;
 use tailfold_protocol::{
     AppId, Error, InputOffset,
-    fault::FaultKind,
+    fault::{FaultKind, FaultRange},
     metadata::Change,
     origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive},
     pause::Incident,
-    records::InputBatch,
+    records::{InputBatch, OutputBody},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
     version::FormatVersion,
 };
@@ -29,7 +29,7 @@ const REDRIVE_BATCH_BYTES: usize = 128 << 10;
 /// Inputs that are further apart are read separately.
 const MAX_INPUTS_PER_READ: u64 = 4096;
 
-/// An input that was rejected although its guest did not decide so.
+/// A rejected input that needs an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Fault {
     pub key: String,
@@ -65,6 +65,8 @@ struct FaultScanner {
     info: WorkloadInfo,
     /// The inputs whose outputs remain to be read.
     ranges: VecDeque<Range<InputOffset>>,
+    /// The first input inside the audit horizon, or that of `ranges` if it is later.
+    first_offset: InputOffset,
     scans_history: bool,
 }
 
@@ -79,13 +81,64 @@ impl FaultScanner {
             client.find_first_unexpired(info.app, &info.key, LogKind::Inputs, from).await?,
         );
         ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
-        Ok(Self { client, info, ranges, scans_history })
+        Ok(Self { client, info, ranges, first_offset: first, scans_history })
+    }
+
+    /// Returns one entry for all open faults that can no longer be read.
+    fn find_expired_faults(&self) -> Option<Fault> {
+        let input_offset = self.info.open_faults.first()?.start;
+        (input_offset < self.first_offset).then(|| Fault {
+            key: self.info.key.clone(),
+            input_offset,
+            kind: FaultKind::Expired,
+            reason: format!(
+                "the faults before input {} are past the audit horizon; a redrive closes them without appending their inputs",
+                self.first_offset
+            ),
+            is_open: true,
+        })
+    }
+
+    /// Returns the faults among `rejections`, which ascend.
+    async fn select_faults(&self, rejections: &[(InputOffset, &str)]) -> Result<Vec<Fault>, Error> {
+        let WorkloadInfo { app, key, closed_fault_offset, open_faults, .. } = &self.info;
+        let mut deliberate =
+            rejections.iter().filter(|(_, reason)| FaultKind::from_reason(reason).is_none());
+        let has_redrive_faults =
+            FaultKind::Redrive.exists_in(self.client.get_cluster_map().active_version);
+        let origins = match deliberate.next().filter(|_| has_redrive_faults) {
+            Some((first, _)) => {
+                let last = deliberate.next_back().map_or(first, |(last, _)| last);
+                self.client.read_origins(*app, key, *first..*last + 1).await?
+            }
+            None => BTreeMap::new(),
+        };
+        let find_fault = |&(input_offset, reason): &(InputOffset, &str)| {
+            let is_closed = input_offset < *closed_fault_offset;
+            let (kind, reason, is_open) = match FaultKind::from_reason(reason) {
+                Some(kind) => {
+                    let is_untracked = self.info.untracked_fault_range.contains(&input_offset);
+                    (kind, reason.to_owned(), !is_closed || is_untracked)
+                }
+                // Under the rules of version 2, the rejection of a copy is no fault.
+                None if !is_closed && !FaultRange::contains_offset(open_faults, input_offset) => {
+                    return None;
+                }
+                None => {
+                    let InputOrigin::Redrive { original_offset } = origins.get(&input_offset)?;
+                    let reason =
+                        format!("the redrive of input {original_offset} was rejected: {reason}");
+                    (FaultKind::Redrive, reason, !is_closed)
+                }
+            };
+            Some(Fault { key: key.clone(), input_offset, kind, reason, is_open })
+        };
+        Ok(rejections.iter().filter_map(find_fault).collect())
     }
 
     /// Returns the next faults, or none at the end.
     async fn read_faults(&mut self) -> Result<Vec<Fault>, Error> {
-        let (WorkloadInfo { app, key, closed_fault_offset, .. }, mut faults) =
-            (&self.info, Vec::new());
+        let (WorkloadInfo { app, key, .. }, mut faults) = (&self.info, Vec::new());
         while faults.is_empty()
             && let Some(range) = self.ranges.pop_front()
         {
@@ -94,25 +147,19 @@ impl FaultScanner {
             }
             let limit = u32::try_from(range.end.0 - range.start.0).unwrap_or(u32::MAX);
             let outputs = self.client.read_outputs_of_inputs(*app, key, range.start, limit).await?;
-            let mut next_offset = range.end;
+            let (mut next_offset, mut rejections) = (range.end, Vec::new());
             for output in outputs.iter() {
                 let (input_offset, body) =
                     output.map(|output| (output.input_offset, output.body))?;
                 // A rejection is its input's only output, so the rest of a cut input can be left out.
                 next_offset = input_offset + 1;
-                if let Some((kind, reason)) = body.find_fault().filter(|_| input_offset < range.end)
+                if let OutputBody::Rejected { reason } = body
+                    && input_offset < range.end
                 {
-                    let is_open = input_offset >= *closed_fault_offset
-                        || self.info.untracked_fault_range.contains(&input_offset);
-                    faults.push(Fault {
-                        key: key.clone(),
-                        input_offset,
-                        kind,
-                        reason: reason.into(),
-                        is_open,
-                    });
+                    rejections.push((input_offset, reason));
                 }
             }
+            faults = self.select_faults(&rejections).await?;
             self.ranges.push_front(next_offset..range.end);
         }
         Ok(faults)
@@ -187,7 +234,8 @@ impl Client {
             let scanner = FaultScanner::open(client.clone(), info, scans_history);
             async move {
                 let mut scanner = scanner.await?;
-                let first = scanner.read_faults().await?;
+                let mut first = Vec::from_iter(scanner.find_expired_faults());
+                first.extend(scanner.read_faults().await?);
                 let remaining = stream::try_unfold(scanner, |mut scanner| async move {
                     let faults = scanner.read_faults().await?;
                     Ok((!faults.is_empty()).then_some((faults, scanner)))

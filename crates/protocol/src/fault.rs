@@ -1,4 +1,4 @@
-//! Faults: the rejections that a guest did not ask for, and what a deployment does about them.
+//! Faults: the rejections that need an operator, and what a deployment does about them.
 //!
 //! The chain hash fixes the text of every rejection, so the text is also what classifies one.
 
@@ -6,10 +6,13 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, InputOffset};
+use crate::{Error, InputOffset, version::FormatVersion};
 
 /// Starts the reason of an input that an operator skipped.
 pub const SKIP_REASON: &str = "skipped by an operator";
+
+/// From sandbox version 3, starts the reason of a message that its receiver rejected.
+pub const MESSAGE_REJECTION_PREFIX: &str = "the receiver rejected the message from ";
 
 const LIMIT_PREFIXES: [&str; 5] = [
     "gas limit exceeded: limit=",
@@ -19,7 +22,7 @@ const LIMIT_PREFIXES: [&str; 5] = [
     "output count limit exceeded: limit=",
 ];
 
-/// Why an input was rejected although its guest did not decide so.
+/// Why a rejection needs an operator: the guest did not decide it, or no producer receives it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
@@ -28,10 +31,28 @@ pub enum FaultKind {
     /// Reported by the guest itself, as the SDK's panic hook does.
     Panic,
     Skip,
+    /// The guest rejected a message, whose sender has already committed the send.
+    Message,
+    /// The guest rejected the copy that a redrive appended. Its reason is the guest's own, so only
+    /// the input's origin identifies it.
+    Redrive,
+    /// Only in listings: stands for the open faults whose records are past the audit horizon.
+    Expired,
 }
 
 impl FaultKind {
-    pub const ALL: [Self; 4] = [Self::Limit, Self::Trap, Self::Panic, Self::Skip];
+    /// The kinds that a shard counts.
+    pub const ALL: &[Self] =
+        &[Self::Limit, Self::Trap, Self::Panic, Self::Skip, Self::Message, Self::Redrive];
+
+    /// Like [`Self::from_reason`], under the rules of a deployment with `sandbox_version`.
+    pub fn from_reason_in(sandbox_version: FormatVersion, reason: &str) -> Option<Self> {
+        Self::from_reason(reason).filter(|kind| kind.exists_in(sandbox_version))
+    }
+
+    pub fn exists_in(self, version: FormatVersion) -> bool {
+        self <= Self::Skip || version >= FormatVersion::V3
+    }
 
     /// Returns `None` for a guest's deliberate rejection.
     pub fn from_reason(reason: &str) -> Option<Self> {
@@ -42,6 +63,8 @@ impl FaultKind {
             Some(Self::Trap)
         } else if reason.starts_with("panicked at ") || reason.starts_with("panicked: ") {
             Some(Self::Panic)
+        } else if reason.starts_with(MESSAGE_REJECTION_PREFIX) {
+            Some(Self::Message)
         } else {
             reason.starts_with(SKIP_REASON).then_some(Self::Skip)
         }
@@ -53,6 +76,9 @@ impl FaultKind {
             Self::Trap => "trap",
             Self::Panic => "panic",
             Self::Skip => "skip",
+            Self::Message => "message",
+            Self::Redrive => "redrive",
+            Self::Expired => "expired",
         }
     }
 }
@@ -96,7 +122,9 @@ impl FaultPolicy {
         match kind {
             FaultKind::Limit => self.on_limit.unwrap_or(FaultAction::Pause),
             FaultKind::Trap | FaultKind::Panic => self.on_trap.unwrap_or(FaultAction::Reject),
-            FaultKind::Skip => FaultAction::Reject,
+            FaultKind::Skip | FaultKind::Message | FaultKind::Redrive | FaultKind::Expired => {
+                FaultAction::Reject
+            }
         }
     }
 
@@ -116,4 +144,12 @@ pub struct FaultRange {
     pub start: InputOffset,
     pub end: InputOffset,
     pub fault_count: u64,
+}
+
+impl FaultRange {
+    /// Returns whether one of `ranges`, which ascend, contains `offset`.
+    pub fn contains_offset(ranges: &[Self], offset: InputOffset) -> bool {
+        let index = ranges.partition_point(|range| range.end <= offset);
+        ranges.get(index).is_some_and(|range| range.start <= offset)
+    }
 }

@@ -170,6 +170,7 @@ pub struct ApplicationStatus {
     pub paused_input_count: u64,
     /// The guests' deliberate rejections.
     pub rejection_count: u64,
+    #[serde(serialize_with = "serialize_fault_counts")]
     pub fault_counts: BTreeMap<FaultKind, u64>,
     /// The faults that are neither redriven nor dismissed.
     pub open_fault_count: u64,
@@ -180,6 +181,16 @@ pub struct ApplicationStatus {
     /// Whether the stable deployment lacks the rules of the shard's active version.
     #[serde(default, with = "crate::version::since_v3")]
     pub has_old_rules: bool,
+}
+
+/// Omits the kinds that the encoding's version lacks, so that an older client still gets a status.
+fn serialize_fault_counts<S: serde::Serializer>(
+    counts: &BTreeMap<FaultKind, u64>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let version = crate::codec::scope::Scope::get_current().version;
+    let known_counts = counts.iter().filter(|(kind, _)| kind.exists_in(version));
+    known_counts.collect::<BTreeMap<_, _>>().serialize(serializer)
 }
 
 impl ApplicationStatus {

@@ -140,7 +140,8 @@ pub enum WorkloadQuery {
     /// Returns `Bytes`.
     Chunk { offset: ChunkOffset },
     /// Returns `Outputs`: all those of the input that was saved at `offset` and `timestamp`. Returns
-    /// `NotProcessed` if that input is still waiting after `wait`.
+    /// `NotProcessed` if that input is still waiting after `wait`. A redriven input has the outputs
+    /// of its last copy.
     OutputsOfInput { offset: InputOffset, timestamp: Timestamp, wait: Duration },
     /// Returns `LiveState`, after every input that was saved before the request.
     LiveState { argument: Bytes },

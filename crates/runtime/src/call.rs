@@ -11,7 +11,11 @@ use std::{
 
 use tailfold_module::format::{HOST_MODULE, HostFunction};
 use tailfold_module::undo::ARENA_BYTES;
-use tailfold_protocol::{fault::FaultKind, version::FormatVersion};
+use tailfold_protocol::{
+    effect::InputCause,
+    fault::{FaultKind, MESSAGE_REJECTION_PREFIX},
+    version::FormatVersion,
+};
 use wasmtime::{Caller, Engine, Linker, ResourceLimiter, Trap};
 
 use crate::{
@@ -87,17 +91,23 @@ pub enum Fault {
 
 impl Fault {
     /// Returns the reason of the rejection. From version 2, a guest's own reason, which can repeat
-    /// its input, never has the text by which a shard recognizes a limit, a trap or a skip.
-    pub fn describe_rejection(&self, sandbox_version: FormatVersion) -> String {
-        match self {
-            Self::Abort(reason)
-                if sandbox_version >= FormatVersion::V2
-                    && FaultKind::from_reason(reason)
-                        .is_some_and(|kind| kind != FaultKind::Panic) =>
+    /// its input, never has the text by which a shard recognizes a fault other than a panic. From
+    /// version 3, its rejection of a message gets the text of such a fault.
+    pub fn describe_rejection(
+        &self,
+        sandbox_version: FormatVersion,
+        cause: Option<InputCause<'_>>,
+    ) -> String {
+        let Self::Abort(reason) = self else { return self.to_string() };
+        match (FaultKind::from_reason_in(sandbox_version, reason), cause) {
+            (Some(FaultKind::Panic), _) => reason.clone(),
+            (_, Some(InputCause::Message { app, key, sent_by, .. }))
+                if sandbox_version >= FormatVersion::V3 =>
             {
-                format!("rejected: {reason}")
+                format!("{MESSAGE_REJECTION_PREFIX}input {sent_by} of {app}/{key}: {reason}")
             }
-            fault => fault.to_string(),
+            (Some(_), _) if sandbox_version >= FormatVersion::V2 => format!("rejected: {reason}"),
+            _ => reason.clone(),
         }
     }
 

@@ -230,10 +230,10 @@ impl Workload {
                 return Ok(None);
             }
             self.fault_detail = call.find_abort_detail().map(Into::into);
-            let reason = fault.describe_rejection(budget.sandbox_version);
+            let reason = fault.describe_rejection(budget.sandbox_version, cause);
             reject_input(&mut call, &reason, input_index, outputs);
             if let Some(timer_id) = fired_timer
-                && FaultKind::from_reason(&reason).is_none()
+                && FaultKind::from_reason_in(budget.sandbox_version, &reason).is_none()
             {
                 self.timers.set_deadline(timer_id, None);
             }

@@ -258,6 +258,14 @@ fn check_redrive(
     let Redrive { app, key, inputs, .. } = redrive;
     authorize_application(context.cluster_map, session, Action::Administer, *app)?;
     state.active_version.require(FormatVersion::V2, "a redrive")?;
+    // A redrive dismisses each fault that it does not copy, which includes unknown kinds.
+    if context.network.get_wire_version(session.connection) < state.active_version {
+        return Err(Error::InvalidRequest(format!(
+            "this client does not know the faults of format version {}; upgrade the client, or \
+             use the HTTP API",
+            state.active_version
+        )));
+    }
     check_shard(context, *app, key)?;
     Error::check_size("the batch", inputs.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
     inputs.iter().try_for_each(|input| {

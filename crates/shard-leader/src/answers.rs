@@ -219,8 +219,11 @@ fn select_workload_answer(
             state.history.check_receipt(offset, timestamp)?;
             // Trimmed outputs would look like an input that has none.
             check_time(state, timestamp.min(state.time))?;
-            let is_processed = (index.and_then(|index| state.get_workload(index)))
-                .is_some_and(|workload| offset < workload.position.next_input_offset);
+            let found = index.and_then(|index| state.get_workload(index));
+            let offset =
+                found.map_or(offset, |workload| workload.get_faults().find_last_copy(offset));
+            let is_processed =
+                found.is_some_and(|workload| offset < workload.position.next_input_offset);
             (
                 index
                     .filter(|_| is_processed)

@@ -37,7 +37,7 @@ pub struct ApplicationHealth {
     pub paused_input_count: u64,
     /// The guests' deliberate rejections.
     pub rejection_count: u64,
-    /// All faults so far, by kind: `limit`, `trap`, `panic` and `skip`.
+    /// All faults so far, by kind: `limit`, `trap`, `panic`, `skip`, `message` and `redrive`.
     pub fault_counts: BTreeMap<&'static str, u64>,
     /// The faults that are neither redriven nor dismissed.
     pub open_fault_count: u64,
@@ -56,13 +56,13 @@ pub struct ApplicationHealth {
 impl From<ApplicationStatus> for ApplicationHealth {
     fn from(status: ApplicationStatus) -> Self {
         let count_faults =
-            |kind: FaultKind| (kind.as_str(), status.fault_counts.get(&kind).copied().unwrap_or(0));
+            |kind: &FaultKind| (kind.as_str(), status.fault_counts.get(kind).copied().unwrap_or(0));
         Self {
             is_paused: status.is_paused,
             paused_workload_count: status.paused_workload_count,
             paused_input_count: status.paused_input_count,
             rejection_count: status.rejection_count,
-            fault_counts: FaultKind::ALL.map(count_faults).into(),
+            fault_counts: FaultKind::ALL.iter().map(count_faults).collect(),
             open_fault_count: status.open_fault_count,
             redriven_input_count: status.redriven_input_count,
             unmigrated_workload_count: status.unmigrated_workload_count,
@@ -193,7 +193,7 @@ pub(super) fn diagnose_faults(app_name: &str, open_count: u64) -> Option<Problem
     (open_count > 0).then(|| {
         Problem::new(
             format!(
-                "{open_count} inputs of {app_name} were rejected by a fault, not by the guest."
+                "{open_count} inputs of {app_name} were rejected by a fault, or are rejected messages or redrives."
             ),
             format!(
                 "List them with `tailfold rejections {app_name}`. After a fix, run `tailfold \

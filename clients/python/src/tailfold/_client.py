@@ -2,6 +2,7 @@
 
 import json
 import os
+import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -176,10 +177,16 @@ class Client:
             yield from (Fault(*(line[name] for name in Fault._fields)) for line in lines)
 
     def redrive(self, app: str, key: str | None = None, *, scan_history: bool = False) -> int:
-        """Appends the input of each open fault again, once. Returns their number."""
+        """Appends the input of each open fault again, once. Returns their number.
+
+        Issues a `RuntimeWarning` if it also closed faults whose inputs are past the audit horizon.
+        """
         path = _build_path(app, None, "/redrive", key=key, all=scan_history)
-        response = self._send_request("POST", path, None, _SCAN_TIMEOUT_S)
-        return int(json.loads(response)["input_count"])
+        summary = json.loads(self._send_request("POST", path, None, _SCAN_TIMEOUT_S))
+        if expired_count := summary["expired_count"]:
+            message = f"{expired_count} faults of {app} are past the audit horizon: not redriven"
+            warnings.warn(message, RuntimeWarning, stacklevel=2)
+        return int(summary["input_count"])
 
     def dismiss_faults(self, app: str, key: str | None = None) -> int:
         """Closes each open fault without appending its input. Returns their number."""

@@ -51,14 +51,14 @@ class Output(NamedTuple):
 
 
 class Fault(NamedTuple):
-    """An input that was rejected although its guest did not decide so.
+    """A rejected input that needs an operator.
 
     `is_open` is false once it is redriven or dismissed.
     """
 
     key: str
     input_offset: int
-    kind: Literal["limit", "trap", "panic", "skip"]
+    kind: Literal["limit", "trap", "panic", "skip", "message", "redrive", "expired"]
     reason: str
     is_open: bool
 

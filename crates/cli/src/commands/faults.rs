@@ -76,7 +76,9 @@ pub async fn list_faults(
         write_stdout(text.as_bytes())?;
     }
     if fault_count == 0 {
-        print_note("found no faults; a guest's deliberate rejections are only in its outputs");
+        print_note(
+            "found no faults; a guest's rejection of a producer's input is only in its outputs",
+        );
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use tailfold_protocol::{
     Error,
+    fault::FaultRange,
     kafka::KafkaCommand,
     live_query::MAX_ARGUMENT_BYTES,
     message::Request,
@@ -97,19 +98,21 @@ impl Leader {
                 workload: WorkloadRef::Key { app, ref key },
                 query: WorkloadQuery::OutputsOfInput { offset, wait, .. },
             } => {
-                let unprocessed = state.find_workload(app, key).filter(|index| {
-                    let workload = state.get_workload(*index);
-                    workload.is_some_and(|workload| workload.position.next_input_offset <= offset)
-                });
+                let index = state.find_workload(app, key);
                 let read = PendingRead::new(requester, session, request);
-                match unprocessed {
-                    Some(index) => self.calls.add_call(
-                        context.now.monotonic,
-                        (app, index, offset),
-                        wait,
-                        read,
-                    )?,
-                    None => self.reads.push_ready(read),
+                let Some(index) = index else {
+                    self.reads.push_ready(read);
+                    return Ok(());
+                };
+                let workload = &state.workloads[index];
+                let offset = workload.get_faults().find_last_copy(offset);
+                if workload.position.next_input_offset <= offset {
+                    self.calls.add_call(context.now.monotonic, (app, index, offset), wait, read)?;
+                } else if FaultRange::contains_offset(workload.get_faults().list_open(), offset) {
+                    // A later leader can have redriven the input.
+                    self.reads.wait_for_barrier(read)?;
+                } else {
+                    self.reads.push_ready(read);
                 }
             }
             ShardRequest::Read {

@@ -75,9 +75,32 @@ impl FaultLedger {
         &self,
         from: InputOffset,
     ) -> impl Iterator<Item = (InputOffset, InputOrigin)> {
-        let runs =
-            &self.copies[self.copies.partition_point(|run| run.offset + run.count <= from)..];
-        runs.iter().flat_map(move |run| run.list_origins(from.0.saturating_sub(run.offset.0)))
+        let runs = self.list_runs(from).iter();
+        runs.flat_map(move |run| run.list_origins(from.0.saturating_sub(run.offset.0)))
+    }
+
+    /// Returns the runs that have a copy at or after `from`.
+    #[inline]
+    fn list_runs(&self, from: InputOffset) -> &[CopyRun] {
+        &self.copies[self.copies.partition_point(|run| run.offset + run.count <= from)..]
+    }
+
+    pub(super) fn is_copy(&self, offset: InputOffset) -> bool {
+        self.list_origins(offset).next().is_some_and(|(copy, _)| copy == offset)
+    }
+
+    /// Returns the input that has the outcome of the one at `offset`: the last of its chain of
+    /// copies, or itself if it was not redriven.
+    #[inline]
+    pub fn find_last_copy(&self, offset: InputOffset) -> InputOffset {
+        let mut last_copy = offset;
+        for run in self.list_runs(offset) {
+            // A run can contain the copies of its own earlier copies.
+            while (run.original_offset..run.original_offset + run.count).contains(&last_copy) {
+                last_copy = run.offset + (last_copy.0 - run.original_offset.0);
+            }
+        }
+        last_copy
     }
 
     /// Returns the copies of the inputs at `originals`, which ascend.
@@ -167,6 +190,22 @@ impl FaultLedger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn follows_a_chain_of_copies() {
+        let mut ledger = FaultLedger::new();
+        // The copies 5 and 6 extend the run of 3 and 4, whose originals are in that run.
+        for (original, copy) in [(1, 3), (2, 4), (3, 5), (4, 6), (6, 9)] {
+            ledger.record_fault(InputOffset(original));
+            ledger.record_copy(InputOffset(copy), InputOffset(original), Timestamp(0));
+        }
+        let offsets = || (0..10).map(InputOffset);
+        let last_copies: Vec<_> = offsets().map(|offset| ledger.find_last_copy(offset).0).collect();
+        assert_eq!(last_copies, [0, 5, 9, 5, 9, 5, 9, 7, 8, 9]);
+        assert!(
+            offsets().filter(|offset| ledger.is_copy(*offset)).eq([3, 4, 5, 6, 9].map(InputOffset))
+        );
+    }
 
     #[test]
     fn covers_every_fault_with_few_ranges_and_links_each_copy() {

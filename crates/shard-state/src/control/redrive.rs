@@ -41,7 +41,8 @@ impl ShardState {
         let open_inputs: Vec<_> = inputs.iter().filter(|input| is_open(input.offset)).collect();
         let mut closed_count = 0;
         for input in &open_inputs {
-            let offset = self.save_input(index, (input.cause, input.data), store, observer);
+            let offset =
+                self.save_input(index, (input.cause.remove_mark(), input.data), store, observer);
             let control = self.get_workload_and_releases(index).0.control.get_or_insert_default();
             closed_count += control.faults.record_copy(offset, input.offset, time);
         }

@@ -6,7 +6,7 @@
 use tailfold_protocol::{
     DeploymentId, WorkloadIndex,
     deployment::MigrationVerdict,
-    fault::FaultAction,
+    fault::{FaultAction, FaultKind},
     pause::PauseCause,
     records::OutputBody,
     step::{Step, StepVerdict},
@@ -79,18 +79,25 @@ impl ShardState {
         // A checkpoint of version 1 cannot hold faults.
         let outputs = step.decode_outputs().flatten();
         let tracks_faults = self.active_version >= FormatVersion::V2;
-        let app = self.workloads[step.workload].app;
+        let workload = &self.workloads[step.workload];
+        let (app, running) =
+            (workload.app, workload.find_running_deployment(workload.position.deployment));
+        let version = self.get_releases(app).get_deployment(running).limits.sandbox_version;
         for output in outputs.take_while(|_| tracks_faults) {
+            let OutputBody::Rejected { reason } = output.body else { continue };
+            let offset = step.expected.next_input_offset + u64::from(output.input_index);
+            let is_copy = self.workloads[step.workload].get_faults().is_copy(offset);
+            let kind = FaultKind::from_reason_in(version, reason)
+                .or(Some(FaultKind::Redrive).filter(|kind| is_copy && kind.exists_in(version)));
             let status = &mut self.get_control_mut(app).status;
-            if let Some((kind, _)) = output.body.find_fault() {
-                *status.fault_counts.entry(kind).or_default() += 1;
-                status.open_fault_count += 1;
-                let (workload, _) = self.get_workload_and_releases(step.workload);
-                let offset = step.expected.next_input_offset + u64::from(output.input_index);
-                workload.control.get_or_insert_default().faults.record_fault(offset);
-            } else if matches!(output.body, OutputBody::Rejected { .. }) {
+            let Some(kind) = kind else {
                 status.rejection_count += 1;
-            }
+                continue;
+            };
+            *status.fault_counts.entry(kind).or_default() += 1;
+            status.open_fault_count += 1;
+            let (workload, _) = self.get_workload_and_releases(step.workload);
+            workload.control.get_or_insert_default().faults.record_fault(offset);
         }
         self.index_incidents(step.workload);
     }
