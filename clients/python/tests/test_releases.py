@@ -25,6 +25,7 @@ def test_pauses_skips_and_redrives_an_input(client: Client) -> None:
     wait_until(lambda: list(client.list_faults(app)) == [expected])
     rollback = client.rollback(app)
     assert (rollback, rollback.pausing_workload_count, rollback.incomplete_reason) == (3, 0, None)
+    client.resume_cluster()
     client.pause(app)
     assert (client.redrive(app), client.redrive(app), client.dismiss_faults(app)) == (1, 0, 0)
     client.resume(app)

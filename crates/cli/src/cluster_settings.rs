@@ -67,6 +67,7 @@ impl SettingsArguments {
             lane_count: self.lanes,
             replica_count: self.replicas.unwrap_or(if log_node_count >= 5 { 5 } else { 3 }),
             restore: self.restore.prepare_restore(&archive)?,
+            skips_restore_pause: self.restore.resume,
             archive: self.archive_url.is_some().then_some(archive),
             ..ClusterSettings::default()
         };

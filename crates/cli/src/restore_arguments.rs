@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
+use tailfold_cluster::ClusterSettings;
 use tailfold_log::{PreparedRestore, RestoreRequest, prepare_restore};
 use tailfold_protocol::{Timestamp, archive::ArchiveConfig, backup::RestoreConfig};
 
@@ -27,6 +28,9 @@ pub struct RestoreArguments {
     /// The region of the backup's bucket [default: --archive-region]
     #[arg(long, value_name = "REGION", requires = "restore_from")]
     restore_region: Option<String>,
+    /// Do not start paused. Timers then fire before producers can resend the lost inputs
+    #[arg(long, requires = "restore_from")]
+    pub resume: bool,
 }
 
 impl RestoreArguments {
@@ -86,27 +90,40 @@ pub struct RestoreReport {
     restored_time: String,
     /// The last time in the source's backup. The source can have run for longer.
     source_time: String,
+    /// Whether the cluster starts paused.
+    starts_paused: bool,
 }
 
 impl RestoreReport {
-    pub fn new(restore: &PreparedRestore) -> Self {
+    /// Returns `None` for a cluster that is not restored.
+    pub fn from_settings(settings: &ClusterSettings) -> Option<Self> {
+        let restore = settings.restore.as_ref()?;
         let RestoreConfig { time, source_time, sources } = &restore.config;
-        Self {
+        Some(Self {
+            starts_paused: !settings.skips_restore_pause,
             source_cluster_id: sources[0].cluster_id.clone(),
             restored_time: time.to_string(),
             source_time: source_time.to_string(),
-        }
+        })
     }
 
     /// Returns a paragraph, or nothing for a cluster that is not restored.
     pub fn format_report(report: Option<&Self>) -> String {
-        let Some(Self { source_cluster_id, restored_time, source_time }) = report else {
+        let Some(Self { source_cluster_id, restored_time, source_time, starts_paused }) = report
+        else {
             return String::new();
+        };
+        let next_step = match starts_paused {
+            true => {
+                "The cluster starts paused: it saves appends, and processes no input or timer.\n\
+                     Have producers resend the lost period, and then run `tailfold resume --all`.\n"
+            }
+            false => "",
         };
         format!(
             "Restored cluster {source_cluster_id} as of {restored_time}.\n\
              The period from then until that cluster stopped is lost; its backup ends at {source_time}.\n\
-             Every old token is invalid, and this cluster has a new administrator's token.\n\n"
+             Every old token is invalid, and this cluster has a new administrator's token.\n{next_step}\n"
         )
     }
 }

@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 use tailfold_protocol::{
     AppId, Error, GroupId, WorkloadIndex,
     metadata::Change,
-    pause::{ApplicationStatus, Directive, DirectiveAction, Incident},
+    pause::{ApplicationStatus, Directive, DirectiveAction, Incident, Pause, PauseCause},
     shard::{ShardRequest, ShardResponse, WorkloadInfo},
     version::FormatVersion,
 };
@@ -33,6 +33,24 @@ impl Client {
         self.issue_directive(app_name, key, DirectiveAction::Resume, actor).await
     }
 
+    /// Ends the pause in which a restored cluster starts, and no other pause. Returns once every
+    /// shard has done so, with whether the cluster had that pause before the call.
+    pub async fn resume_cluster(&self, actor: Option<String>) -> Result<bool, Error> {
+        let map = self.fetch_cluster_map().await?;
+        if map.active_version < FormatVersion::V3 {
+            return Ok(false);
+        }
+        self.apply_change(Change::EndRestorePause, actor).await?;
+        let find_resumption = |response| {
+            let status = expect_variant!(response, ShardResponse::Status)?;
+            Ok((status.restore_pause.is_none() && !status.has_pending_review).then_some(()))
+        };
+        let shards = map.list_shards().collect();
+        self.wait_for_shards("the request", shards, ShardRequest::GetStatus, find_resumption)
+            .await?;
+        Ok(map.restore_pause.is_some())
+    }
+
     /// Like [`Self::resume_workloads`], and rejects the input at which `key` is paused. Without a
     /// key, rejects each input whose fault caused a pause.
     pub async fn skip_inputs(
@@ -48,6 +66,9 @@ impl Client {
                 None => Some("it is not paused".to_owned()),
                 Some((pause, tail)) if pause.offset == tail => {
                     Some("no input is waiting".to_owned())
+                }
+                Some((Pause { cause: cause @ PauseCause::Restore, .. }, _)) => {
+                    Some(cause.to_string())
                 }
                 Some((pause, _)) => {
                     expected_offset = Some(pause.offset);

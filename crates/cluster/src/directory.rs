@@ -51,6 +51,8 @@ pub struct ClusterSettings {
     pub archive: Option<ArchiveConfig>,
     /// The backup to create the cluster from. It determines `shard_count`.
     pub restore: Option<PreparedRestore>,
+    /// Whether a restored cluster processes inputs and timers without waiting for an operator.
+    pub skips_restore_pause: bool,
     /// An older version lets nodes of an older release run the cluster.
     pub format_version: FormatVersion,
     /// Makes the nodes accept the variables and settings that inject faults.
@@ -67,6 +69,7 @@ impl Default for ClusterSettings {
             retention,
             archive,
             restore,
+            skips_restore_pause: false,
             format_version: FormatVersion::LATEST,
             permits_fault_injection: false,
         }
@@ -311,6 +314,9 @@ fn build_cluster_map(
             ));
         }
         map = map.succeed_map(source_map);
+        if !settings.skips_restore_pause {
+            map.start_restore_pause(config.time);
+        }
         map.origin_cluster_id.get_or_insert_with(|| config.sources[0].cluster_id.clone());
     }
     map.nodes = nodes.iter().map(describe_node).collect();

@@ -86,6 +86,10 @@ impl MetadataState {
             Change::ActivateVersion { version, map_version } => {
                 activate_version(&mut map, *version, *map_version)?
             }
+            Change::EndRestorePause => {
+                map.restore_pause = None;
+                "ended the pause of the restored cluster".into()
+            }
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
             Change::UpdateToken { name, allow_non_idempotent } => {
                 update_token(&mut map, name, *allow_non_idempotent)?

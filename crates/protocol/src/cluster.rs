@@ -47,6 +47,9 @@ pub struct ClusterMap {
     /// After a restore, the id of the cluster that began this history. Cursors name that one.
     #[serde(default, with = "since_v2")]
     pub origin_cluster_id: Option<String>,
+    /// The restored time, until an operator ends the pause in which a restored cluster starts.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub restore_pause: Option<Timestamp>,
 }
 
 /// For how long history and idempotency keys are kept.
@@ -118,6 +121,7 @@ impl ClusterMap {
             left_v1_at: None,
             recoveries: BTreeMap::new(),
             origin_cluster_id: None,
+            restore_pause: None,
         }
     }
 
@@ -135,8 +139,16 @@ impl ClusterMap {
             shards: self.shards,
             metadata_group: self.metadata_group,
             tokens: self.tokens,
+            restore_pause: None,
             ..source.clone()
         }
+    }
+
+    /// Makes the cluster that is restored to `restored_time` start paused. That needs format
+    /// version 3, which every node of a new cluster supports.
+    pub fn start_restore_pause(&mut self, restored_time: Timestamp) {
+        self.active_version = self.active_version.max(FormatVersion::V3);
+        self.restore_pause = Some(restored_time);
     }
 
     /// Returns the shard whose hash range contains the workload.

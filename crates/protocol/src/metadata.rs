@@ -125,6 +125,8 @@ pub enum Change {
         name: String,
         allow_non_idempotent: bool,
     },
+    /// Ends the pause in which a restored cluster starts. Has no effect on any other pause.
+    EndRestorePause,
 }
 
 /// The result of a [`MetadataRequest`].

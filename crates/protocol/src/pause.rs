@@ -35,7 +35,7 @@ impl Pause {
 /// A version 2 peer receives the text of a cause that it lacks as that of a trap.
 fn serialize_cause<S: Serializer>(cause: &PauseCause, serializer: S) -> Result<S::Ok, S::Error> {
     let scope = Scope::get_current();
-    if matches!(cause, PauseCause::StateChange { .. })
+    if matches!(cause, PauseCause::StateChange { .. } | PauseCause::Restore)
         && scope.version < FormatVersion::V3
         && !scope.is_lossless
     {
@@ -45,7 +45,7 @@ fn serialize_cause<S: Serializer>(cause: &PauseCause, serializer: S) -> Result<S
     cause.serialize(serializer)
 }
 
-/// A newer deployment ends a pause of any cause but `Operator`.
+/// A newer deployment ends a pause of any cause but `Operator` and `Restore`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PauseCause {
     Operator,
@@ -70,12 +70,15 @@ pub enum PauseCause {
         deployment: DeploymentId,
         reason: String,
     },
+    /// The cluster was restored, and no operator has resumed it.
+    Restore,
 }
 
 impl PauseCause {
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Operator => "operator",
+            Self::Restore => "restore",
             Self::Fault { kind, .. } => kind.as_str(),
             Self::Migration { .. } => "migration",
             Self::Module { .. } => "module",
@@ -93,6 +96,8 @@ impl fmt::Display for PauseCause {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Operator => formatter.write_str("an operator paused it"),
+            Self::Restore => formatter
+                .write_str("the cluster was restored and waits for `tailfold resume --all`"),
             Self::Fault { reason, migration_failure: None, .. } => formatter.write_str(reason),
             Self::Fault { reason, migration_failure: Some(failure), .. } => {
                 write!(
@@ -184,11 +189,11 @@ pub struct ApplicationStatus {
 }
 
 /// Omits the kinds that the encoding's version lacks, so that an older client still gets a status.
-fn serialize_fault_counts<S: serde::Serializer>(
+fn serialize_fault_counts<S: Serializer>(
     counts: &BTreeMap<FaultKind, u64>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    let version = crate::codec::scope::Scope::get_current().version;
+    let version = Scope::get_current().version;
     let known_counts = counts.iter().filter(|(kind, _)| kind.exists_in(version));
     known_counts.collect::<BTreeMap<_, _>>().serialize(serializer)
 }

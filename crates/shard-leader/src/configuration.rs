@@ -37,6 +37,7 @@ pub struct ConfigurationSync {
     /// The shard time at which a review of pauses was last proposed.
     review_proposed_at: Timestamp,
     proposed_retention_version: u64,
+    has_proposed_resumption: bool,
     /// The map version and the count of stored applications with which the directory was compared.
     compared_directory: (u64, usize),
     /// The map version and the epoch at which there was nothing to install or to report.
@@ -62,6 +63,13 @@ impl ConfigurationSync {
             self.proposed_retention_version = map.version;
             let (map_version, retention) = (map.version, map.retention);
             proposals.push_command(Command::SetRetention { map_version, retention });
+        }
+        // No node has a map that is older than the restored cluster's first one.
+        if state.restore_pause.is_some()
+            && map.restore_pause.is_none()
+            && !std::mem::replace(&mut self.has_proposed_resumption, true)
+        {
+            proposals.push_command(Command::EndRestorePause { map_version: map.version });
         }
         if let Some(app) = state.find_pending_review()
             && std::mem::replace(&mut self.review_proposed_at, state.time) != state.time

@@ -44,7 +44,7 @@ impl TimerScheduler {
         proposals: &mut Proposals,
     ) -> Option<MonotonicTime> {
         let (now, table) = (context.now.monotonic, &state.workloads.effect_rows.timers);
-        table.list_next_deadlines().next()?;
+        table.list_next_deadlines().next().filter(|_| state.restore_pause.is_none())?;
         let Some(time) = context.consensus.get_majority_time(context.now) else {
             return Some(now + BATCH_DURATION);
         };

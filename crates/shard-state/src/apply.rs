@@ -114,10 +114,7 @@ impl ShardState {
         observer: &mut impl ApplyObserver,
     ) -> Result<(), StorageError> {
         let version = read_version_marker(&mut entry).map_err(StorageError::Malformed)?;
-        if self.active_version == FormatVersion::V1 && !self.workloads.is_empty() {
-            self.unbounded_key_time = Some(self.time);
-        }
-        self.active_version = self.active_version.max(version);
+        self.activate_version(version);
         let previous_time = self.time;
         self.advance_time(decode_prefix(&mut entry).map_err(StorageError::Malformed)?, store);
         for command in decode_sequence_in(version, entry) {
@@ -177,6 +174,7 @@ impl ShardState {
                 Command::Directives { app, previous, last, directives } => {
                     self.apply_directives(app, (previous, last), &directives, observer);
                 }
+                Command::EndRestorePause { .. } => self.end_restore_pause(observer),
                 Command::ReviewPauses { app } => self.review_pauses(app, observer),
                 Command::InvalidModule { workload, revision, deployment, reason } => {
                     self.apply_invalid_module((workload, revision), deployment, reason, observer);
@@ -231,6 +229,13 @@ impl ShardState {
         Ok(())
     }
 
+    pub(crate) fn activate_version(&mut self, version: FormatVersion) {
+        if self.active_version == FormatVersion::V1 && !self.workloads.is_empty() {
+            self.unbounded_key_time = Some(self.time);
+        }
+        self.active_version = self.active_version.max(version);
+    }
+
     fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
         self.time = compute_entry_time(self.time, proposed);
         self.producers.expire_sessions(self.time);
@@ -241,8 +246,10 @@ impl ShardState {
     fn apply_retention(&mut self, store: &mut GroupStore) {
         let horizon_start = self.time.saturating_sub(self.retention.audit_horizon);
         self.horizon_start = self.horizon_start.max(horizon_start);
-        let key_expiry = self.time.saturating_sub(self.retention.idempotency_key_lifetime);
-        self.key_expiry = self.key_expiry.max(key_expiry);
+        if self.restore_pause.is_none() {
+            let key_expiry = self.time.saturating_sub(self.retention.idempotency_key_lifetime);
+            self.key_expiry = self.key_expiry.max(key_expiry);
+        }
         store.set_times(self.time, self.horizon_start, self.key_expiry);
     }
 
@@ -360,6 +367,11 @@ impl ShardState {
         observer: &mut impl ApplyObserver,
     ) -> InputOffset {
         self.admit_input(index, observer);
+        let mut marked_cause = Vec::new();
+        let cause = match self.restore_pause {
+            Some(restored_time) => cause.mark_restored(restored_time, &mut marked_cause),
+            None => cause,
+        };
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");
         let releases = Releases(&self.deployments[workload.app.0 as usize]);
         workload.add_boundaries(releases, self.active_version);

@@ -137,6 +137,10 @@ pub enum Command {
         part: Part,
         found_keys: FoundKeys,
     },
+    /// The cluster map `map_version` has no restore pause.
+    EndRestorePause {
+        map_version: u64,
+    },
 }
 
 impl Command {
@@ -160,6 +164,7 @@ impl Command {
             Self::Deploy { deployment, .. } => Some(deployment.created_at),
             // From format version 2, these are at least the time of their change.
             Self::Directives { last: DirectiveId(micros), .. }
+            | Self::EndRestorePause { map_version: micros }
             | Self::SetRetention { map_version: micros, .. }
             | Self::SetDirectory { map_version: micros, .. } => {
                 Some(Timestamp(micros.cast_signed()))

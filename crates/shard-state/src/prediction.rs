@@ -119,6 +119,7 @@ impl SpeculativeInputs {
             | Command::Kafka(_)
             | Command::Directives { .. }
             | Command::ReviewPauses { .. }
+            | Command::EndRestorePause { .. }
             | Command::InvalidModule { .. }
             | Command::BeginBranch { .. }
             | Command::BeginEpoch { .. }
@@ -159,7 +160,10 @@ impl SpeculativeInputs {
                 }
                 _ => self.predict_append(state, entry.time, append, &mut visit),
             };
-            if !(entry.appends.iter().all(predict_append) && entry.is_certain) {
+            // The pause of a restore folds nothing, and its end expires idempotency keys.
+            if state.restore_pause.is_some()
+                || !(entry.appends.iter().all(predict_append) && entry.is_certain)
+            {
                 self.blocked_until = entry.time;
             }
         }
@@ -286,7 +290,7 @@ impl SpeculativeInputs {
         let offset = *input_tail;
         *input_tail = offset + 1;
         self.inputs.push_back((index, offset, timestamp));
-        if !state.is_paused_by_operator(workload) {
+        if state.find_imposed_pause(workload).is_none() {
             visit(index, workload, &InputRecord { offset, timestamp, data, cause });
         }
         true

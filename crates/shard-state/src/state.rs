@@ -50,6 +50,9 @@ pub struct ShardState {
     /// By application id. An application without an entry has the default.
     pub applications: Vec<ApplicationControl>,
     pub channels: Channels,
+    /// The restored time, while the pause in which a restored cluster starts lasts.
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub restore_pause: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -112,6 +112,7 @@ impl Simulation {
             PauseCause::Migration { .. } => {
                 deployments.iter().any(|later| later.withdraws.contains(&running))
             }
+            PauseCause::Restore => false,
             PauseCause::Module { .. } | PauseCause::StateChange { .. } => {
                 fail!(Liveness, "a valid module paused {info:?}")
             }

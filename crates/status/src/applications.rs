@@ -15,6 +15,9 @@ use utoipa::ToSchema;
 
 use super::Problem;
 
+const RESUME_ACTION: &str = "Have producers resend the lost period with their idempotency keys, and \
+                             then run `tailfold resume --all`.";
+
 /// An application and its latest deployment.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct ApplicationReport {
@@ -107,7 +110,7 @@ impl From<UndeliveredMessage> for UndeliveredReport {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct PauseReport {
     pub offset: u64,
-    /// `operator`, `limit`, `trap`, `panic`, `migration`, `state_change` or `module`.
+    /// `operator`, `restore`, `limit`, `trap`, `panic`, `migration`, `state_change` or `module`.
     pub cause: &'static str,
     pub reason: String,
     pub paused_at: String,
@@ -203,23 +206,48 @@ pub(super) fn diagnose_faults(app_name: &str, open_count: u64) -> Option<Problem
     })
 }
 
-pub(super) fn diagnose_pause(info: &WorkloadInfo) -> Option<Problem> {
+/// Returns `text` as one argument of a POSIX shell.
+fn quote_argument(text: &str) -> String {
+    let is_plain = |character: char| character.is_alphanumeric() || "-_./:@".contains(character);
+    match text.chars().all(is_plain) {
+        true => text.to_owned(),
+        false => format!("'{}'", text.replace('\'', r"'\''")),
+    }
+}
+
+pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> {
     let Pause { offset, cause, .. } = info.pause.as_ref()?;
+    let key = quote_argument(&info.key);
     let action = match cause {
-        PauseCause::Operator => "Run `tailfold resume APP KEY`.",
+        PauseCause::Restore => RESUME_ACTION.into(),
+        PauseCause::Operator => format!("Run `tailfold resume {app} {key}`."),
         PauseCause::Fault { .. } => {
-            "Deploy a fix or higher limits, which resumes at that input. To reject the input \
-             instead, run `tailfold resume APP KEY --skip-input`."
+            format!(
+                "Deploy a fix or higher limits, which resumes at that input. To reject the input \
+                 instead, run `tailfold resume {app} {key} --skip-input`."
+            )
         }
         PauseCause::Migration { .. } => {
-            "Deploy a module that can import this state. `--canary-key KEY` limits it to this workload."
+            format!(
+                "Deploy a module that can import this state. `--canary-key {key}` limits it to this workload."
+            )
         }
-        PauseCause::StateChange { .. } => {
+        PauseCause::Module { .. } => {
+            format!("Deploy a valid module, or run `tailfold rollback {app}`.")
+        }
+        PauseCause::StateChange { .. } => format!(
             "To keep the state, deploy a module that imports all of it, such as the one that the \
-             workload runs, with `--canary-key KEY`. To accept the change, repeat the `deploy` or \
+             workload runs, with `--canary-key {key}`. To accept the change, repeat the `deploy` or \
              the `rollback` with `--allow-state-change`."
-        }
-        PauseCause::Module { .. } => "Deploy a valid module, or run `tailfold rollback APP`.",
+        ),
     };
     Some(Problem::new(format!("The workload is paused at input offset {offset}: {cause}."), action))
+}
+
+pub(super) fn diagnose_restore_pause(status: &ClusterStatus) -> Option<Problem> {
+    let restored_time = status.shards.iter().flatten().find_map(|shard| shard.restore_pause)?;
+    let cause = format!(
+        "The cluster was restored to {restored_time} and is paused: it saves appends, and processes no input or timer."
+    );
+    Some(Problem::new(cause, RESUME_ACTION))
 }

@@ -14,7 +14,9 @@ use utoipa::ToSchema;
 use super::{
     ApplicationReport, BackupReport, GatewayReport, Observations, Problem, VersionReport,
     WorkloadReport,
-    applications::{describe_applications, diagnose_application, diagnose_old_rules},
+    applications::{
+        describe_applications, diagnose_application, diagnose_old_rules, diagnose_restore_pause,
+    },
     backup::{count_remote_files, diagnose_absence, diagnose_unknown_age},
     degradation::{diagnose_degradation, find_degradations},
     diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
@@ -184,6 +186,7 @@ impl ClusterReport {
         let waits = describe_waits(&status);
         problems.extend(list_wait_problems(&waits, &applications, true));
         let are_nodes_healthy = problems.is_empty();
+        problems.extend(diagnose_restore_pause(&status));
         problems.extend(list_wait_problems(&waits, &applications, false));
         let mut warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
         warnings.extend(applications.iter().filter_map(diagnose_old_rules));

@@ -47,7 +47,7 @@ pub(super) fn diagnose_workload(
     shard: GroupId,
     info: &WorkloadInfo,
 ) -> Vec<Problem> {
-    let mut problems = Vec::from_iter(diagnose_pause(info));
+    let mut problems = Vec::from_iter(diagnose_pause(app_name, info));
     problems.extend(find_input_wait(info).and_then(|InputWait { duration, blocker, .. }| {
         let (app, kind, subject) = (info.app, WaitKind::Input, info.key.clone());
         match info.owner {

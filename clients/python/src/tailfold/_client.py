@@ -164,6 +164,10 @@ class Client:
         send_request = self._transport.send_request if skip_input else self._send_request
         send_request("POST", _build_path(app, None, "/resume", key=key, skip_input=skip_input))
 
+    def resume_cluster(self) -> None:
+        """Ends the pause in which a restored cluster starts. Other pauses remain."""
+        self._send_request("POST", "/v1/resume")
+
     def get_pause(self, app: str, key: str) -> Pause | None:
         pause = json.loads(self._send_request("GET", _build_path(app, key))).get("pause")
         return Pause(*(pause[name] for name in Pause._fields)) if pause else None

@@ -67,7 +67,7 @@ class Pause(NamedTuple):
     """Why a workload processes no input from `offset` on."""
 
     offset: int
-    cause: Literal["operator", "limit", "trap", "panic", "migration", "module"]
+    cause: Literal["operator", "restore", "limit", "trap", "panic", "migration", "module"]
     reason: str
 
 

@@ -55,7 +55,7 @@ struct Summary {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let options = build_options(&arguments)?;
-    let restore = options.settings.restore.as_ref().map(RestoreReport::new);
+    let restore = RestoreReport::from_settings(&options.settings);
     let mut cluster = LocalCluster::open(&arguments.data_dir, options)?;
     let log_config = cluster.get_config(cluster.list_nodes(Role::Log)[0])?;
     arguments.settings.restore.check_existing_cluster(log_config.restore.as_ref())?;

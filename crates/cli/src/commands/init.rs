@@ -96,12 +96,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .collect();
     let settings = arguments.settings.build_settings(arguments.log_nodes.len())?;
     let directory = ClusterDirectory::create(&arguments.directory, &settings, &nodes)?;
-    finish_creation(
-        &directory,
-        nodes,
-        settings.restore.as_ref().map(RestoreReport::new),
-        arguments.output,
-    )?;
+    finish_creation(&directory, nodes, RestoreReport::from_settings(&settings), arguments.output)?;
     eprintln!(
         "Once all log nodes run:\n  tailfold status --cluster {}",
         arguments.directory.display()

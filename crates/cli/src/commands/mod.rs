@@ -78,7 +78,7 @@ pub enum Command {
     Rollback(releases::RollbackArguments),
     /// Stop processing a workload or an application; inputs are still saved
     Pause(pauses::Arguments),
-    /// Continue processing a paused workload or application
+    /// Continue processing a paused workload or application, or a restored cluster
     Resume(pauses::ResumeArguments),
     /// List the inputs that a limit, a trap, a panic or a skip rejected
     Rejections(faults::RejectionArguments),

@@ -21,12 +21,22 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct ResumeArguments {
+    #[arg(required_unless_present = "all")]
+    app: Option<String>,
+    /// The workload [default: all of the application]
+    key: Option<String>,
+    /// End the pause in which a restored cluster starts, after producers have resent the lost
+    /// inputs. Other pauses remain
+    #[arg(long, conflicts_with_all = ["app", "skip_input"])]
+    all: bool,
     /// Reject the input at which the workload is paused. Without a key, reject each input whose
     /// fault caused a pause
     #[arg(long)]
     skip_input: bool,
     #[command(flatten)]
-    workloads: Arguments,
+    output: OutputArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
 }
 
 #[derive(Serialize)]
@@ -70,9 +80,28 @@ pub async fn pause_workloads(arguments: Arguments) -> anyhow::Result<()> {
     arguments.print_confirmation(true, " Inputs are still saved.")
 }
 
+#[derive(Serialize)]
+struct ClusterConfirmation {
+    was_paused: bool,
+}
+
+async fn resume_cluster(cluster: &ClusterArguments, output: OutputArguments) -> anyhow::Result<()> {
+    let was_paused = cluster.connect_client().await?.resume_cluster(None).await?;
+    output.print_result(&ClusterConfirmation { was_paused }, |_| {
+        let result = if was_paused {
+            "Ended the restored cluster's pause."
+        } else {
+            "The cluster has no pause from a restore."
+        };
+        format!("{result} Other pauses remain; `tailfold status` lists them.")
+    })
+}
+
 pub async fn resume_workloads(
-    ResumeArguments { skip_input, workloads }: ResumeArguments,
+    ResumeArguments { app, key, skip_input, output, cluster, .. }: ResumeArguments,
 ) -> anyhow::Result<()> {
+    let Some(app) = app else { return resume_cluster(&cluster, output).await };
+    let workloads = Arguments { app, key, output, cluster };
     let (client, app, key) =
         (workloads.cluster.connect_client().await?, &workloads.app, workloads.key.as_deref());
     if skip_input {

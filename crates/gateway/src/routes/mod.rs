@@ -41,6 +41,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(releases::roll_back))
         .routes(routes!(releases::pause_workloads))
         .routes(routes!(releases::resume_workloads))
+        .routes(routes!(releases::resume_cluster))
         .routes(routes!(releases::list_faults, releases::dismiss_faults))
         .routes(routes!(releases::redrive_faults))
         .routes(routes!(append::append_lines))

@@ -13,7 +13,7 @@ use super::streams::stream_lines;
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, Path, Query},
+    extract::{AppPath, NoParameters, Path, Query},
     lines::LineEncoder,
 };
 
@@ -134,6 +134,20 @@ pub(super) async fn resume_workloads(
         false => client.resume_workloads(&app, key, actor).await?,
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// End the pause in which a restored cluster starts
+#[utoipa::path(
+    post, path = "/v1/resume", tag = "administration",
+    responses((status = 200, body = Object, description = "`was_paused`. Other pauses remain"))
+)]
+pub(super) async fn resume_cluster(
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Result<Json<serde_json::Value>, ApiError> {
+    caller.authorize_cluster(Action::Administer)?;
+    let was_paused = caller.gateway.client.resume_cluster(caller.get_actor()).await?;
+    Ok(Json(serde_json::json!({"was_paused": was_paused})))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -43,8 +43,8 @@ impl ReplayedState for ShardState {
         self.apply_entry(data, store, &mut ())
     }
 
-    fn adopt_cluster(&mut self, _: &Arc<ClusterMap>, _: Timestamp, _: &mut GroupStore) -> u32 {
-        Self::adopt_cluster(self)
+    fn adopt_cluster(&mut self, map: &Arc<ClusterMap>, _: Timestamp, _: &mut GroupStore) -> u32 {
+        Self::adopt_cluster(self, map)
     }
 }
 

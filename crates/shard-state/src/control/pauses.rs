@@ -17,13 +17,14 @@ impl ShardState {
     /// applied, including those that have not reached the workload yet.
     pub fn find_pause(&self, index: WorkloadIndex) -> Option<Pause> {
         let workload = self.get_workload(index)?;
-        let control = self.find_control(workload.app)?;
         let pause = workload.get_pause().filter(|pause| !self.is_pause_over(workload, pause));
         pause.cloned().or_else(|| {
-            control.is_paused_by_operator(&workload.key).then(|| Pause {
-                paused_at: control.paused_at,
-                ..self.build_pause(workload, PauseCause::Operator)
-            })
+            let cause = self.find_imposed_pause(workload)?;
+            let paused_at = match cause {
+                PauseCause::Restore => self.restore_pause?,
+                _ => self.find_control(workload.app)?.paused_at,
+            };
+            Some(Pause { paused_at, ..self.build_pause(workload, cause) })
         })
     }
 
@@ -33,14 +34,19 @@ impl ShardState {
         Some(AppId(index as u32))
     }
 
+    /// Returns the cause of a pause that does not depend on the workload's inputs.
     #[inline]
-    pub fn is_paused_by_operator(&self, workload: &Workload) -> bool {
-        self.find_control(workload.app).is_some_and(|app| app.is_paused_by_operator(&workload.key))
+    pub fn find_imposed_pause(&self, workload: &Workload) -> Option<PauseCause> {
+        let control = self.find_control(workload.app);
+        if control.is_some_and(|app| app.is_paused_by_operator(&workload.key)) {
+            return Some(PauseCause::Operator);
+        }
+        self.restore_pause.map(|_| PauseCause::Restore)
     }
 
     fn is_pause_over(&self, workload: &Workload, pause: &Pause) -> bool {
-        if pause.cause == PauseCause::Operator {
-            return !self.is_paused_by_operator(workload);
+        if matches!(pause.cause, PauseCause::Operator | PauseCause::Restore) {
+            return self.find_imposed_pause(workload).as_ref() != Some(&pause.cause);
         }
         self.get_releases(workload.app).select_target(&workload.key).id > pause.deployment
             || self.find_control(workload.app).is_some_and(|app| pause.paused_at < app.resumed_at)
@@ -51,17 +57,15 @@ impl ShardState {
         Pause { offset, cause, deployment: workload.get_governing_deployment(), paused_at }
     }
 
-    /// Accounts for the input that is about to be saved, after pausing the workload if an operator
-    /// has paused its application or, before its first input, its key.
+    /// Accounts for the input that is about to be saved, after applying an imposed pause that has
+    /// not reached the workload.
     #[inline]
     pub(crate) fn admit_input(&mut self, index: WorkloadIndex, observer: &mut impl ApplyObserver) {
         let workload = &self.workloads[index];
         let app = workload.app;
         if !workload.is_paused() {
-            if !self.is_paused_by_operator(workload) {
-                return;
-            }
-            self.set_pause(index, Some(PauseCause::Operator), observer);
+            let Some(cause) = self.find_imposed_pause(workload) else { return };
+            self.set_pause(index, Some(cause), observer);
         }
         self.counters.paused_input_count += 1;
         self.get_control_mut(app).status.paused_input_count += 1;
@@ -97,7 +101,9 @@ impl ShardState {
     ) {
         let workload = &self.workloads[index];
         match action {
-            DirectiveAction::Pause if !workload.is_paused() => {
+            DirectiveAction::Pause
+                if workload.get_pause().is_none_or(|pause| pause.cause == PauseCause::Restore) =>
+            {
                 self.set_pause(index, Some(PauseCause::Operator), observer);
             }
             DirectiveAction::Resume if workload.is_paused() => {
@@ -114,7 +120,7 @@ impl ShardState {
         }
     }
 
-    /// Lets the paused workloads of `app` try the deployment that was just installed.
+    /// Lets the paused workloads of `app` see a new deployment, or the end of a restore's pause.
     pub(crate) fn start_review(&mut self, app: AppId, observer: &mut impl ApplyObserver) {
         if self.workloads.incidents.count_paused(app) > 0 {
             self.get_control_mut(app).review_cursor = Some(WorkloadIndex(0));
@@ -169,7 +175,8 @@ impl ShardState {
         self.set_pause(index, cause, observer);
     }
 
-    /// Continues on the workload's target, unless an operator's pause still applies.
+    /// Continues on the workload's target, unless an imposed pause still applies. The pause of a
+    /// restore moves no boundary, so the waiting inputs are folded as in the source cluster.
     fn end_pause(
         &mut self,
         index: WorkloadIndex,
@@ -187,9 +194,10 @@ impl ShardState {
             };
             workload.control.get_or_insert_default().skips.push(Skip { offset, reason });
         }
-        workload.move_boundaries(releases, offset, find_blocking_deployment(&cause));
-        let is_held = self.is_paused_by_operator(&self.workloads[index]);
-        self.set_pause(index, is_held.then_some(PauseCause::Operator), observer);
+        if cause != PauseCause::Restore {
+            workload.move_boundaries(releases, offset, find_blocking_deployment(&cause));
+        }
+        self.set_pause(index, self.find_imposed_pause(&self.workloads[index]), observer);
     }
 
     /// Starts a new revision of the workload, in which it is paused for `cause` or runs.

@@ -16,7 +16,7 @@ use tailfold_protocol::{
 use crate::{apply::ApplyObserver, state::ShardState, workload::Workload};
 
 impl ShardState {
-    /// Applies its application's pause or withdrawals to a workload for which a step has arrived.
+    /// Applies an imposed pause or its application's withdrawals to a workload for which a step has arrived.
     #[inline]
     pub(crate) fn update_revision(
         &mut self,
@@ -27,8 +27,8 @@ impl ShardState {
         if workload.is_paused() {
             return;
         }
-        if self.is_paused_by_operator(workload) {
-            self.set_pause(index, Some(PauseCause::Operator), observer);
+        if let Some(cause) = self.find_imposed_pause(workload) {
+            self.set_pause(index, Some(cause), observer);
         } else if workload.position.deployment != self.get_latest_deployment(workload.app)
             && let Some(offset) = workload.find_withdrawn_offset(self.get_releases(workload.app))
         {

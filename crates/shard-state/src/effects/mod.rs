@@ -139,6 +139,9 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
+        if self.restore_pause.is_some() {
+            return;
+        }
         let mut cause = Vec::new();
         for &(index, timer_id) in timers {
             let table = &mut self.workloads.effect_rows.timers;

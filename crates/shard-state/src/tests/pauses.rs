@@ -91,6 +91,36 @@ fn a_limit_pauses_at_its_input_until_a_newer_deployment_governs_it() {
 }
 
 #[test]
+fn a_restore_pause_holds_steps_and_keys_until_it_ends_and_ends_no_other_pause() {
+    let mut cluster = TestCluster::new();
+    cluster.shard.set_horizon(1, 100 * HOUR);
+    cluster.shard.append_record("merchant", b"first", b"input");
+    cluster.deploy_module(2);
+    cluster.shard.append_inputs(1);
+    let mut map = cluster::ClusterMap::new(1, 1, Default::default());
+    map.start_restore_pause(cluster.shard.state.time);
+    cluster.shard.state.adopt_cluster(&map);
+    cluster.shard.restart_from_checkpoint();
+    cluster.shard.clock = cluster.shard.clock.saturating_add(HOUR * 3 / 4);
+
+    assert_eq!(cluster.fold_inputs(1), StepVerdict::Superseded);
+    let resend = cluster.shard.append_record("merchant", b"first", b"input");
+    assert!(matches!(resend, AppendOutcome::Duplicate { .. }), "{resend:?}");
+    cluster.apply_directive(None, DirectiveAction::Resume);
+    cluster.apply_directive(Some("merchant"), DirectiveAction::Resume);
+    assert_eq!(cluster.get_pause_cause(), Some(PauseCause::Restore));
+    cluster.shard.append_record("other", b"", b"input");
+    cluster.apply_directive(Some("other"), DirectiveAction::Pause);
+    assert_eq!(cluster.count_paused(), [2, 3, 0]);
+
+    cluster.shard.apply_command(Command::EndRestorePause { map_version: 2 });
+    assert_eq!((cluster.count_paused(), cluster.list_pending()), ([1, 1, 2], vec![(2, 1)]));
+    assert_eq!(cluster.fold_inputs(1), StepVerdict::Committed);
+    let reuse = cluster.shard.append_record("merchant", b"first", b"input");
+    assert_eq!(reuse, AppendOutcome::Saved { offset: InputOffset(2) });
+}
+
+#[test]
 fn a_deployment_of_version_1_rejects_at_a_limit() {
     let mut cluster = TestCluster::new();
     cluster.shard.deploy_module();

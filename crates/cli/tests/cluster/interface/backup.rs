@@ -87,7 +87,7 @@ async fn check_restore_of_everything(source: ArchiveConfig, destination: Archive
         (describe_history(&fixture).await, read_outputs(&fixture, "").await);
     wait_for_backup(&fixture).await;
 
-    let old_token = fixture.restore_cluster(None, Some(destination)).get_token().0;
+    let old_token = fixture.restore_cluster(None, Some(destination)).await.get_token().0;
     assert_eq!(describe_history(&fixture).await, expected);
     let repeated = append_keyed(&fixture, "a").await;
     assert_eq!(
@@ -105,7 +105,7 @@ async fn check_restore_of_everything(source: ArchiveConfig, destination: Archive
     wait_until_independent(&fixture).await;
     fixture.run_command("backup verify", "").await.get_text();
 
-    fixture.restore_cluster(None, None);
+    fixture.restore_cluster(None, None).await;
     let config = fixture.cluster.get_config(fixture.cluster.list_nodes(Role::Log)[0]).unwrap();
     assert_eq!(config.restore.as_ref().unwrap().sources.len(), 1);
     assert_eq!(read_outputs(&fixture, "").await.0.replace('p', ""), "abc");
@@ -164,9 +164,10 @@ async fn an_earlier_restore_refuses_lost_cursors_and_is_isolated_from_its_source
         .assert_command_failure("has 4 shards");
     let reply = run_init(&fixture, archive.path(), &format!("planned --restore-time {time}")).await;
     assert!(reply.get_text().contains(&format!("as of {time}")) && reply.text.contains("is lost"));
+    assert!(reply.text.contains("tailfold resume --all"), "{reply:?}");
 
     let mut old_cluster =
-        fixture.restore_cluster(Some(time), Some(create_directory_archive(archive.path())));
+        fixture.restore_cluster(Some(time), Some(create_directory_archive(archive.path()))).await;
     assert_eq!(append_keyed(&fixture, "c").await["offset"], 1);
     assert_eq!(append_keyed(&fixture, "b").await["offset"], 2);
     assert_eq!(fixture.get("/v1/apps/lost/outputs").await.status, 404);
@@ -278,7 +279,7 @@ async fn an_outage_of_the_archive_delays_only_the_backup() {
     fs::remove_dir_all(&archive).unwrap();
     fs::rename(&unmounted, &archive).unwrap();
     wait_for_backup(&fixture).await;
-    fixture.restore_cluster(None, None);
+    fixture.restore_cluster(None, None).await;
     assert_eq!(read_outputs(&fixture, "").await.0, "a");
 }
 
@@ -305,6 +306,6 @@ async fn deletes_the_objects_from_before_the_audit_horizon() {
     append_keyed(&fixture, &"b".repeat(payload.len())).await;
     wait_until("no object has the input", async || !is_stored()).await.unwrap();
     fixture.run_command("backup verify", "").await.get_text();
-    fixture.restore_cluster(None, None);
+    fixture.restore_cluster(None, None).await;
     assert_eq!(append_keyed(&fixture, "c").await["offset"], 2);
 }

@@ -45,7 +45,7 @@ async fn check_restore_under_load(archive: ArchiveConfig) {
         fixture.cluster.start_node(node, &[]).unwrap();
     }
 
-    fixture.restore_cluster(None, Some(archive));
+    fixture.restore_cluster(None, Some(archive)).await;
     let config = fixture.cluster.get_config(NodeId::new(Role::Log, 0)).unwrap();
     let time = config.restore.as_ref().unwrap().time;
     assert!(time >= min_time, "time={time}, min_time={min_time}");

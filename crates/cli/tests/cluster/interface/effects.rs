@@ -14,7 +14,7 @@ use crate::{
 
 const SALES: &str = include_str!("../../../../../examples/marketplace/inputs.jsonl");
 /// Sends each input twice to its own key in `sink`.
-const FORWARDER: &str = r#"(module
+pub const FORWARDER: &str = r#"(module
   (import "tailfold" "read" (func $read (param i32)))
   (import "tailfold" "read_key" (func $read_key (param i32) (result i32)))
   (import "tailfold" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
@@ -37,10 +37,10 @@ const SINK: &str = r#"(module
     (call $emit (i32.const 0) (call $read_sender (i32.const 0)))))"#;
 
 impl Fixture {
-    async fn wait_for_offset(&self, app: &str, key: &str, input_count: usize) {
+    pub async fn wait_for_offset(&self, app: &str, key: &str, input_count: usize) {
         let path = format!("/v1/apps/{app}/workloads/{key}");
         let is_processed =
-            async || self.get(&format!("{path}/state")).await.parse_json()["offset"] == input_count;
+            async || self.get(&path).await.parse_json()["next_input_offset"] == input_count;
         wait_until("the inputs are processed", is_processed).await.unwrap();
     }
 }
@@ -238,7 +238,7 @@ async fn a_restore_to_a_time_with_transfers_in_flight_conserves_money() -> anyho
     let lost_totals = transfers.wait_until_settled().await?;
     wait_for_backup(&fixture).await;
 
-    fixture.restore_cluster(Some(time), None);
+    fixture.restore_cluster(Some(time), None).await;
     let transfers = deploy_guest(&fixture).await?;
     verify_transfers(&fixture.cluster, &transfers).await?;
     assert!(transfers.fetch_totals().await?.deposited < lost_totals.deposited);

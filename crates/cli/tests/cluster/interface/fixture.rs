@@ -54,8 +54,19 @@ impl Fixture {
     }
 
     /// Kills the cluster, and replaces it with one that is restored from its archive into `archive`.
-    /// Returns the old cluster.
-    pub fn restore_cluster(
+    /// Ends the new cluster's pause, and returns the old cluster.
+    pub async fn restore_cluster(
+        &mut self,
+        time: Option<Timestamp>,
+        archive: Option<ArchiveConfig>,
+    ) -> LocalCluster {
+        let old_cluster = self.restore_paused_cluster(time, archive);
+        assert_eq!(self.send("POST /v1/resume", "").await.parse_json()["was_paused"], true);
+        old_cluster
+    }
+
+    /// Like [`Self::restore_cluster`], and leaves the new cluster paused.
+    pub fn restore_paused_cluster(
         &mut self,
         time: Option<Timestamp>,
         archive: Option<ArchiveConfig>,

@@ -262,10 +262,11 @@ async fn shards_return_the_deployments_that_the_metadata_group_lost() {
     assert_eq!(deploy(&fixture, "echo", "third").await, 3);
     assert_eq!(deploy(&fixture, "later", "count").await, 1);
     for (app, expected) in [
-        ("echo", json!({"third": 0})),
-        ("missed", json!({"count": 1})),
-        ("later", json!({"count": 0})),
+        ("echo", json!({"third": 1})),
+        ("missed", json!({"count": 2})),
+        ("later", json!({"count": 1})),
     ] {
+        fixture.send(&format!("POST /v1/apps/{app}/workloads/m1/inputs"), "a").await.parse_json();
         let reply = fixture.get(&format!("/v1/apps/{app}/workloads/m1/state")).await;
         assert_eq!(reply.parse_json()["state"], expected);
     }

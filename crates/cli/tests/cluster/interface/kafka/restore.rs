@@ -38,7 +38,7 @@ async fn a_restore_keeps_producers_and_reuses_no_id_or_offset() {
     fixture.wait_until_processed().await;
     let lost_end = find_offset(peer, "echo.outputs", 0, LATEST).await;
 
-    fixture.restore_cluster(Some(time), None);
+    fixture.restore_cluster(Some(time), None).await;
     let peer = &mut Peer::connect(&fixture).await;
     assert_eq!(fetch_records(peer, "echo.outputs", (0, lost_end)).await.err(), None);
     peer.produce_batch("echo", kept_batch).await.unwrap();
