@@ -82,7 +82,7 @@ def measure_restore(binary: str, rate: str, duration_s: int) -> None:
             result = {"max_age_s": destroy_under_load(binary, old, rate, duration_s)}
             killed_at = time.time()
         cluster, started_at = ["--cluster", str(new)], time.monotonic()
-        options = ["--restore-from", source[-1], *create_archive_options()]
+        options = ["--restore-from", source[-1], "--resume", *create_archive_options()]
         with run_cluster(binary, new, *options) as summary:
             restored_time = datetime.fromisoformat(summary["restore"]["restored_time"])
             result["lost_s"] = killed_at - restored_time.timestamp()

@@ -1,7 +1,7 @@
 //! The pause in which a restored cluster starts.
 
 use serde_json::{Value, json};
-use tailfold_protocol::Timestamp;
+use tailfold_protocol::{Role, Timestamp};
 
 use super::{
     backup::wait_for_backup,
@@ -75,7 +75,9 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
             ""
         );
         if restart_count == 0 {
-            fixture.cluster.kill_nodes();
+            for node in fixture.cluster.list_nodes(Role::Log) {
+                fixture.cluster.kill_node(node).unwrap();
+            }
             fixture.cluster.start_nodes().unwrap();
             fixture.cluster.wait_until_ready().unwrap();
         }
