@@ -66,7 +66,7 @@ def measure_queries(
         by_time = gateway.fetch_json(rank, f"/state?time={query_time:%Y-%m-%dT%H:%M:%S.%fZ}")
         latencies_ms.append((time.perf_counter() - start_s) * 1000)
         by_offset = gateway.fetch_json(rank, f"/state?offset={by_time['offset']}")
-        if by_offset != by_time:
+        if by_offset | {"time": by_time["time"]} != by_time:
             sys.exit(f"the answers differ: rank={rank}, by_time={by_time}, by_offset={by_offset}")
     latencies_ms.sort()
     return {

@@ -1,6 +1,10 @@
 //! Changes to the cluster, and its status.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use tailfold_protocol::{
     Digest, Error, GroupId, NodeId, Role,
@@ -75,7 +79,8 @@ impl Client {
         change: Change,
         actor: Option<String>,
     ) -> Result<Arc<ClusterMap>, Error> {
-        let request = MetadataRequest::Change { change_id: rand::random(), actor, change };
+        let change_id = self.shared.next_change_id.fetch_add(1, Ordering::Relaxed).into();
+        let request = MetadataRequest::Change { change_id, actor, change };
         expect_variant!(self.request_metadata(request).await?, MetadataResponse::Changed)
     }
 

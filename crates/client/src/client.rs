@@ -46,6 +46,8 @@ pub(crate) struct Shared {
     pub(crate) append_budget_bytes: usize,
     pub(crate) subscription_budget: SubscriptionBudget,
     pub(crate) next_subscription_id: AtomicU64,
+    /// Starts at a random value, so that the ids of two clients differ.
+    pub(crate) next_change_id: AtomicU64,
     map_cache: MapCache,
 }
 
@@ -83,6 +85,7 @@ impl Client {
             append_budget_bytes: budget_bytes,
             subscription_budget: SubscriptionBudget::new(config.subscription_memory),
             next_subscription_id: AtomicU64::new(0),
+            next_change_id: AtomicU64::new(rand::random()),
             address_overrides: config.node.address_overrides,
             layout,
             map_cache,
@@ -91,12 +94,13 @@ impl Client {
     }
 
     /// Returns a client without threads or files. The caller drives the state machine, and polls it
-    /// after each use of the client.
+    /// after each use of the client. `seed` must be random.
     pub fn new_without_threads(
         cluster_id: &str,
         config: CoreConfig,
         layout: Arc<ClusterMap>,
         subscription_memory: MemoryBudget,
+        seed: u64,
     ) -> (Self, DrivenCore) {
         let (retry_policy, map_cache) =
             (config.timeout.into(), MapCache::new(None, layout.clone()));
@@ -109,6 +113,7 @@ impl Client {
             append_budget_bytes: 2 * MAX_APPEND_BATCH_BYTES,
             subscription_budget: SubscriptionBudget::new(subscription_memory),
             next_subscription_id: AtomicU64::new(0),
+            next_change_id: AtomicU64::new(seed),
             address_overrides: BTreeMap::new(),
             layout,
             map_cache,

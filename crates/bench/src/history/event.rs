@@ -69,6 +69,8 @@ pub enum StateRefusal {
     BeforeHorizon,
     /// In the future, or past the last processed input.
     AfterEnd,
+    /// The key has no input.
+    NoInputs,
     /// Any other error that is not transient, such as a mismatch during the replay.
     Unexpected(String),
 }

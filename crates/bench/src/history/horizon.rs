@@ -72,7 +72,14 @@ impl<'a> HorizonCheck<'a> {
                     (Err(StateRefusal::AfterEnd), StatePoint::Latest) => false,
                     (Err(StateRefusal::AfterEnd), StatePoint::Time(time)) => *time > min_time,
                     // The checks of linearizability and of reads cover these.
-                    (Err(StateRefusal::AfterEnd | StateRefusal::Unexpected(_)), _) => true,
+                    (
+                        Err(
+                            StateRefusal::AfterEnd
+                            | StateRefusal::NoInputs
+                            | StateRefusal::Unexpected(_),
+                        ),
+                        _,
+                    ) => true,
                 };
                 (!is_correct).then(|| format!("{event:?}"))
             }

@@ -195,6 +195,7 @@ pub async fn query_states(mut session: Session, gateways: Vec<GatewayClient>) {
         let answer = match gateway.get_json(&format!("workloads/{key}/state{query}")).await {
             Ok(answer) => Ok(answer),
             Err(HttpError::Refused { status: 410, .. }) => Err(StateRefusal::BeforeHorizon),
+            Err(HttpError::Refused { status: 404, .. }) => Err(StateRefusal::NoInputs),
             Err(HttpError::Refused { status: 416, .. }) => Err(StateRefusal::AfterEnd),
             Err(error @ HttpError::Refused { .. }) if !error.is_transient() => {
                 Err(StateRefusal::Unexpected(error.to_string()))

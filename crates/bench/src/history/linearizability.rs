@@ -68,6 +68,9 @@ fn list_bounds(event: &Event) -> Vec<(Bound, Counter, u64)> {
         } => {
             vec![(AtMost, NextInputOffset, offset.saturating_sub(1))]
         }
+        Observation::State { answer: Err(StateRefusal::NoInputs), .. } => {
+            vec![(AtMost, InputTail, 0)]
+        }
         _ => Vec::new(),
     }
 }

@@ -207,6 +207,10 @@ fn detects_stale_and_premature_reads() {
         (500, create_state(StatePoint::Latest, 2, 2)),
         (
             500,
+            Observation::State { point: StatePoint::Latest, answer: Err(StateRefusal::NoInputs) },
+        ),
+        (
+            500,
             Observation::State {
                 point: StatePoint::Offset(3),
                 answer: Err(StateRefusal::AfterEnd),

@@ -56,7 +56,7 @@ impl KafkaProcess {
     pub fn new(node: NodeId, config: &ProcessConfig, seed: u64) -> Self {
         let (map, memory) = (config.initial_map.clone(), MemoryBudget::new(MEMORY_BYTES));
         let (client, core) =
-            Client::new_without_threads(CLUSTER_ID, config.client.clone(), map, memory);
+            Client::new_without_threads(CLUSTER_ID, config.client.clone(), map, memory, seed);
         let ((sockets, connector), (stop_sender, shutdown)) = (Sockets::new(), oneshot::channel());
         let server =
             GATEWAYS.contains(&node).then(|| (create_server(node, &client, seed), stop_sender));

@@ -70,6 +70,8 @@ async fn status_names_the_token_of_looping_queries_and_disconnecting_cancels_the
         (func (export "query") (param i32) (loop $forever (br_if $forever (local.get 0))) unreachable))"#;
     let fixture = Fixture::start().await;
     fixture.send("PUT /v1/apps/looping", module).await.parse_json();
+    fixture.send("POST /v1/apps/looping/workloads/m1/inputs", "a").await.parse_json();
+    fixture.append("a").await;
     let path = "/v1/apps/looping/workloads/m1/state";
     let mut queries = tokio::task::JoinSet::new();
     loop {
@@ -81,7 +83,7 @@ async fn status_names_the_token_of_looping_queries_and_disconnecting_cancels_the
         assert!(queries.len() < 100, "{}", status.text);
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
-    assert_eq!(fixture.get(&format!("{WORKLOAD}/state")).await.parse_json()["offset"], 0);
+    assert_eq!(fixture.get(&format!("{WORKLOAD}/state")).await.parse_json()["offset"], 1);
     queries.shutdown().await;
     fixture.get(path).await.assert_error(422, "query_failed", "unreachable");
 }
