@@ -17,6 +17,8 @@ use crate::{check::Violation, world::Scheduler};
 pub struct SharedState {
     /// Whether the round's phase of traffic and faults is in progress.
     pub is_active: bool,
+    /// Whether a freeze of the servers is the only fault, so that every request arrives in time.
+    pub is_network_reliable: bool,
     /// The sum of the jumps of all wall clocks.
     pub skipped_time: Duration,
     /// The true wall time of the last step.
@@ -41,10 +43,16 @@ pub struct ClientContext {
 
 impl ClientContext {
     pub(super) fn new(process: &KafkaProcess, seed: u64, true_time: Timestamp) -> Self {
-        let (is_active, skipped_time, outputs, counts, violation) = Default::default();
-        let draws = Scheduler::new(seed);
-        let state =
-            SharedState { is_active, skipped_time, true_time, outputs, counts, violation, draws };
+        let state = SharedState {
+            is_active: false,
+            is_network_reliable: false,
+            skipped_time: Duration::ZERO,
+            true_time,
+            outputs: OutputLog::default(),
+            counts: BTreeMap::new(),
+            violation: None,
+            draws: Scheduler::new(seed),
+        };
         Self {
             client: process.client.clone(),
             connector: process.connector.clone(),

@@ -56,7 +56,9 @@ const HOUR: Duration = Duration::from_secs(60 * 60);
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Below the lifetime of a group's offsets, which a live coordinator renews between two jumps.
 const MAX_CLOCK_JUMP: Duration = Duration::from_secs(3 * 24 * 60 * 60);
-const CLOCK_JUMP_INTERVAL: Duration = Duration::from_secs(3);
+/// Covers a heartbeat of each consumer and a renewal by each coordinator.
+const SETTLING_DURATION: Duration = Duration::from_secs(3);
+const FREEZE_DURATION: Duration = Duration::from_secs(16);
 /// Several of the clients' own timeouts.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -144,9 +146,28 @@ impl Simulation {
         }
     }
 
-    /// Moves all wall clocks forward by a random duration.
+    /// Freezes all gateways or all log nodes for longer than most sessions, without other faults.
+    fn freeze_servers(&mut self) -> Result<(), Violation> {
+        let context = self.kafka.as_ref().expect("the variant is kafka").context.clone();
+        let choices = [GATEWAYS.into(), self.world.list_nodes(Role::Log)];
+        let nodes = self.world.scheduler.draw_item(&choices);
+        context.count_event("freezes of all servers");
+        context.lock_state().is_network_reliable = true;
+        nodes.iter().for_each(|node| self.world.freeze_process(*node));
+        self.run_for(FREEZE_DURATION)?;
+        nodes.iter().for_each(|node| self.world.resume_process(*node));
+        self.require_convergence()?;
+        self.run_for(SETTLING_DURATION)?;
+        context.lock_state().is_network_reliable = false;
+        Ok(())
+    }
+
+    /// Moves all wall clocks forward by a random duration, sometimes after a long freeze.
     pub fn skip_time(&mut self) -> Result<(), Violation> {
         self.require_convergence()?;
+        if self.world.scheduler.random.random_bool(0.15) {
+            self.freeze_servers()?;
+        }
         let durations = [Duration::ZERO, 35 * MINUTE, 26 * HOUR, 26 * HOUR, 3 * DAY, 11 * DAY];
         let mut remaining = self.world.scheduler.draw_item(&durations);
         while !remaining.is_zero() {
@@ -155,7 +176,7 @@ impl Simulation {
             (self.world.scheduler.skipped_time, remaining) =
                 (self.world.scheduler.skipped_time + jump, remaining - jump);
             self.poll_kafka_clients()?;
-            self.run_for(CLOCK_JUMP_INTERVAL)?;
+            self.run_for(SETTLING_DURATION)?;
         }
         Ok(())
     }

@@ -246,9 +246,11 @@ async fn send_heartbeats(group: &Group, assignment: &Assignment) -> Result<(), V
             Some(Some(error)) => {
                 // A jump of the clocks removes a group that has no offsets.
                 let has_clock_jumped = context.lock_state().skipped_time > skipped_time;
+                let has_missed_heartbeats =
+                    has_timed_out && !context.lock_state().is_network_reliable;
                 ensure!(
                     matches!(error, UnknownMemberId | IllegalGeneration)
-                        && (has_timed_out || has_clock_jumped),
+                        && (has_missed_heartbeats || has_clock_jumped),
                     Liveness,
                     "a member of group {} lost its partitions with {error}, {:?} after a heartbeat; \
                      session_timeout={:?}",

@@ -3,8 +3,8 @@
 use kafka_protocol::{
     ResponseError::{self, *},
     messages::{
-        HeartbeatRequest, JoinGroupRequest, JoinGroupResponse, SyncGroupRequest,
-        join_group_request::JoinGroupRequestProtocol,
+        DescribeGroupsRequest, HeartbeatRequest, JoinGroupRequest, JoinGroupResponse,
+        SyncGroupRequest, join_group_request::JoinGroupRequestProtocol,
         sync_group_request::SyncGroupRequestAssignment,
     },
     protocol::StrBytes,
@@ -101,6 +101,17 @@ async fn offsets_and_members_survive_their_coordinator() {
     fixture.cluster.kill_node(gateway).unwrap();
     fixture.cluster.start_node(gateway, &[]).unwrap();
     fixture.cluster.wait_until_serving().unwrap();
-    assert_eq!(Peer::connect(&fixture).await.fetch_committed_offset().await, Ok(Some(7)));
-    assert!(commit_and_rejoin(&fixture, &joined, 8).await.generation_id > joined.generation_id);
+    let peer = &mut Peer::connect(&fixture).await;
+    assert_eq!(peer.fetch_committed_offset().await, Ok(Some(7)));
+    assert_eq!(send_heartbeat(&fixture, &joined).await, Ok(()));
+    let request = DescribeGroupsRequest::default().with_groups(vec![get_group_id()]);
+    let group = peer.send_request(request).await.groups.remove(0);
+    assert_eq!(group.group_state.as_str(), "Stable");
+    assert_eq!(group.members[0].member_assignment, joined.member_id.as_str());
+
+    let (_, rejoined) = tokio::join!(
+        join_group(peer, StrBytes::default(), LONG_TIMEOUT_MS),
+        commit_and_rejoin(&fixture, &joined, 8)
+    );
+    assert_eq!(rejoined.generation_id, joined.generation_id + 1);
 }
