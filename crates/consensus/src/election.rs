@@ -46,8 +46,7 @@ impl Election {
     /// Returns the recovery that the votes permit, if any.
     fn plan_recovery(&self, log: &Log, candidate: ReplicaId) -> Option<Recovery> {
         let find_vote = |member: &ReplicaId| {
-            let vote = self.votes.iter().find(|(voter, _)| voter.node_index == member.node_index);
-            vote.copied().filter(|(_, disk)| *disk != DiskState::Unreported)
+            self.votes.iter().find(|(voter, _)| voter.node_index == member.node_index).copied()
         };
         let electorate = log.list_electorate();
         let votes = electorate.iter().map(find_vote).collect::<Option<Vec<_>>>()?;
@@ -136,8 +135,6 @@ impl RaftNode {
         self.become_follower(term, None);
         let previous = self.voting.vote.replace(candidate);
         assert!(previous.is_none_or(|vote| vote == candidate), "a second vote in term {term}");
-        // A vote in a recovery also promises that this node's earlier ids stay retired.
-        self.generations.cancel_comparison();
         self.outbox.request_write();
     }
 

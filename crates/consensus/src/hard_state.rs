@@ -7,7 +7,7 @@ use tailfold_protocol::{
     version::since_v2,
 };
 
-use crate::{stop_token::StopTokens, version_1::PeerGenerations};
+use crate::{generations::PeerGenerations, stop_token::StopTokens};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VotingState {

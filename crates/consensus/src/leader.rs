@@ -5,6 +5,8 @@
 //! - A leader counts acknowledgements only for entries of its own term.
 //! - It proposes a membership only when none is pending. The change adds or removes one node's vote
 //!   at most, and a node has one voter at most.
+//! - A learner gets a vote only once it has stored that its addition is committed. Until then its disk
+//!   says that it lacks data, and a recovery would count it among the lost disks.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -49,6 +51,9 @@ struct Transfer {
 pub(crate) struct Leader {
     /// The first entry of this term.
     first_index: LogIndex,
+    /// The first entry that was appended after the commit of the last membership. Every append that
+    /// holds it also reports that commit.
+    post_membership_index: LogIndex,
     /// The members of the active memberships on other nodes, and unlisted ids during a stall.
     followers: Vec<Progress>,
     /// Defines the quorum until the entry at `first_index` commits.
@@ -74,6 +79,8 @@ pub struct FollowerView {
     pub stalled_ticks: u32,
     /// It is active, and holds every entry that was committed one tick ago.
     pub is_caught_up: bool,
+    /// It has stored that the last committed membership is committed.
+    pub has_stored_membership: bool,
     /// It is a caught-up voter that could serve requests at once.
     pub can_lead: bool,
 }
@@ -103,8 +110,10 @@ impl RaftNode {
         assert_eq!(self.voting.vote, Some(self.voting.replica), "a leader has its own vote");
         self.timer.restart(true);
         self.record_leader_contact();
+        let first_index = self.log.get_last_position().index + 1;
         self.role = Role::Leader(Leader {
-            first_index: self.log.get_last_position().index + 1,
+            first_index,
+            post_membership_index: first_index,
             recovery: recovery.clone(),
             previous_tick_commit_index: self.get_commit_index(),
             catch_up_window: CATCH_UP_WINDOW_RANGE.0,
@@ -191,6 +200,7 @@ impl RaftNode {
         }
         leader.recovery = None;
         if self.commit_through(index) {
+            self.announce_membership_commit();
             // Until the followers know of the commit, their elections need the previous majority too.
             self.request_heartbeats();
             self.send_leader_messages();
@@ -199,6 +209,15 @@ impl RaftNode {
                 self.step_down();
             }
             self.advance_commit_index();
+        }
+    }
+
+    /// Appends an entry whose acknowledgement shows that a learner has stored the commit.
+    fn announce_membership_commit(&mut self) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        leader.post_membership_index = self.log.get_last_position().index + 1;
+        if !self.get_membership().learners.is_empty() {
+            self.append_entry(EntryKind::Command, Bytes::new());
         }
     }
 
@@ -291,13 +310,14 @@ impl RaftNode {
     }
 
     pub fn list_followers(&self) -> impl Iterator<Item = FollowerView> + '_ {
-        let (followers, required_index) = match &self.role {
-            Role::Leader(leader) => (&leader.followers[..], leader.previous_tick_commit_index),
-            _ => (&[][..], LogIndex(0)),
-        };
-        followers.iter().map(move |follower| {
+        let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
+        let followers = leader
+            .into_iter()
+            .flat_map(|leader| leader.followers.iter().map(move |follower| (leader, follower)));
+        followers.map(move |(leader, follower)| {
             let &Progress { replica, matched_index, silent_ticks, stalled_ticks, .. } = follower;
-            let is_caught_up = follower.is_active && matched_index >= required_index;
+            let is_caught_up =
+                follower.is_active && matched_index >= leader.previous_tick_commit_index;
             let can_lead = is_caught_up
                 && follower.status.can_lead
                 && self.get_membership().voters.contains(&replica);
@@ -307,6 +327,7 @@ impl RaftNode {
                 silent_ticks,
                 stalled_ticks,
                 is_caught_up,
+                has_stored_membership: matched_index >= leader.post_membership_index,
                 can_lead,
             }
         })
@@ -330,8 +351,8 @@ impl RaftNode {
         self.can_propose() && !self.log.has_pending_membership()
     }
 
-    /// Proposes the voters and learners of `membership`. A change that replaces a node's voter with
-    /// another id requires that no member runs version 1.
+    /// Proposes the voters and learners of `membership`. A new voter must be a learner that
+    /// [has stored the membership](FollowerView::has_stored_membership).
     pub fn propose_membership(&mut self, membership: Membership) {
         assert!(self.can_change_membership(), "a membership change is pending");
         let [current_nodes, next_nodes] = [self.get_membership(), &membership].map(|membership| {
@@ -341,6 +362,12 @@ impl RaftNode {
             && current_nodes.symmetric_difference(&next_nodes).count() <= 1
             && membership.voters.contains(&self.voting.replica);
         assert!(is_valid, "{membership:?} cannot follow {:?}", self.get_membership());
+        let can_vote = |voter: &ReplicaId| {
+            self.get_membership().voters.contains(voter)
+                || (self.list_followers())
+                    .any(|follower| follower.replica == *voter && follower.has_stored_membership)
+        };
+        assert!(membership.voters.iter().all(can_vote), "{membership:?} promotes a learner early");
         self.append_membership(membership);
     }
 

@@ -21,6 +21,7 @@
 
 mod election;
 mod follower;
+mod generations;
 mod hard_state;
 mod leader;
 mod log;
@@ -31,7 +32,6 @@ mod progress;
 mod restart;
 mod stop_token;
 mod timer;
-mod version_1;
 
 pub use self::{
     hard_state::{DataLoss, HardState, Mark, VotingState},
@@ -40,5 +40,6 @@ pub use self::{
     node::RaftNode,
     output::{Output, Write, WriteReceipt},
     restart::{OverrideError, Startup, UnconfirmedReason, answer_for_absent_replica},
+    stop_token::StopConditions,
     timer::{Candidacy, Tick, Timeouts},
 };

@@ -14,9 +14,9 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    LogTail, VotingState, election::Election, follower::Conflict, leader::Leader, log::Log,
-    output::Outbox, restart::Restart, stop_token::CleanStop, timer::ElectionTimer,
-    version_1::Generations,
+    LogTail, VotingState, election::Election, follower::Conflict, generations::Generations,
+    leader::Leader, log::Log, output::Outbox, restart::Restart, stop_token::CleanStop,
+    timer::ElectionTimer,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -155,7 +155,8 @@ impl RaftNode {
                 self.send_id_verdict(replica, version);
                 self.replicate_to_unlisted_id(replica, version);
             }
-            message => self.handle_version_1_message(peer, message),
+            GroupMessage::Fenced { replica, generation } => self.handle_fence(replica, generation),
+            _ => {}
         }
     }
 

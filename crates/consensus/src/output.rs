@@ -115,7 +115,6 @@ impl RaftNode {
         self.outbox.pending_write_count -= 1;
         self.outbox.durable = Some(receipt);
         self.log.record_durable_position(receipt.mark.last_position);
-        self.generations.record_durable_mark(receipt.mark);
         self.advance_commit_index();
     }
 

@@ -60,7 +60,7 @@ impl Progress {
 
     fn probe_after(&mut self, index: LogIndex) {
         (self.is_probing, self.sent_index) = (true, index);
-        // Only an id that an operator or a comparison gave to an old disk loses entries.
+        // Only an id that an operator gave to an old disk loses entries.
         self.matched_index = self.matched_index.min(index);
         self.inflight_indexes.clear();
     }

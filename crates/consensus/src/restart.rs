@@ -19,13 +19,8 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    DataLoss, HardState, LogTail, Mark, RaftNode,
-    follower::Conflict,
-    leader::Recovery,
-    log::Log,
-    node::Role,
-    stop_token::CleanStop,
-    version_1::{Generations, summarize_absent_replica},
+    DataLoss, HardState, LogTail, Mark, RaftNode, follower::Conflict, generations::Generations,
+    leader::Recovery, log::Log, node::Role, stop_token::CleanStop,
 };
 
 /// What a replica recovers at its start.
@@ -111,8 +106,6 @@ pub enum UnconfirmedReason {
     Unverified,
     /// The node has no vote.
     NotVoter,
-    /// The replica has compared with version 1 peers, and lacks entries that one of them holds.
-    BelowFloor,
     /// A restart would not yet recover the committed membership.
     WritingMembership,
 }
@@ -176,6 +169,10 @@ impl RaftNode {
             node.request_redemption();
         } else if is_marked {
             node.resume_from_write(state.write_sequence);
+            // The process can have ended between a checkpoint's installation and the next write.
+            if node.restart.data_loss.is_some() {
+                node.handle_committed_membership();
+            }
         } else {
             node.retire_id();
         }
@@ -217,8 +214,7 @@ impl RaftNode {
 
     /// Returns whether this replica may make promises under its id.
     pub(crate) fn is_participating(&self) -> bool {
-        !(self.is_stopping() || self.has_stop_token() || self.generations.is_below_floor())
-            && self.get_conflict_index().is_none()
+        !(self.is_stopping() || self.has_stop_token()) && self.get_conflict_index().is_none()
     }
 
     /// Returns the id under which this replica may ask a leader to add or delete it, if any.
@@ -238,8 +234,7 @@ impl RaftNode {
             return true;
         }
         match &message.body {
-            // A candidate of version 1 states no membership, and counts only the ids that it knows.
-            RaftBody::Vote(request) if request.version != MembershipVersion::default() => {
+            RaftBody::Vote(request) => {
                 if self.has_stop_token() && request.kind != VoteKind::PreVote {
                     self.retire_id();
                 }
@@ -266,8 +261,7 @@ impl RaftNode {
         if let Some(DataLoss::Erased { removal }) = self.restart.data_loss {
             min_version = min_version.max(removal);
         }
-        (request.version >= min_version || request.version == MembershipVersion::default())
-            && self.generations.reaches_floor(request.last_position)
+        request.version >= min_version
     }
 
     /// Tells `replica`, whose committed membership is `version`, whether a later one gives it no vote.
@@ -292,7 +286,6 @@ impl RaftNode {
 
     pub(crate) fn record_leader_contact(&mut self) {
         self.restart.id_status = IdStatus::Verified;
-        self.generations.record_leader_contact();
     }
 
     pub(crate) fn handle_committed_membership(&mut self) {
@@ -306,9 +299,8 @@ impl RaftNode {
     /// Returns the mark to store, or `None` if the stored one stays. The caller deletes the stored one
     /// if [`Self::has_stop_token`].
     pub fn get_mark(&self) -> Option<Mark> {
-        let is_proven = !self.has_stop_token() && !self.generations.is_below_floor();
         self.get_durable_write()
-            .filter(|_| is_proven)
+            .filter(|_| !self.has_stop_token())
             .map(|write| Mark { committed: self.log.get_committed_position(), ..write.mark })
     }
 
@@ -323,7 +315,7 @@ impl RaftNode {
             UnconfirmedReason::Conflict { index }
         } else if self.is_stopping() {
             UnconfirmedReason::Stopping
-        } else if let Some(holder) = self.clean_stop.get_holder() {
+        } else if let Some(holder) = self.clean_stop.find_pending_holder() {
             UnconfirmedReason::AwaitingHolder { holder }
         } else if self.restart.data_loss.is_some() {
             UnconfirmedReason::DataLost
@@ -337,8 +329,6 @@ impl RaftNode {
             UnconfirmedReason::Replaced
         } else if self.restart.id_status == IdStatus::Unverified {
             UnconfirmedReason::Unverified
-        } else if self.generations.is_below_floor() {
-            UnconfirmedReason::BelowFloor
         } else if self
             .get_durable_write()
             .is_none_or(|write| write.mark.committed.index < membership_index)
@@ -390,8 +380,7 @@ pub fn answer_for_absent_replica(
     Some(match message {
         GroupMessage::Raft { message: RaftMessage { from, to, term, body }, .. } => {
             let RaftBody::Vote(request) = body else { return None };
-            if request.version == MembershipVersion::default() || request.version < removal.version
-            {
+            if request.version < removal.version {
                 return None;
             }
             let body = RaftBody::VoteResponse(VoteResponse {
@@ -407,9 +396,6 @@ pub fn answer_for_absent_replica(
         }
         GroupMessage::Restart(RestartMessage::RedeemToken { claim, .. }) => {
             GroupMessage::Restart(RestartMessage::TokenVerdict { claim, is_accepted: false })
-        }
-        GroupMessage::Compare { nonce, .. } => {
-            GroupMessage::Summary { nonce, summary: summarize_absent_replica(removal) }
         }
         _ => return None,
     })

@@ -53,8 +53,6 @@ pub struct Tick {
     /// Selects the follower that campaigns first. It must be the same on all replicas of a group.
     pub rotation: usize,
     pub random: u32,
-    /// Whether the node of some voter runs a release that knows no recovery.
-    pub has_version_1_peer: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -102,7 +100,6 @@ impl RaftNode {
         }
         self.tick_redemption(&tick.timeouts);
         self.tick_conflict(&tick.timeouts);
-        self.tick_comparison(tick);
         let (has_leader, timer) = (self.get_leader().is_some(), &mut self.timer);
         if timer.elapsed_ticks == 0 {
             timer.random = tick.random;

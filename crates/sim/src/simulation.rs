@@ -45,7 +45,7 @@ impl Simulation {
         let is_upgrade = profile.variant == crate::Variant::Upgrade;
         config.agent.defect_for_tests = profile.variant.get_agent_defect();
         if is_upgrade {
-            std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V1;
+            std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V2;
         }
         if profile.variant.has_restores() {
             crate::restore::create_archive(&mut config, &mut scheduler);

@@ -20,7 +20,7 @@ use crate::{
 pub enum Variant {
     #[default]
     Plain,
-    /// The cluster starts in format version 1, and each node uses wire version 1 until it restarts
+    /// The cluster starts in format version 2, and each node uses wire version 2 until it restarts
     Upgrade,
     /// A second application moves money with messages and timers
     Transfers,

@@ -1,5 +1,7 @@
 //! The bounds within which the model is checked.
 
+use std::{fmt::Debug, hash::Hash};
+
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::{
@@ -15,7 +17,6 @@ const BUDGET: Budget = Budget {
     images: 1,
     clean_stops: 0,
     delays: 0,
-    comparisons: 0,
 };
 const THREE_REPLICAS: GroupModel = GroupModel {
     voter_count: 3,
@@ -28,7 +29,15 @@ const THREE_REPLICAS: GroupModel = GroupModel {
 };
 
 /// Explores every state, or up to the first counterexample.
-fn explore_states(model: GroupModel) -> impl Checker<GroupModel> {
+pub fn explore_states<M>(model: M) -> impl Checker<M>
+where
+    M: Model<State: Clone + PartialEq + Hash + Send + Sync, Action: Clone + PartialEq>
+        + Copy
+        + Debug
+        + Send
+        + Sync
+        + 'static,
+{
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let checker = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
     let checker = checker.spawn_dfs().join();
@@ -72,7 +81,7 @@ fn holds_within_larger_bounds() {
 fn holds_on_random_paths_with_faults_of_every_node() {
     let path_count =
         std::env::var("TAILFOLD_MODEL_PATHS").map_or(1_000, |count| count.parse().unwrap());
-    for (voter_count, spare_count, comparisons) in [(3, 1, 0), (3, 1, 6), (5, 1, 0)] {
+    for voter_count in [3, 5] {
         let budget = Budget {
             elections: 12,
             proposals: 6,
@@ -81,11 +90,10 @@ fn holds_on_random_paths_with_faults_of_every_node() {
             images: 4,
             clean_stops: 3,
             delays: 4,
-            comparisons,
         };
         let model = GroupModel {
             voter_count,
-            spare_count,
+            spare_count: 1,
             unreliable_count: voter_count,
             restarting_count: voter_count,
             budget,

@@ -108,17 +108,9 @@ fn format_output(node: NodeId, output: &Output) -> Vec<String> {
         other => {
             let text = match other {
                 GroupMessage::Restart(message) => format!("{message:?}"),
-                GroupMessage::Compare { replica, generation, .. } => {
-                    format!("Compare {} generation={generation}", format_id(*replica))
-                }
                 GroupMessage::Fenced { replica, generation } => {
                     format!("Fenced {} generation={generation}", format_id(*replica))
                 }
-                GroupMessage::Summary { summary, .. } => format!(
-                    "Summary term={} last={}",
-                    summary.term,
-                    format_position(summary.last_position)
-                ),
                 _ => format!("{other:?}"),
             };
             format!("{node} -> {} {text}", format_node(*recipient))

@@ -3,13 +3,24 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tailfold_consensus::{Output, RaftNode, Tick};
+use tailfold_consensus::{Output, RaftNode, StopConditions, Tick};
 use tailfold_protocol::{
     LogIndex, NodeId, Term,
     replication::{EntryKind, GroupMessage, LogPosition, ReplicaId},
+    version::FormatVersion,
 };
 
 use crate::host::{Disk, Host, get_node_id};
+
+/// Issues a token as before a planned reboot, with the peers that have recorded it so far.
+pub fn issue_stop_token(raft: &mut RaftNode) {
+    let (will_lose_mark, active_version) = (true, FormatVersion::LATEST);
+    raft.advance_stop(StopConditions {
+        will_lose_mark,
+        have_peers_timed_out: true,
+        active_version,
+    });
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Group {
@@ -132,15 +143,15 @@ impl Group {
         self.update_raft(leader, |raft| _ = raft.propose_entry(EntryKind::Command, Bytes::new()));
     }
 
-    /// Returns whether the group commits an entry once all nodes run and reach each other.
-    pub fn can_resume(&self) -> bool {
+    /// Returns whether the group commits an entry once `nodes` run and reach each other.
+    pub fn can_resume(&self, nodes: &[usize]) -> bool {
         const MAX_TICK_COUNT: usize = 200;
-        let (mut group, nodes) = (self.clone(), Vec::from_iter(0..self.hosts.len()));
+        let mut group = self.clone();
         (0..MAX_TICK_COUNT).any(|_| {
-            if let Some(leader) = group.hosts.iter().position(|host| host.raft.can_propose()) {
+            if let Some(&leader) = nodes.iter().find(|node| group.get_raft(**node).can_propose()) {
                 group.propose_entry(leader);
             }
-            group.run_tick(&nodes);
+            group.run_tick(nodes);
             group.committed.len() > self.committed.len()
         })
     }

@@ -1,8 +1,10 @@
 //! One node's process, disk and marks. Every write is durable at once.
 
+use serde::{Serialize, de::DeserializeOwned};
 use tailfold_consensus::{HardState, LogTail, Mark, Output, RaftNode, Startup};
 use tailfold_protocol::{
     LogIndex, NodeId, Role, Term,
+    codec::{decode_value, encode_value},
     replication::{FollowerStatus, LogPosition, Membership, MembershipVersion, ReplicaId},
 };
 
@@ -71,6 +73,17 @@ pub struct Host {
     first_incarnation_after_loss: Option<u32>,
 }
 
+/// Replaces the generation 0 that follows the fields `prefix` in the encoding of `value`.
+fn replace_generation<T: Serialize + DeserializeOwned>(
+    value: &T,
+    prefix: &impl Serialize,
+    generation: u64,
+) -> T {
+    let (mut bytes, offset) = (encode_value(value), encode_value(prefix).len());
+    bytes.splice(offset..=offset, encode_value(&generation));
+    decode_value(&bytes).unwrap()
+}
+
 fn start_process(node: NodeId, disk: &Disk, mark: Option<Mark>, start_count: u32) -> RaftNode {
     let Disk { state, log, membership } = disk.clone();
     let (nonce, removal) = ((start_count * IDS_PER_PROCESS).into(), MembershipVersion::default());
@@ -119,6 +132,15 @@ impl Host {
         }
         let node = self.raft.get_replica_id().get_node();
         self.raft = start_process(node, &self.disk, self.marks[0], self.start_count);
+    }
+
+    /// Restarts with `generation` in the hard state and the mark. Only their encodings can hold one.
+    pub fn restart_in_generation(&mut self, generation: u64) {
+        let (state, mark) = (self.disk.state.take().unwrap(), self.marks[0].unwrap());
+        let state_prefix = (state.voting, state.commit_index, state.last_index);
+        self.disk.state = Some(replace_generation(&state, &state_prefix, generation));
+        self.marks[0] = Some(replace_generation(&mark, &mark.replica, generation));
+        self.restart(DiskSource::Current, MarkSource::SameHost);
     }
 
     pub fn has_lost_data(&self) -> bool {

@@ -3,8 +3,10 @@
 mod checks;
 mod flow_control;
 mod format;
+mod generations;
 mod group;
 mod host;
 mod model;
 mod sampling;
 mod scenarios;
+mod stops;

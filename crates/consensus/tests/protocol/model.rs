@@ -14,13 +14,12 @@
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use tailfold_consensus::UnconfirmedReason;
 use tailfold_protocol::replication::{
     DiskState, GroupMessage, LogPosition, RaftBody, RaftMessage, VoteResponse,
 };
 
 use crate::{
-    group::{Group, MemberRole},
+    group::{Group, MemberRole, issue_stop_token},
     host::{DiskSource, Host, MarkSource, get_node_id},
 };
 
@@ -43,7 +42,6 @@ pub struct Budget {
     pub images: u8,
     pub clean_stops: u8,
     pub delays: u8,
-    pub comparisons: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,13 +68,29 @@ pub struct State {
 pub enum Action {
     Campaign(usize),
     Propose(usize),
-    ChangeMembership { leader: usize, member: usize, role: MemberRole },
-    Exchange { sender: usize, recipient: usize, delays_reply: bool },
+    ChangeMembership {
+        leader: usize,
+        member: usize,
+        role: MemberRole,
+    },
+    Exchange {
+        sender: usize,
+        recipient: usize,
+        delays_reply: bool,
+    },
     DeliverDelayedReply,
-    Compare(usize),
     CaptureImage(usize),
-    StopCleanly { node: usize, holder: usize },
-    Restart { node: usize, disk: DiskSource, mark: MarkSource },
+    /// With `is_redundant`, every peer's reply arrives, starting with that of `holder`.
+    StopCleanly {
+        node: usize,
+        holder: usize,
+        is_redundant: bool,
+    },
+    Restart {
+        node: usize,
+        disk: DiskSource,
+        mark: MarkSource,
+    },
 }
 
 /// Returns whether `reply` only prepares a later request: it answers a heartbeat or rejects a probe.
@@ -155,11 +169,11 @@ impl GroupModel {
         for member in (0..group.hosts.len()).filter(|member| *member != leader) {
             let id = group.get_raft(member).get_replica_id();
             let has_vote = membership.voters.iter().any(|voter| voter.node_index == id.node_index);
-            let has_data = group.get_raft(member).find_unconfirmed_reason()
-                != Some(UnconfirmedReason::DataLost);
+            let is_promotable = (group.get_raft(leader).list_followers())
+                .any(|follower| follower.replica == id && follower.has_stored_membership);
             let roles = [
                 (!membership.has_member(id)).then_some(MemberRole::Learner),
-                (has_data && !membership.voters.contains(&id)).then_some(MemberRole::Voter),
+                (is_promotable && !membership.voters.contains(&id)).then_some(MemberRole::Voter),
                 // As in the product, a voter is removed only after its replacement is promoted.
                 (has_vote && membership.voters.len() > self.voter_count)
                     .then_some(MemberRole::Removed),
@@ -213,7 +227,6 @@ impl Budget {
             Action::ChangeMembership { .. } => &mut self.membership_changes,
             Action::Exchange { delays_reply: true, .. } => &mut self.delays,
             Action::Exchange { .. } | Action::DeliverDelayedReply => return Some(self),
-            Action::Compare(_) => &mut self.comparisons,
             Action::CaptureImage(_) => &mut self.images,
             Action::StopCleanly { .. } => &mut self.clean_stops,
             Action::Restart { .. } => &mut self.restarts,
@@ -253,8 +266,12 @@ impl Model for GroupModel {
             let peers = (0..group.hosts.len()).filter(|peer| *peer != node);
             if node < self.restarting_count {
                 self.list_restarts(group, node, actions);
-                let holders = peers.clone().filter(|_| !raft.is_stopping());
-                actions.extend(holders.map(|holder| Action::StopCleanly { node, holder }));
+                for holder in peers.clone().filter(|_| !raft.is_stopping()) {
+                    let create_stop =
+                        |is_redundant| Action::StopCleanly { node, holder, is_redundant };
+                    actions.push(create_stop(false));
+                    actions.extend((self.voter_count > 3).then(|| create_stop(true)));
+                }
             }
             for recipient in
                 peers.filter(|peer| raft.is_leader() || group.links.contains_key(&(node, *peer)))
@@ -267,7 +284,6 @@ impl Model for GroupModel {
                 }));
             }
             actions.extend((!raft.is_leader()).then_some(Action::Campaign(node)));
-            actions.extend((!raft.is_voter()).then_some(Action::Compare(node)));
             actions.extend(raft.can_propose().then_some(Action::Propose(node)));
             if raft.can_change_membership() {
                 self.list_membership_changes(group, node, actions);
@@ -292,15 +308,19 @@ impl Model for GroupModel {
                 let (link, messages) = state.delayed_reply.take()?;
                 group.deliver_messages(link, messages);
             }
-            Action::Compare(index) => group.update_raft(index, |raft| raft.compare_with_peers()),
             Action::CaptureImage(index) => group.update_host(index, |host| host.capture_image()),
-            Action::StopCleanly { node, holder } => {
+            Action::StopCleanly { node, holder, is_redundant } => {
                 let marks = group.hosts[node].marks;
-                group.links.retain(|link, _| link.0 != node && *link != (holder, node));
+                let node_count = group.hosts.len();
+                let reply_count = if is_redundant { node_count } else { 1 };
+                let replies = Vec::from_iter(
+                    (holder..holder + reply_count).map(|peer| (peer % node_count, node)),
+                );
+                group.links.retain(|link, _| link.0 != node && !replies.contains(link));
                 group.update_raft(node, |raft| raft.begin_stop());
                 (0..group.hosts.len()).for_each(|peer| group.deliver_link((node, peer)));
-                group.deliver_link((holder, node));
-                group.update_raft(node, |raft| raft.issue_stop_token());
+                replies.into_iter().for_each(|link| group.deliver_link(link));
+                group.update_raft(node, issue_stop_token);
                 group.links.retain(|(_, recipient), _| *recipient != node);
                 group.get_raft(node).has_stop_token().then_some(())?;
                 if self.budget.images == 0 {
@@ -331,7 +351,8 @@ impl Model for GroupModel {
                 "the group resumes once every node runs",
                 |model: &Self, state: &State| {
                     let is_stopped = state.group.hosts.iter().any(|host| host.raft.is_stopping());
-                    !model.checks_liveness || is_stopped || state.group.can_resume()
+                    let nodes = Vec::from_iter(0..state.group.hosts.len());
+                    !model.checks_liveness || is_stopped || state.group.can_resume(&nodes)
                 },
             ),
             Property::sometimes(

@@ -7,7 +7,7 @@
 //! | Command | Effect |
 //! |---|---|
 //! | `group voters=N [nodes=N]` | Starts a new group |
-//! | `campaign NODE`, `propose NODE`, `heartbeat NODE`, `compact NODE`, `compare NODE` | Calls the method of that name |
+//! | `campaign NODE`, `propose NODE`, `heartbeat NODE`, `compact NODE` | Calls the method of that name |
 //! | `read NODE id=N`, `transfer LEADER NODE` | Requests a read barrier or a leadership transfer |
 //! | `change LEADER NODE role=learner\|voter\|removed` | Proposes a membership |
 //! | `send FROM TO` | Delivers the queued messages of one link |
@@ -15,7 +15,8 @@
 //! | `tick [NODES] count=N` | Ticks the nodes, and delivers the messages among them |
 //! | `disconnect` | Drops every queued message, and ends every lease |
 //! | `image [NODES]` | Captures a disk image |
-//! | `stop NODE` | Stops cleanly; `issue_token NODE` then names the holder |
+//! | `stop NODE` | Stops cleanly; `issue_token NODE` then names the holders |
+//! | `generation NODE number=N` | Restarts from a disk and a mark that release 0.1 left in that generation |
 //! | `restart [NODES] [disk=image\|empty] [mark=none\|other_host\|image]` | Starts a new process |
 //! | `force_confirm NODE`, `force_sole_voter NODE` | The operator's overrides |
 //! | `status [NODES]` | Prints each replica's state and its completed read barrier |
@@ -27,7 +28,7 @@ use tailfold_consensus::RaftNode;
 
 use crate::{
     format::{format_status, take_trace_lines},
-    group::{Group, MemberRole},
+    group::{Group, MemberRole, issue_stop_token},
     host::{DiskSource, Host, MarkSource, get_node_id},
 };
 
@@ -51,10 +52,9 @@ fn find_method(name: &str) -> Option<fn(&mut RaftNode)> {
     Some(match name {
         "campaign" => RaftNode::campaign,
         "heartbeat" => RaftNode::request_heartbeats,
-        "compare" => RaftNode::compare_with_peers,
         "compact" => |raft| raft.compact_log(raft.get_applied_index(), 0, 0),
         "stop" => RaftNode::begin_stop,
-        "issue_token" => RaftNode::issue_stop_token,
+        "issue_token" => issue_stop_token,
         "force_confirm" => RaftNode::force_confirmation,
         "force_sole_voter" => |raft| raft.force_sole_voter().unwrap(),
         _ => return None,
@@ -126,6 +126,10 @@ impl Runner for ScenarioRunner {
                 nodes
                     .iter()
                     .for_each(|node| group.update_host(*node, |host| host.restart(disk, mark)));
+            }
+            ("generation", &[node]) => {
+                let generation = parse_number("number")? as u64;
+                group.update_host(node, |host| host.restart_in_generation(generation));
             }
             ("status", _) => nodes.iter().for_each(|node| {
                 group.update_raft(*node, |raft| {

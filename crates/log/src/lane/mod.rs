@@ -34,7 +34,6 @@ use tailfold_protocol::{
     memory::MemoryCharge,
     replication::NodeHealth,
     time::select_earliest,
-    version::FormatVersion,
 };
 
 use self::{
@@ -171,10 +170,7 @@ impl Lane {
 
     fn store_marks(&mut self) -> Result<(), NodeError> {
         for (group, replica) in &self.replicas {
-            if let Some(mut mark) = replica.get_raft().get_mark() {
-                if self.state.info.map.active_version < FormatVersion::V2 {
-                    mark.committed = Default::default();
-                }
+            if let Some(mark) = replica.get_raft().get_mark() {
                 self.marks.set_mark(*group, mark);
             } else if replica.get_raft().has_stop_token() {
                 self.marks.remove_mark(*group);

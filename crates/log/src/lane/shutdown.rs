@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::{MonotonicTime, version::FormatVersion};
+use tailfold_consensus::StopConditions;
+use tailfold_protocol::MonotonicTime;
 
 use super::Lane;
 use crate::{node::NodeError, replica::Replica};
@@ -38,20 +39,20 @@ impl Lane {
                             replica.has_handed_over(&self.state.info, &self.state.peers)
                         }) =>
             {
-                self.is_stopped = self.state.info.map.active_version < FormatVersion::V2;
-                if !self.is_stopped {
-                    self.replicas.values_mut().for_each(Replica::begin_stop);
-                    let will_lose_marks = self.state.info.node.host.will_lose_marks();
-                    self.shutdown =
-                        Some(Shutdown::IssuingTokens { started_at: now, will_lose_marks });
-                    return self.advance_shutdown();
-                }
+                self.replicas.values_mut().for_each(Replica::begin_stop);
+                let will_lose_marks = self.state.info.node.host.will_lose_marks();
+                self.shutdown = Some(Shutdown::IssuingTokens { started_at: now, will_lose_marks });
+                return self.advance_shutdown();
             }
             Some(Shutdown::IssuingTokens { started_at, will_lose_marks }) => {
-                let have_peers_timed_out = now >= started_at + PEER_TIMEOUT;
+                let conditions = StopConditions {
+                    will_lose_mark: will_lose_marks,
+                    have_peers_timed_out: now >= started_at + PEER_TIMEOUT,
+                    active_version: self.state.info.map.active_version,
+                };
                 let mut is_complete = true;
                 for replica in self.replicas.values_mut() {
-                    is_complete &= replica.advance_stop(will_lose_marks, have_peers_timed_out);
+                    is_complete &= replica.advance_stop(conditions);
                 }
                 // A mark is deleted before the write of the token that replaces it.
                 self.store_marks()?;

@@ -15,7 +15,6 @@ use tailfold_protocol::{
     machine::Network,
     message::Message,
     replication::{GroupMessage, LinkProbe, NodeHealth, RaftBody, ReplicationMessage},
-    version::FormatVersion,
 };
 
 const KEEPALIVE_TICKS: u64 = TICKS_PER_SECOND / 2;
@@ -33,7 +32,6 @@ struct Peer {
     last_batch_connection: Option<ConnectionId>,
     outbox: Vec<(GroupId, GroupMessage)>,
     health: Option<(NodeHealth, MonotonicTime)>,
-    runs_version_1: bool,
     sent_map_version: u64,
     /// The tick until which this node needs the link.
     needed_until: u64,
@@ -103,10 +101,6 @@ impl Peers {
         Duration::from_micros(times.map(|time| time.0.abs_diff(now.wall.0)).max().unwrap_or(0))
     }
 
-    pub fn runs_version_1(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.runs_version_1)
-    }
-
     /// Returns whether the previous batch of `node` used another connection, as after its restart.
     pub fn record_connection(&mut self, node: NodeId, connection: ConnectionId) -> bool {
         let peer = self.peers.entry(node).or_default();
@@ -136,7 +130,6 @@ impl Peers {
         peer.health = Some((health, now));
         self.monitor.record_frame(now, node, &health, probe.filter(|_| !is_adopted));
         peer.is_needed_by_peer = is_link_needed;
-        peer.runs_version_1 = network.get_wire_version(connection) == FormatVersion::V1;
         is_adopted
     }
 
@@ -189,9 +182,6 @@ impl Peers {
                 continue;
             };
             peer.next_keepalive_tick = self.tick_count + KEEPALIVE_TICKS;
-            if network.get_wire_version(link) == FormatVersion::V1 {
-                peer.outbox.retain(|(_, message)| !matches!(message, GroupMessage::Restart(_)));
-            }
             let probe = (network.is_established(link))
                 .then(|| self.monitor.build_probe(self.now, *node))
                 .flatten();

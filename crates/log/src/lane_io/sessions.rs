@@ -70,7 +70,6 @@ impl Sessions {
             entry.send_map(network, map);
             // After a rewind, only a gateway may still know a revocation.
             if known_version > map.version
-                && map.active_version >= FormatVersion::V2
                 && entry.session.peer.role == Role::Gateway
                 && entry.session.find_grant(map).is_ok()
             {

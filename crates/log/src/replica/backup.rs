@@ -5,7 +5,6 @@ use tailfold_protocol::{
     Error, GroupId, LogIndex, MonotonicTime,
     backup::{BackupRequest, BackupStatus},
     replication::LogEntry,
-    version::FormatVersion,
 };
 use tailfold_service::Service;
 use tailfold_storage::{BackupTick, GroupBackup, StampedEntry};
@@ -82,7 +81,6 @@ impl ReplicaBackup {
         lane: &LaneInfo,
         request: BackupRequest,
     ) -> Result<Option<BackupStatus>, Error> {
-        lane.map.active_version.require(FormatVersion::V2, "the backup")?;
         if raft.get_leading_term().is_none() {
             let leader = raft.get_leader().filter(|leader| *leader != lane.get_node_id());
             return Err(Error::NotLeader { group: self.group, leader });

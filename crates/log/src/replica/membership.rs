@@ -16,14 +16,12 @@ use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     GroupId, NodeId,
     replication::{GroupMessage, Membership, MembershipVersion, ReplicaId},
-    version::FormatVersion,
 };
 
 use crate::lane_io::{LaneInfo, Peers};
 
 const JOIN_INTERVAL_TICKS: u64 = 4;
 const JOIN_AFTER_LEADERLESS_TICKS: u32 = 12;
-const COMPARISON_TIMEOUT_TICKS: u64 = 2 * TICKS_PER_SECOND;
 const LEARNER_TIMEOUT_TICKS: u32 = 10 * TICKS_PER_SECOND as u32;
 /// A removed replica keeps its data until the remaining voters have had this long to learn of the
 /// removal. Until they do, they may need its vote.
@@ -34,7 +32,6 @@ fn plan_membership(
     current: &Membership,
     placement: &[NodeId],
     followers: &[FollowerView],
-    active_version: FormatVersion,
 ) -> Option<Membership> {
     let is_placed = |replica: ReplicaId| placement.contains(&replica.get_node());
     let find_follower =
@@ -59,7 +56,7 @@ fn plan_membership(
         let Some(learner) = find_follower(replica) else { return Some(remove_member(replica)) };
         if !is_placed(replica) || learner.silent_ticks > LEARNER_TIMEOUT_TICKS {
             return Some(remove_member(replica));
-        } else if !learner.is_caught_up {
+        } else if !(learner.is_caught_up && learner.has_stored_membership) {
             continue;
         }
         let mut next = remove_member(replica);
@@ -72,12 +69,6 @@ fn plan_membership(
                 return Some(next);
             } else if learner.silent_ticks > predecessor_ticks {
                 continue;
-            } else if active_version < FormatVersion::V2 {
-                // Three voters of five would commit on two disks, and two can be lost.
-                if current.voters.len() < placement.len() {
-                    continue;
-                }
-                return remove_voter(*predecessor);
             }
             *predecessor = replica;
             return Some(next);
@@ -117,25 +108,10 @@ impl MembershipPolicy {
         if raft.can_change_membership() {
             let (current, placement) = (raft.get_membership(), lane.get_placement(self.group));
             let followers: Vec<_> = raft.list_followers().collect();
-            if let Some(next) =
-                plan_membership(current, placement, &followers, lane.map.active_version)
-            {
+            if let Some(next) = plan_membership(current, placement, &followers) {
                 self.propose_membership(raft, next);
             }
         }
-    }
-
-    /// Returns whether this replica regains its vote by a comparison and not by a rejoin.
-    ///
-    /// In version 1 a rejoin among three nodes needs the same peers, and passes through two voters, of
-    /// which one lost disk leaves no majority.
-    pub fn awaits_comparison(&self, raft: &RaftNode, lane: &LaneInfo) -> bool {
-        let placement = lane.get_placement(self.group);
-        lane.map.active_version < FormatVersion::V2
-            && (placement.len() <= 3 || self.tick_count < COMPARISON_TIMEOUT_TICKS)
-            && raft.find_comparable_id().is_some()
-            && is_leaderless(raft)
-            && raft.list_electorate().iter().all(|voter| placement.contains(&voter.get_node()))
     }
 
     pub fn tick(&mut self, raft: &mut RaftNode, lane: &LaneInfo, peers: &mut Peers) {
@@ -147,9 +123,7 @@ impl MembershipPolicy {
         // The first requests can be lost while the links open.
         let is_due = self.tick_count < JOIN_INTERVAL_TICKS
             || self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS);
-        if self.awaits_comparison(raft, lane) {
-            raft.compare_with_peers();
-        } else if is_due && is_leaderless(raft) {
+        if is_due && is_leaderless(raft) {
             self.request_join(raft, lane, peers);
         }
         for member in raft.get_membership().list_members() {
@@ -250,16 +224,6 @@ mod tests {
         nodes: &[u32],
         lagging: &[u32],
     ) -> Option<Vec<u32>> {
-        plan_voters_in(FormatVersion::LATEST, voters, learners, nodes, lagging)
-    }
-
-    fn plan_voters_in(
-        version: FormatVersion,
-        voters: &[u32],
-        learners: &[u32],
-        nodes: &[u32],
-        lagging: &[u32],
-    ) -> Option<Vec<u32>> {
         let current = Membership {
             version: MembershipVersion::default(),
             voters: voters.iter().map(parse_id).collect(),
@@ -271,11 +235,12 @@ mod tests {
             silent_ticks: 0,
             stalled_ticks: 0,
             is_caught_up: !lagging.contains(id),
+            has_stored_membership: true,
             can_lead: false,
         };
         let followers: Vec<_> = voters[1..].iter().chain(learners).map(create_view).collect();
         let placement: Vec<_> = nodes.iter().map(|index| NodeId::new(Role::Log, *index)).collect();
-        let next = plan_membership(&current, &placement, &followers, version)?;
+        let next = plan_membership(&current, &placement, &followers)?;
         Some(next.voters.iter().map(|id| id.node_index * 10 + id.incarnation).collect())
     }
 
@@ -289,13 +254,6 @@ mod tests {
     #[test]
     fn replaces_an_earlier_id_in_one_change() {
         assert_eq!(plan_voters(&[11, 21, 31], &[22], &[1, 2, 3], &[21]), Some(vec![11, 22, 31]));
-    }
-
-    #[test]
-    fn removes_an_earlier_id_before_promoting_its_successor_in_version_1() {
-        let voters = plan_voters_in(FormatVersion::V1, &[11, 21, 31], &[32], &[1, 2, 3], &[31]);
-        assert_eq!(voters, Some(vec![11, 21]));
-        assert_eq!(plan_voters(&[11, 21], &[32], &[1, 2, 3], &[]), Some(vec![11, 21, 32]));
     }
 
     #[test]

@@ -17,7 +17,7 @@ mod status;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_consensus::{Candidacy, RaftNode, Tick, WriteReceipt};
+use tailfold_consensus::{Candidacy, RaftNode, StopConditions, Tick, WriteReceipt};
 use tailfold_health::{
     LeaderCondition, LeadershipPolicy, PeerView, Succession, TICKS_PER_SECOND, compute_timeouts,
 };
@@ -273,14 +273,11 @@ impl Replica {
             true if view.placement.first() == Some(&view.node) => Candidacy::Preferred,
             true => Candidacy::Normal,
         };
-        let mut voters = self.raft.get_membership().voters.iter();
-        let has_version_1_peer = voters.any(|voter| peers.runs_version_1(voter.get_node()));
         self.raft.tick(&Tick {
             timeouts: compute_timeouts(&self.raft, view),
             candidacy,
             rotation: view.rotation,
             random: self.random.random(),
-            has_version_1_peer,
         });
     }
 
@@ -573,11 +570,7 @@ impl Replica {
             queue_write(writes, self.group, write);
         }
         for (peer, message) in output.messages {
-            if !(matches!(message, GroupMessage::Join { .. })
-                && self.membership.awaits_comparison(&self.raft, lane))
-            {
-                peers.queue_message(peer, self.group, message);
-            }
+            peers.queue_message(peer, self.group, message);
         }
         for (peer, message) in output.messages_after_sync {
             writes.defer_message(peer, self.group, message);
@@ -605,17 +598,9 @@ impl Replica {
         self.raft.begin_stop();
     }
 
-    /// Issues a stop token if the next start will need one. Returns whether the replica has stopped.
-    ///
-    /// A token replaces the mark, so the next start depends on its holder. That is a gain only if the
-    /// mark will be lost, or if the group lacks the quorum for a rejoin should it be lost.
-    pub fn advance_stop(&mut self, will_lose_mark: bool, have_peers_timed_out: bool) -> bool {
-        let has_peers = self.raft.is_voter() && self.raft.get_membership().voters.len() > 1;
-        let needs_token = (will_lose_mark && has_peers) || !self.raft.can_rejoin_after_stop();
-        if needs_token && (will_lose_mark || have_peers_timed_out) {
-            self.raft.issue_stop_token();
-        }
-        (!needs_token || self.raft.has_stop_token()) && !self.raft.has_pending_write()
+    /// Returns whether the replica has stopped.
+    pub fn advance_stop(&mut self, conditions: StopConditions) -> bool {
+        self.raft.advance_stop(conditions)
     }
 }
 

@@ -126,10 +126,6 @@ impl StatusSource<'_> {
             UnconfirmedReason::Unverified => {
                 "no peer has answered since the start, so the replica may have been replaced".into()
             }
-            UnconfirmedReason::BelowFloor => format!(
-                "a peer holds entries that this replica must receive from a leader. If that peer is \
-                 lost, {FORCE_CONFIRM}"
-            ),
             UnconfirmedReason::WritingMembership => "a membership change is being written".into(),
         }
     }

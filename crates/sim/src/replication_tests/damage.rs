@@ -39,11 +39,14 @@ fn a_follower_catches_up_from_a_leader_with_damaged_workload_runs_and_modules() 
     run_scenario(3, 3, |simulation, nodes| {
         simulation.create_lagging_majority(nodes)?;
         for extension in ["workloads", "blob"] {
-            for path in simulation.list_shard_files(nodes[0], extension) {
+            let paths = simulation.list_shard_files(nodes[0], extension);
+            assert!(!paths.is_empty(), "the leader has no {extension} file");
+            for path in paths {
                 simulation.world.get_host(nodes[0]).disk.flip_bit(&path, 200);
             }
         }
         simulation.heal_network();
+        simulation.wait_for_message(nodes[1], |body| matches!(body, RaftBody::Compacted { .. }))?;
         simulation.require_progress()?;
         simulation.start_node(nodes[2])?;
         simulation.require_convergence()

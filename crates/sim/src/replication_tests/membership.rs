@@ -1,5 +1,8 @@
 //! Changes of the set of log nodes while inputs arrive.
 
+use tailfold_protocol::cluster::GroupPlacement;
+use tailfold_storage::fs::DiskImage;
+
 use super::*;
 use crate::profile::describe_node;
 
@@ -53,5 +56,50 @@ fn the_replica_count_changes_without_a_stall() {
             assert_eq!(simulation.fetch_voters()?.len(), usize::from(replica_count));
         }
         Ok(())
+    });
+}
+
+/// A new replica says that it lacks data until it learns that its addition is committed. If it were
+/// promoted before that, one lost disk would look like a lost majority.
+#[test]
+fn a_learner_that_loses_power_before_its_addition_commits_is_not_promoted() {
+    run_scenario(4, 3, |simulation, nodes| {
+        let (leader, followers) = (nodes[0], &nodes[1..]);
+        let all_nodes = simulation.list_log_nodes();
+        let joining = *all_nodes.iter().find(|node| !nodes.contains(node)).unwrap();
+        // A checkpoint that precedes the addition lets the learner catch up without a commit.
+        simulation.world.config.replication.seal_interval = SECOND;
+        simulation.world.kill_process(leader);
+        simulation.start_node(leader)?;
+        simulation.measure_append_latency(6 * SECOND)?;
+        assert_eq!(simulation.get_leader(), leader);
+        simulation.world.freeze_process(joining);
+        let placement = GroupPlacement { replicas: vec![leader, followers[0], joining] };
+        simulation.apply_change(Change::SetPlacements(vec![(SHARD, placement)]))?;
+        let set_write_latency = |simulation: &mut Simulation, latency| {
+            for node in followers {
+                simulation.world.get_host(*node).added_write_latency = latency;
+            }
+        };
+        set_write_latency(simulation, 3 * SECOND);
+        simulation.world.resume_process(joining);
+        simulation.run_for(2 * SECOND)?;
+        let status = simulation.fetch_status(joining)?.unwrap();
+        assert!(status.unconfirmed_reason.unwrap().contains("lacks data"));
+        assert_eq!(status.voters.len(), 3, "the learner has no checkpoint");
+
+        // The commit does not reach the learner, whose last answer is recent.
+        set_write_latency(simulation, Duration::ZERO);
+        simulation.wait_for_message(
+            leader,
+            |body| matches!(body, RaftBody::AppendResponse { index, .. } if *index > status.applied_index),
+        )?;
+        simulation.world.cut_power(joining);
+        simulation.measure_append_latency(SECOND)?;
+        assert!(!simulation.fetch_voters()?.contains(&joining));
+        all_nodes.iter().for_each(|node| simulation.world.cut_power(*node));
+        simulation.world.get_host(leader).disk.restore_image(&DiskImage::default());
+        all_nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
+        simulation.require_convergence()
     });
 }

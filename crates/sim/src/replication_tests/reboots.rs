@@ -10,6 +10,14 @@ impl Simulation {
         assert!(self.run_until(2 * SECOND, has_exited)?, "{node} did not stop");
         Ok(())
     }
+
+    fn restart_without_marks(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
+        nodes.iter().try_for_each(|node| self.wait_for_exit(*node))?;
+        nodes.iter().try_for_each(|node| {
+            self.world.get_host(*node).mark_disk = MemoryFileSystem::new();
+            self.start_node(*node)
+        })
+    }
 }
 
 #[test]
@@ -205,20 +213,31 @@ fn the_image_of_a_clean_stop_forms_no_majority_with_a_lagging_peer() {
 }
 
 #[test]
-fn a_rebooted_replica_keeps_its_id_before_the_activation() {
-    for replica_count in [3, 5] {
-        run_scenario_in(
-            FormatVersion::V1,
-            replica_count.into(),
-            replica_count,
-            |simulation, nodes| {
-                let id = simulation.world.monitor.find_leader(SHARD);
-                simulation.world.cut_power(nodes[0]);
-                simulation.start_node(nodes[0])?;
-                simulation.measure_append_latency(8 * SECOND)?;
-                assert_eq!(simulation.world.monitor.find_leader(SHARD), id);
-                Ok(())
-            },
-        );
+fn two_clean_stops_of_five_lose_their_marks_beside_a_frozen_node() {
+    for (frozen, gap_ms) in [0, 3].into_iter().flat_map(|node| [0, 20, 200].map(|gap| (node, gap)))
+    {
+        run_scenario(5, 5, |simulation, nodes| {
+            simulation.world.freeze_process(nodes[frozen]);
+            simulation.measure_append_latency(SECOND)?;
+            for &node in &nodes[1..3] {
+                simulation.world.stop_gracefully(node);
+                simulation.run_for(Duration::from_millis(gap_ms))?;
+            }
+            simulation.restart_without_marks(&nodes[1..3])?;
+            simulation.require_append_latency(SECOND, 2_000)
+        });
+    }
+}
+
+#[test]
+fn two_planned_reboots_of_five_need_no_particular_peer() {
+    for frozen in [0, 3, 4] {
+        run_scenario(5, 5, |simulation, nodes| {
+            nodes[1..3].iter().for_each(|node| simulation.world.reboot_gracefully(*node));
+            nodes[1..3].iter().try_for_each(|node| simulation.wait_for_exit(*node))?;
+            simulation.world.freeze_process(nodes[frozen]);
+            simulation.restart_without_marks(&nodes[1..3])?;
+            simulation.require_append_latency(SECOND, 2_000)
+        });
     }
 }

@@ -441,27 +441,3 @@ fn a_new_application_needs_no_metadata_group_after_a_power_loss() -> Result<(), 
         simulation.require_progress()
     })
 }
-
-#[test]
-fn a_learner_is_not_promoted_after_its_previous_id_returns_in_version_1() {
-    run_scenario_in(FormatVersion::V1, 3, 3, |simulation, nodes| {
-        let moved = nodes[2];
-        simulation.world.kill_process(moved);
-        let host = simulation.world.get_host(moved);
-        let (image, marks) = (host.disk.capture_image(), std::mem::take(&mut host.mark_disk));
-        host.disk.restore_image(&DiskImage::default());
-        simulation.start_node(moved)?;
-        simulation.wait_for_membership(nodes[1], |membership| membership.voters.len() == 2)?;
-        // The removal of the previous id commits only after that id has answered again.
-        simulation.world.freeze_process(nodes[1]);
-        simulation.world.kill_process(moved);
-        simulation.world.get_host(moved).disk.restore_image(&image);
-        simulation.world.get_host(moved).mark_disk = marks;
-        simulation.start_node(moved)?;
-        simulation.run_for(SECOND / 8)?;
-        simulation.world.resume_process(nodes[1]);
-        simulation.run_for(SECOND / 8)?;
-        assert!(!simulation.fetch_status(nodes[0])?.unwrap().voters.contains(&moved));
-        simulation.require_usable_replica(moved)
-    });
-}

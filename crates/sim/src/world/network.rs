@@ -80,7 +80,7 @@ pub struct SimulatedNetwork {
     /// `(source, destination)`.
     blocked_paths: BTreeSet<(NodeId, NodeId)>,
     powered_off_nodes: BTreeSet<NodeId>,
-    /// The nodes whose process uses wire version 1.
+    /// The nodes whose process uses wire version 2.
     pub outdated_nodes: BTreeSet<NodeId>,
     pub max_latency: Duration,
     /// The probability that a packet is delayed by up to a second.
@@ -245,7 +245,7 @@ impl SimulatedNetwork {
         let ends = [connection, get_peer(connection)];
         if ends.iter().any(|end| self.outdated_nodes.contains(&self.get_node(*end))) {
             ends.into_iter()
-                .for_each(|end| self.get_endpoint(end).wire_version = FormatVersion::V1);
+                .for_each(|end| self.get_endpoint(end).wire_version = FormatVersion::V2);
         }
     }
 
@@ -283,7 +283,7 @@ impl SimulatedNetwork {
                         continue;
                     }
                     Err(UnsupportedMessage::Other(cause)) => {
-                        panic!("{peer} sent {cause} in version 1")
+                        panic!("{peer} sent {cause} in version 2")
                     }
                 };
                 return Some(Event::Message { connection, peer, message });
@@ -391,7 +391,7 @@ impl Network for LoopNetwork<'_> {
         if self.is_established(connection) {
             self.network.endpoints[connection.0 as usize].wire_version
         } else {
-            FormatVersion::V1
+            FormatVersion::V2
         }
     }
 
