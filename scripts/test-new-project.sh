@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Builds a project from `tailfold new` with a regular expression, and runs it with the default limits.
+# An integer overflow must reject its input.
 # Needs Rust with the wasm32 target. TAILFOLD_BINARY defaults to the debug build.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -17,3 +18,7 @@ sed --in-place "/let transfer: Transfer/a $check" src/lib.rs
 cargo build --quiet --release --target wasm32-unknown-unknown
 output=$("$tailfold" run "$CARGO_TARGET_DIR/wasm32-unknown-unknown/release/accounts.wasm" inputs.jsonl)
 grep --quiet '"balance":75' <<<"$output" || { echo "unexpected outputs: $output" >&2 && exit 1; }
+
+echo '{"amount": 9223372036854775807}' >>inputs.jsonl
+output=$("$tailfold" run "$CARGO_TARGET_DIR/wasm32-unknown-unknown/release/accounts.wasm" inputs.jsonl 2>&1 || true)
+grep --quiet 'attempt to add with overflow' <<<"$output" || { echo "no overflow in: $output" >&2 && exit 1; }
