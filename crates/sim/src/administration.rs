@@ -10,8 +10,9 @@ use tailfold_protocol::{
 };
 
 use crate::{
+    Variant,
     check::Violation,
-    guest::VERSION_COUNT,
+    guest::{FIRST_RESERVE_VERSION, VERSION_COUNT},
     pauses::build_deployment,
     profile::describe_node,
     simulation::{MAX_STALL, Simulation},
@@ -26,10 +27,15 @@ impl Simulation {
         Request::Metadata(MetadataRequest::Change { change_id, actor: None, change })
     }
 
-    /// Returns the request that deploys the next version of the guest.
+    /// Returns the request that deploys the next version of the guest. No upgrade between these
+    /// versions loses a value.
     pub fn build_deploy_request(&mut self) -> Request {
         self.faults.deployment_count += 1;
-        let version = self.faults.deployment_count % VERSION_COUNT;
+        let (first, end) = match self.profile.variant {
+            Variant::Releases => (FIRST_RESERVE_VERSION, VERSION_COUNT),
+            _ => (0, FIRST_RESERVE_VERSION),
+        };
+        let version = first + self.faults.deployment_count % (end - first);
         self.build_change_request(build_deployment(version, Default::default()))
     }
 

@@ -6,7 +6,13 @@ use tailfold_protocol::{Digest, Timestamp, deployment::GuestLimits};
 use tailfold_runtime::{PreparedModule, Runtime, RuntimeConfig};
 
 /// Versions differ in a constant of the hash.
-pub const VERSION_COUNT: u32 = 4;
+pub const VERSION_COUNT: u32 = 7;
+/// The versions from this one on also have a reserve.
+pub const FIRST_RESERVE_VERSION: u32 = 4;
+
+pub fn has_reserve(version: u32) -> bool {
+    version >= FIRST_RESERVE_VERSION
+}
 
 pub struct Guests {
     pub runtime: Runtime,
@@ -20,7 +26,9 @@ impl Guests {
         GUESTS.get_or_init(|| {
             let runtime = Runtime::new(RuntimeConfig::default()).expect("the runtime starts");
             let prepare_version = |version: u32| {
-                let source = include_str!("guest.wat").replace("VERSION", &version.to_string());
+                let source = include_str!("guest.wat")
+                    .replace("VERSION", &version.to_string())
+                    .replace("HAS_RESERVE", &u8::from(has_reserve(version)).to_string());
                 runtime
                     .prepare_module(source.as_bytes(), &GuestLimits::default())
                     .expect("the guest is valid")
@@ -73,11 +81,12 @@ pub struct ReferenceState {
     version: u32,
     pub hash: u64,
     earlier_hashes: [u64; 4],
+    pub reserve: u64,
 }
 
 impl ReferenceState {
     pub fn new(version: u32) -> Self {
-        Self { version, hash: 0, earlier_hashes: [0; 4] }
+        Self { version, hash: 0, earlier_hashes: [0; 4], reserve: 0 }
     }
 
     pub fn apply_input(&mut self, input: &Input, offset: u64, timestamp: Timestamp) -> Vec<Output> {
@@ -85,11 +94,13 @@ impl ReferenceState {
             return vec![None];
         }
         let slot = &mut self.earlier_hashes[input.id as usize % 4];
-        let terms = [input.id, *slot, offset, timestamp.0 as u64, self.version.into()];
+        let terms =
+            [input.id, *slot, offset, timestamp.0 as u64, self.version.into(), self.reserve];
         self.hash = terms
             .into_iter()
             .fold(self.hash.rotate_left(23).wrapping_mul(6364136223846793005), u64::wrapping_add);
         *slot = self.hash;
+        self.reserve = if has_reserve(self.version) { input.id % 3 } else { 0 };
         vec![Some(self.hash); input.behavior as usize]
     }
 
@@ -100,7 +111,8 @@ impl ReferenceState {
         }
         let succeeds = !self.hash.is_multiple_of(4);
         if succeeds {
-            *self = Self { hash: self.hash, ..Self::new(version) };
+            let reserve = if has_reserve(version) { self.reserve } else { 0 };
+            *self = Self { hash: self.hash, reserve, ..Self::new(version) };
         }
         succeeds
     }

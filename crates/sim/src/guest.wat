@@ -1,12 +1,14 @@
-;; The simulation's guest. `guest.rs` replaces VERSION and holds the native reference.
+;; The simulation's guest. `guest.rs` replaces VERSION and HAS_RESERVE, and holds the native reference.
 ;;
 ;; The state is a hash in a global and four earlier hashes 128 KiB apart from address 8192, so that a
-;; restore that loses either a global or a snapshot chunk changes later outputs.
+;; restore that loses either a global or a snapshot chunk changes later outputs. Some versions also have a
+;; reserve, which a migration to any other version loses unless it is 0.
 (module
   (import "tailfold" "read" (func $read (param i32)))
   (import "tailfold" "emit" (func $emit (param i32 i32)))
   (memory (export "memory") 7)
   (global $hash (mut i64) (i64.const 0))
+  (global $reserve (mut i64) (i64.const 0))
 
   (func $emit_hash
     (i64.store (i32.const 4096) (global.get $hash))
@@ -25,16 +27,23 @@
         (i64.add
           (i64.add (i64.load (i32.const 0)) (i64.load (local.get $slot)))
           (i64.add (i64.add (local.get $offset) (local.get $timestamp)) (i64.const VERSION)))))
+    (global.set $hash (i64.add (global.get $hash) (global.get $reserve)))
+    (if (i32.const HAS_RESERVE) (then
+      (global.set $reserve (i64.rem_u (i64.load (i32.const 0)) (i64.const 3)))))
     (i64.store (local.get $slot) (global.get $hash))
     (if (i32.ge_u (local.get $behavior) (i32.const 1)) (then (call $emit_hash)))
     (if (i32.eq (local.get $behavior) (i32.const 2)) (then (call $emit_hash)))
     (if (i32.eq (local.get $behavior) (i32.const 3)) (then unreachable)))
 
   (func (export "query") (param i32) (call $emit_hash))
-  (func (export "export_state") (call $emit_hash))
+  (func (export "export_state")
+    (call $emit_hash)
+    (i64.store (i32.const 4096) (global.get $reserve))
+    (if (i32.const HAS_RESERVE) (then (call $emit (i32.const 4096) (i32.const 8)))))
 
   ;; The migration clears the earlier hashes, and fails for a quarter of all states.
   (func (export "import_state") (param i32)
     (call $read (i32.const 0))
     (global.set $hash (i64.load (i32.const 0)))
+    (if (i32.const HAS_RESERVE) (then (global.set $reserve (i64.load (i32.const 8)))))
     (if (i64.eqz (i64.and (global.get $hash) (i64.const 3))) (then unreachable))))

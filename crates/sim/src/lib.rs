@@ -62,6 +62,10 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
         _ => Profile::generate_targeted(&mut scheduler),
     };
     profile.variant = variant;
+    if variant == Variant::Releases {
+        let count = profile.fault_kinds.len();
+        profile.fault_kinds.resize(2 * count, faults::FaultKind::OperatorActions);
+    }
     if variant.has_restores() {
         profile.round_count = 3;
     }

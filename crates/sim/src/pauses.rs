@@ -4,19 +4,20 @@
 use rand::RngExt;
 use tailfold_client::core::Recipient;
 use tailfold_protocol::{
-    GroupId,
+    DeploymentId, GroupId,
     deployment::{GuestLimits, MigrationVerdict},
     fault::{FaultAction, FaultPolicy},
     message::Response,
     metadata::Change,
     pause::{Directive, DirectiveAction, Pause, PauseCause},
-    release::{Canary, ReleaseOptions},
+    release::{Canary, ReleaseOptions, Releases},
     shard::{ShardResponse, WorkloadInfo, WorkloadQuery},
+    version::FormatVersion,
 };
 
 use crate::{
     check::{Violation, ensure, fail},
-    guest::{Behavior, Guests, VERSION_COUNT},
+    guest::{Behavior, Guests, VERSION_COUNT, has_reserve},
     simulation::Simulation,
 };
 
@@ -53,9 +54,12 @@ impl Simulation {
     }
 
     fn draw_operator_action(&mut self) -> Change {
+        // An older format version has no such option.
+        let can_allow = self.world.config.initial_map.active_version >= FormatVersion::V3;
         let (scheduler, keys) = (&mut self.world.scheduler, &self.traffic.keys);
         let key = keys[scheduler.random.random_range(0..keys.len())].clone();
         let key = scheduler.random.random_bool(0.5).then_some(key);
+        let allows_state_change = can_allow && scheduler.random.random_bool(0.2);
         match scheduler.random.random_range(0..10) {
             0..2 => {
                 self.history.has_manual_pauses = true;
@@ -63,15 +67,15 @@ impl Simulation {
             }
             2 => build_directive(key, DirectiveAction::Resume),
             3..5 => build_directive(key, DirectiveAction::SkipInput { expected_offset: None }),
-            5 => Change::Rollback { app: APP_NAME.into(), allows_state_change: false },
-            6 => Change::Promote { app: APP_NAME.into(), allows_state_change: false },
+            5 => Change::Rollback { app: APP_NAME.into(), allows_state_change },
+            6 => Change::Promote { app: APP_NAME.into(), allows_state_change },
             _ => {
                 let canary = Canary { parts_per_million: 300_000, keys: key.into_iter().collect() };
                 let canary = scheduler.random.random_bool(0.5).then_some(canary);
                 let on_trap = scheduler.draw_item(&[FaultAction::Pause, FaultAction::Reject]);
                 build_deployment(
                     scheduler.random.random_range(0..VERSION_COUNT),
-                    build_options(on_trap, canary),
+                    ReleaseOptions { allows_state_change, ..build_options(on_trap, canary) },
                 )
             }
         }
@@ -106,6 +110,9 @@ impl Simulation {
             .rfind(|boundary| boundary.verdict == Some(MigrationVerdict::Migrated));
         let running = entered.map_or(info.initial_deployment, |boundary| boundary.deployment);
         let key = Some(info.key.clone());
+        let find_version = |id: DeploymentId| {
+            Guests::get_shared().find_version(deployments[id.0 as usize - 1].module_hash)
+        };
         let has_cause = match pause.cause {
             PauseCause::Operator => self.history.has_manual_pauses,
             PauseCause::Fault { .. } => can_trap,
@@ -113,9 +120,13 @@ impl Simulation {
                 deployments.iter().any(|later| later.withdraws.contains(&running))
             }
             PauseCause::Restore => false,
-            PauseCause::Module { .. } | PauseCause::StateChange { .. } => {
-                fail!(Liveness, "a valid module paused {info:?}")
+            PauseCause::StateChange { deployment, .. } => {
+                self.history.workloads[workload].state_change_offsets.push(pause.offset);
+                has_reserve(find_version(running))
+                    && !has_reserve(find_version(deployment))
+                    && !deployments[deployment.0 as usize - 1].allows_state_change
             }
+            PauseCause::Module { .. } => fail!(Liveness, "a valid module paused {info:?}"),
         };
         ensure!(has_cause, Liveness, "workload {workload} is paused without a cause: {info:?}");
         let change = match pause.cause {
@@ -126,17 +137,31 @@ impl Simulation {
                     DirectiveAction::SkipInput { expected_offset: Some(pause.offset) },
                 )
             }
+            PauseCause::StateChange { .. } if self.world.scheduler.random.random_bool(0.7) => {
+                self.accept_state_change(Releases(&deployments), &info.key)
+            }
             // A canary of the running module needs no migration and withdraws nothing.
             _ => {
-                let module_hash = deployments[running.0 as usize - 1].module_hash;
                 let canary = Canary { parts_per_million: 0, keys: key.into_iter().collect() };
                 build_deployment(
-                    Guests::get_shared().find_version(module_hash),
+                    find_version(running),
                     build_options(FaultAction::Reject, Some(canary)),
                 )
             }
         };
         let request = self.build_change_request(change);
         self.require_response(GroupId::METADATA, request).map(drop)
+    }
+
+    /// Repeats the rollback or the deployment that paused the workload `key`, and allows the change.
+    fn accept_state_change(&mut self, releases: Releases<'_>, key: &str) -> Change {
+        if releases.find_restricted_rollback().is_some() {
+            return Change::Rollback { app: APP_NAME.into(), allows_state_change: true };
+        }
+        let version = Guests::get_shared().find_version(releases.select_target(key).module_hash);
+        let canary = Canary { parts_per_million: 0, keys: [key.to_owned()].into() };
+        let canary = self.world.scheduler.random.random_bool(0.5).then_some(canary);
+        let options = build_options(FaultAction::Reject, canary);
+        build_deployment(version, ReleaseOptions { allows_state_change: true, ..options })
     }
 }

@@ -36,6 +36,8 @@ pub enum Variant {
     RestoredTransfers,
     /// Kafka producers and consumers use two gateways, and days pass between the rounds
     Kafka,
+    /// Half of the faults are an operator's releases, and the first module has a field to lose
+    Releases,
 }
 
 impl Variant {
@@ -51,6 +53,7 @@ impl Variant {
         match self {
             Self::Plain
             | Self::Upgrade
+            | Self::Releases
             | Self::Transfers
             | Self::Kafka
             | Self::Restore

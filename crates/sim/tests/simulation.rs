@@ -30,6 +30,15 @@ fn restores_the_backup_after_every_step_under_random_faults() {
 }
 
 #[test]
+fn loses_no_value_through_releases_under_random_faults() {
+    let count_pauses = |seed| match run_variant(seed, Variant::Releases) {
+        Ok(summary) => summary.counts.get("pause by state_change").copied().unwrap_or_default(),
+        Err(violation) => panic!("seed={seed}: {violation}"),
+    };
+    assert!((0..60).map(count_pauses).sum::<u64>() >= 10);
+}
+
+#[test]
 fn a_seed_reproduces_its_run_exactly() {
     let run_seeds = || (1_000..1_030).map(run_seed).collect::<Vec<_>>();
     let (first, second) = (run_seeds(), std::thread::spawn(run_seeds).join().unwrap());

@@ -56,6 +56,8 @@ pub struct WorkloadHistory {
     /// For each `Trimmed` refusal of inputs: the first retained offset and the horizon start.
     pub trims: Vec<(InputOffset, Timestamp)>,
     pub tails: Tails,
+    /// The offsets at which the workload paused for a state change, since its last verification.
+    pub state_change_offsets: Vec<InputOffset>,
 }
 
 pub struct History {

@@ -40,7 +40,15 @@ impl ReferenceRun {
             for boundary in
                 info.boundaries.iter().filter(|boundary| boundary.input_offset == offset)
             {
+                let reserve = state.reserve;
                 let expected = Some(state.migrate_to(get_version(boundary.deployment)));
+                let target = &deployments[boundary.deployment.0 as usize - 1];
+                let may_lose = target.allows_state_change || !target.has_v3_rules();
+                ensure!(
+                    state.reserve == reserve || may_lose,
+                    Outputs,
+                    "workload {workload} lost reserve={reserve} at {boundary:?}"
+                );
                 let actual =
                     boundary.verdict.as_ref().map(|verdict| *verdict == MigrationVerdict::Migrated);
                 ensure!(
@@ -83,6 +91,13 @@ impl ReferenceRun {
             Timestamps,
             "the timestamps of workload {workload} decrease: {timestamps:?}"
         );
+        for offset in &observed.state_change_offsets {
+            ensure!(
+                states[offset.0 as usize].reserve != 0,
+                Liveness,
+                "workload {workload} paused at offset {offset} for a field with its initial value"
+            );
+        }
         let actual_tail = info.position.output_tail;
         let expected_tail = OutputOffset(outputs.len() as u64);
         ensure!(

@@ -118,6 +118,7 @@ impl Simulation {
         }
         for workload in 0..self.profile.workload_count {
             let audit = self.verify_logs(workload)?;
+            self.history.workloads[workload].state_change_offsets.clear();
             // The horizon can pass the chosen offset during an attempt.
             let has_replayed =
                 (0..10).map(|_| self.replay_past_state(&audit)).find(|result| *result != Ok(false));
@@ -219,7 +220,7 @@ impl Simulation {
                     info.boundaries.iter().filter(|boundary| boundary.input_offset == input.offset)
                 {
                     instance
-                        .migrate_to(&audit.load_program(boundary.deployment))
+                        .replay_migration(&audit.load_program(boundary.deployment))
                         .expect("the host has memory");
                 }
                 instance.apply_input(&input, 0, &mut Vec::new()).expect("the host has memory");
