@@ -9,6 +9,7 @@ mod migration;
 mod rejection;
 mod sdk;
 mod snapshot;
+mod state_loss;
 mod validation;
 
 use std::sync::LazyLock;

@@ -86,8 +86,10 @@ async fn audits_cover_a_marketplace_split() {
             .await
             .contains("0 have other outputs")
     );
+    let importer = r#"(func (export "import_state") (param i32)) (memory"#;
+    fixture.write_file("importing_sink.wat", SINK.replace("(memory", importer));
     fixture
-        .run_command("deploy marketplace sink.wat", "")
+        .run_command("deploy marketplace importing_sink.wat", "")
         .await
         .assert_command_failure("timers are pending");
 

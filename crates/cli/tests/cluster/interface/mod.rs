@@ -24,4 +24,5 @@ mod releases;
 mod repeated_appends;
 mod restore_pause;
 mod rewinds;
+mod state_changes;
 mod workloads;

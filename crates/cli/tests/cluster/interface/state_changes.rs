@@ -1,0 +1,138 @@
+//! Migrations that would lose values, the ways out of their pauses, and the dry run's coverage.
+
+use serde_json::{Value, json};
+
+use super::fixture::Fixture;
+
+/// The state is `template`, whose start each input and each import overwrites. `query` shows only
+/// the first byte, and an input of `trap_length` bytes traps.
+fn build_module(template: &str, trap_length: usize) -> String {
+    let length = template.len();
+    format!(
+        r#"(module
+        (import "tailfold" "read" (func $read (param i32)))
+        (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (memory (export "memory") 1) (data (i32.const 0) {template:?})
+        (func $emit_state (export "export_state") (call $emit (i32.const 0) (i32.const {length})))
+        (func (export "apply") (param i32 i64 i64)
+          (if (i32.eq (local.get 0) (i32.const {trap_length})) (then unreachable))
+          (call $read (i32.const 0)) (call $emit_state))
+        (func (export "query") (param i32) (call $emit (i32.const 0) (i32.const 1)))
+        (func (export "import_state") (param i32) (call $read (i32.const 0))))"#
+    )
+}
+
+impl Fixture {
+    /// Deploys `narrow.wat` as `bank`. `wide.wat` has a second field, whose initial value is `-`.
+    async fn start_narrow_bank() -> Self {
+        let fixture = Self::start().await;
+        fixture.write_file("narrow.wat", build_module("0", 9));
+        fixture.write_file("wide.wat", build_module("0-", 9));
+        fixture.write_file("trapping.wat", build_module("0", 3));
+        fixture.run_checked("deploy bank narrow.wat").await;
+        fixture
+    }
+
+    /// Waits until every input of `key` is processed, and returns the last output.
+    async fn fetch_last_output(&self, key: &str) -> String {
+        self.run_checked(&format!("state bank {key}")).await;
+        let outputs = self.run_checked(&format!("read bank {key}")).await;
+        outputs.lines().last().unwrap().to_owned()
+    }
+
+    async fn append_and_wait(&self, key: &str, input: &str) -> String {
+        self.append_amounts(key, input).await;
+        self.fetch_last_output(key).await
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_pauses_only_the_workloads_that_would_lose_a_value() {
+    let fixture = Fixture::start_narrow_bank().await;
+    fixture.append_and_wait("dormant", "1").await;
+    fixture.run_checked("deploy bank wide.wat").await;
+    for (key, input) in [("initial", "1"), ("kept", "1k"), ("dropped", "1d")] {
+        fixture.append_and_wait(key, input).await;
+    }
+    let text = fixture.run_checked("rollback bank").await;
+    assert!(text.contains("\n2 workloads will pause") && text.contains("\n  kept: "), "{text}");
+    for key in ["dormant", "initial"] {
+        assert_eq!(fixture.append_and_wait(key, "2").await, "2");
+    }
+    for key in ["kept", "dropped"] {
+        fixture.append_amounts(key, "2").await;
+        assert_eq!(fixture.wait_for_pause(key).await, json!([1, "state_change"]));
+    }
+    let reply = fixture.run_command("resume bank kept --skip-input", "").await;
+    reply.assert_command_failure("needs another deployment");
+    assert!(fixture.run_checked("status bank kept").await.contains("--allow-state-change"));
+
+    // The canary's dry run covers only its key.
+    let reply = fixture.run_command("deploy bank trapping.wat --canary-key kept", "").await;
+    reply.assert_command_failure("compared 1 of 1 workloads: 1 states would lose");
+    fixture.run_checked("deploy bank trapping.wat --canary-key initial").await;
+    fixture.run_checked("deploy bank wide.wat --canary-key kept").await;
+    assert_eq!(fixture.fetch_last_output("kept").await, "2k");
+    fixture.run_checked("deploy bank narrow.wat --canary-key dropped --allow-state-change").await;
+    assert_eq!(fixture.fetch_last_output("dropped").await, "2");
+
+    let report = fixture.send("POST /v1/apps/bank/rollback", "").await.parse_json();
+    assert_eq!(report["forecast"]["pausing_workload_count"], 1, "{report}");
+    fixture.append_amounts("kept", "3").await;
+    assert_eq!(fixture.wait_for_pause("kept").await, json!([2, "state_change"]));
+    let text = fixture.run_checked("rollback bank --allow-state-change").await;
+    assert!(text.contains("repeats the previous rollback"), "{text}");
+    assert_eq!(fixture.fetch_last_output("kept").await, "3");
+    fixture.wait_until_healthy().await;
+    fixture.run_checked("verify bank").await;
+}
+
+#[tokio::test]
+async fn a_loss_that_the_dry_run_could_not_see_pauses_until_a_module_keeps_the_value() {
+    let fixture = Fixture::start_narrow_bank().await;
+    fixture.run_checked("deploy bank wide.wat").await;
+    fixture.append_and_wait("a", "1").await;
+    fixture.run_checked("pause bank").await;
+    fixture.append_amounts("a", "1k").await;
+    let reply = fixture.run_command("deploy bank trapping.wat", "").await;
+    assert!(reply.status == 0 && reply.stderr.contains("1 not processed yet"), "{reply:?}");
+    fixture.run_checked("deploy bank wide.wat --canary-key a").await;
+    fixture.run_checked("resume bank").await;
+    assert_eq!(fixture.fetch_last_output("a").await, "1k");
+
+    let reply = fixture.run_command("deploy bank trapping.wat", "").await;
+    reply.assert_command_failure("pass --allow-state-change (");
+    fixture.run_checked("rollback bank").await;
+    fixture.append_amounts("a", "2").await;
+    assert_eq!(fixture.wait_for_pause("a").await, json!([2, "state_change"]));
+    // The workload bypasses the deployment at which it paused.
+    fixture.write_file("wider.wat", build_module("0--", 9));
+    fixture.run_checked("deploy bank wider.wat").await;
+    assert_eq!(fixture.fetch_last_output("a").await, "2k-");
+    fixture.run_checked("verify bank").await;
+}
+
+#[tokio::test]
+async fn the_dry_run_crosses_deployments_and_a_state_change_allows_no_trap() {
+    let fixture = Fixture::start_narrow_bank().await;
+    fixture.append_and_wait("a", "111 111 111").await;
+    fixture.append_and_wait("b", "1").await;
+    fixture.write_file("harmless.wat", build_module("0", 8));
+    fixture.run_checked("deploy bank harmless.wat").await;
+    fixture.append_and_wait("a", "2").await;
+
+    let reply = fixture.run_command("deploy bank trapping.wat --dry-run --json", "").await;
+    let report: Value = serde_json::from_str(&reply.text).unwrap();
+    assert_eq!((reply.status, &report["input_count"]), (1, &json!(5)));
+    assert_eq!(report["new_faults"].as_array().unwrap().len(), 3);
+    let reply = fixture.run_command("deploy bank trapping.wat --dry-run --inputs 1", "").await;
+    assert!(reply.status == 0 && reply.stderr.contains("omitted 3 of 5 inputs"), "{reply:?}");
+
+    let reply = fixture.run_command("deploy bank trapping.wat --allow-state-change", "").await;
+    reply.assert_command_failure("pass --allow-new-traps");
+    fixture.run_checked("deploy bank trapping.wat --canary-key b").await;
+    let reply = fixture.send("POST /v1/apps/bank/promote", "").await;
+    reply.assert_error(409, "state_change", "a: input 0 would fail");
+    let report = fixture.send("POST /v1/apps/bank/promote?allow_new_traps=true", "").await;
+    assert_eq!(report.parse_json()["allows_state_change"], false);
+}
