@@ -127,6 +127,7 @@ fn commit_steps(outbox: &mut Outbox, batch: &mut FeedBatch) -> u64 {
                     let next_input_offset =
                         step.expected.next_input_offset + step.input_count.into();
                     batch.push(&FeedItem::StepCommitted {
+                        timer_count: 0,
                         workload: step.workload,
                         next_input_offset,
                     });

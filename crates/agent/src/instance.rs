@@ -1,10 +1,14 @@
 //! A workload's instance with its uncommitted results. It can move to another thread.
 
+use std::collections::VecDeque;
+
 use tailfold_protocol::{
     InputOffset,
+    deployment::Boundary,
     input_digest::InputDigest,
     live_query::{LiveQuery, QueryAnswer},
     records::InputRecord,
+    timer::FoldPoint,
 };
 use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
 
@@ -34,12 +38,12 @@ pub struct WorkloadInstance {
 /// A bounded amount of folding.
 pub struct FoldTask {
     pub run: InputRun,
-    /// The boundaries that precede the next input.
-    pub migrations: Vec<Program>,
+    /// The boundaries at the next input that the instance has not passed.
+    pub migrations: VecDeque<(Boundary, Program)>,
     /// The task stops before the input at this offset, which is after the next input.
     pub limit: InputOffset,
     pub budget_ns: u64,
-    /// The task stops before an input that needs more gas, unless that input follows `migrations`.
+    /// The task stops before a transaction that needs more gas, unless that follows a migration.
     pub gas_allowance: u64,
 }
 
@@ -47,9 +51,11 @@ pub struct FoldTask {
 #[derive(Clone, Copy, Default)]
 pub struct FoldCost {
     pub input_count: u64,
+    /// The inputs and the timers.
+    pub transaction_count: u64,
     pub total_ns: u64,
     pub max_input_ns: u64,
-    /// The time of a last input that exhausted its allowance and was rolled back, or 0.
+    /// The time of a last transaction that exhausted its allowance and was rolled back, or 0.
     pub wasted_ns: u64,
 }
 
@@ -69,49 +75,71 @@ impl WorkloadInstance {
     /// Returns the offset of the next input.
     #[inline]
     pub fn get_offset(&self) -> InputOffset {
-        self.results.get_end()
+        self.get_point().offset
     }
 
-    /// Folds the next input within `gas_allowance`. After an error the instance must be discarded.
     #[inline]
-    pub fn try_input(
+    pub fn get_point(&self) -> FoldPoint {
+        self.workload.get_position().get_point()
+    }
+
+    /// Runs the next timer that precedes `input`, or else `input`, within `gas_allowance`. After an
+    /// error the instance must be discarded.
+    #[inline]
+    pub fn try_transaction(
         &mut self,
         input: &InputRecord<'_>,
         gas_allowance: u64,
     ) -> Result<FoldCost, RuntimeError> {
         let outputs = self.results.get_output_buffer();
         let previous_bytes = outputs.len();
-        let Some(outcome) = self.workload.try_apply_input(input, 0, outputs, gas_allowance)? else {
+        let Some(outcome) = self.workload.try_transaction(input, 0, outputs, gas_allowance)? else {
             let wasted_ns = estimate_gas_ns(gas_allowance) + REJECTION_NS;
             return Ok(FoldCost { wasted_ns, ..FoldCost::default() });
         };
-        let effects = self.workload.take_effects();
+        let (effects, position) = (self.workload.take_effects(), self.workload.get_position());
         // An output is hashed and copied as an input is.
         let input_bytes =
             (input.data.len() + effects.len() + outputs.len() - previous_bytes) as u64;
-        self.results.record_effects(effects);
-        self.results.record_input(self.workload.get_position(), InputDigest::from_input(input));
+        let timers = outcome.has_timer_changes.then(|| self.workload.get_timers().build_summary());
+        self.results.record_effects(effects, timers);
+        self.results.record_transaction(position, InputDigest::from_input(input));
         let cost = ReplayCost { input_count: 1, input_bytes, gas: outcome.gas_used };
         let fold_ns = cost.estimate_duration().as_nanos() as u64
             + u64::from(outcome.is_rejected) * REJECTION_NS;
         self.schedule.record_input(fold_ns);
-        Ok(FoldCost { input_count: 1, total_ns: fold_ns, max_input_ns: fold_ns, wasted_ns: 0 })
+        Ok(FoldCost {
+            input_count: (position.timer_count == 0).into(),
+            transaction_count: 1,
+            total_ns: fold_ns,
+            max_input_ns: fold_ns,
+            wasted_ns: 0,
+        })
     }
 
-    /// Runs the task's migrations together with the next input, so that the instance is never left
+    /// Runs each migration together with the next transaction, so that the instance is never left
     /// between the two. The task's run must contain the next input.
     pub fn run_task(&mut self, task: &mut FoldTask) -> Result<FoldCost, RuntimeError> {
+        assert!(self.get_offset() < task.limit, "the task ends at its start {}", task.limit);
         let mut cost = FoldCost::default();
-        for program in &task.migrations {
-            cost.total_ns += self.workload.estimate_snapshot_duration().as_nanos() as u64;
-            self.results.record_migration(self.workload.migrate_to(program)?);
-        }
-        let mut gas_allowance =
-            if task.migrations.is_empty() { task.gas_allowance } else { u64::MAX };
         while let Some(input) = task.run.seek_input(self.get_offset()) {
-            let added = self.try_input(&input, gas_allowance)?;
-            gas_allowance = task.gas_allowance;
+            let mut gas_allowance = task.gas_allowance;
+            while let Some((boundary, program)) =
+                task.migrations.pop_front_if(|(next, _)| self.workload.is_at_boundary(next, &input))
+            {
+                cost.total_ns += self.workload.estimate_snapshot_duration().as_nanos() as u64;
+                self.results.record_migration(self.workload.migrate_to(&program)?);
+                self.workload.adopt_timers(boundary.starts_at, &input);
+                gas_allowance = u64::MAX;
+            }
+            let added = self.try_transaction(&input, gas_allowance)?;
+            assert!(
+                added.input_count == 0 || task.migrations.is_empty(),
+                "input {} was folded before its migrations",
+                input.offset
+            );
             cost.input_count += added.input_count;
+            cost.transaction_count += added.transaction_count;
             cost.total_ns += added.total_ns;
             cost.max_input_ns = cost.max_input_ns.max(added.total_ns);
             cost.wasted_ns = added.wasted_ns;

@@ -1,17 +1,17 @@
-//! The results of a workload's inputs that are not yet known to be committed.
+//! The results of a workload's transactions that are not yet known to be committed.
 //!
-//! They include the position after every input, so an agent can check its chain hash against
+//! They include the position after every transaction, so an agent can check its chain hash against
 //! any committed position and resend from it, also when another agent cut its steps differently.
 //!
 //! # Invariants
 //!
-//! - `entries[i]` describes the input at offset `base.next_input_offset + i`.
-//! - `outputs` holds the outputs of exactly those inputs, in order.
+//! - The points of `base` and of `entries` ascend by one transaction each.
+//! - `outputs` holds the outputs of exactly those transactions, in order.
 
 use std::collections::VecDeque;
 
 use tailfold_protocol::{
-    InputOffset, WorkloadIndex,
+    WorkloadIndex,
     codec::{decode_sequence, encode_into},
     deployment::MigrationVerdict,
     effect::Effect,
@@ -19,13 +19,14 @@ use tailfold_protocol::{
     pause::Revision,
     prefetch::prefetch_range,
     step::{Position, Step, StepBatch, StepEffects, StepOutput},
+    timer::{FoldPoint, StepTimers, TimerSummary},
 };
 
-/// A step ends with the input whose outputs reach this size.
+/// A step ends with the transaction whose outputs reach this size.
 const MAX_STEP_OUTPUT_BYTES: u64 = 256 << 10;
 
-/// The range of the size limit. A workload can fold only that much in each commit's round
-/// trip, so small results have the higher limit; see journal/hot-key-windows.md.
+/// The range of the size limit. A workload can fold only that much in each commit's round trip, so
+/// small results have the higher limit; see journal/hot-key-windows.md.
 const SIZE_LIMITS_BYTES: (usize, usize) = (1 << 20, 4 << 20);
 const SMALL_RESULT_BYTES: usize = 512;
 
@@ -34,10 +35,27 @@ const MAX_UNUSED_OUTPUT_BYTES: usize = 128 << 10;
 
 struct Entry {
     position: Position,
+    /// Of the input that the transaction is or precedes.
     input_digest: InputDigest,
-    /// The size of all outputs that were recorded, up to and including this input's.
+    /// The size of all outputs that were recorded, up to and including this transaction's.
     outputs_end: u64,
     is_snapshot_point: bool,
+}
+
+/// What one transaction did apart from its outputs.
+struct Effects {
+    /// The point before the transaction.
+    start: FoldPoint,
+    /// [`Effect`] encodings.
+    encoded: Vec<u8>,
+    /// Present if the transaction changed a timer.
+    timers: Option<TimerSummary>,
+}
+
+impl Effects {
+    fn get_size_bytes(&self) -> usize {
+        size_of::<Self>() + self.encoded.len()
+    }
 }
 
 pub struct UncommittedResults {
@@ -47,10 +65,10 @@ pub struct UncommittedResults {
     entries: Vec<Entry>,
     /// [`StepOutput`] encodings. Their input indexes are assigned when a step is encoded.
     outputs: Vec<u8>,
-    /// Each verdict, with the offset of the input that follows its migration.
-    migrations: Vec<(InputOffset, MigrationVerdict)>,
-    /// The [`Effect`] encodings of each input that has any, and their total size.
-    effects: VecDeque<(InputOffset, Vec<u8>)>,
+    /// Each verdict, with the point before the transaction that follows its migration.
+    migrations: Vec<(FoldPoint, MigrationVerdict)>,
+    /// Those of each transaction that has any, and their total size.
+    effects: VecDeque<Effects>,
     effect_bytes: usize,
 }
 
@@ -61,13 +79,13 @@ impl UncommittedResults {
     }
 
     #[inline]
-    pub fn get_start(&self) -> InputOffset {
-        self.base.next_input_offset
+    pub fn get_start(&self) -> FoldPoint {
+        self.base.get_point()
     }
 
     #[inline]
-    pub fn get_end(&self) -> InputOffset {
-        self.get_start() + self.entries.len() as u64
+    pub fn get_end(&self) -> FoldPoint {
+        self.get_cursor(self.entries.len()).0.get_point()
     }
 
     #[inline]
@@ -83,7 +101,7 @@ impl UncommittedResults {
             >= (self.entries.len() * SMALL_RESULT_BYTES).clamp(min_bytes, max_bytes)
     }
 
-    /// Returns the buffer that receives the next input's outputs before [`Self::record_input`].
+    /// Returns the buffer that receives the next outputs before [`Self::record_transaction`].
     #[inline]
     pub fn get_output_buffer(&mut self) -> &mut Vec<u8> {
         &mut self.outputs
@@ -97,22 +115,29 @@ impl UncommittedResults {
         }
     }
 
-    /// Records the effects of the next input.
+    /// Records the effects of the next transaction, and the timers after it if it changes them.
     #[inline]
-    pub fn record_effects(&mut self, effects: Vec<u8>) {
-        if !effects.is_empty() {
-            self.effect_bytes += effects.len();
-            self.effects.push_back((self.get_end(), effects));
+    pub fn record_effects(&mut self, encoded: Vec<u8>, timers: Option<TimerSummary>) {
+        if !encoded.is_empty() || timers.is_some() {
+            let effects = Effects { start: self.get_end(), encoded, timers };
+            self.effect_bytes += effects.get_size_bytes();
+            self.effects.push_back(effects);
         }
     }
 
-    /// Records a migration that precedes the next input.
+    /// Records a migration that precedes the next transaction.
     pub fn record_migration(&mut self, verdict: MigrationVerdict) {
         self.migrations.push((self.get_end(), verdict));
     }
 
     #[inline]
-    pub fn record_input(&mut self, position: Position, input_digest: InputDigest) {
+    pub fn record_transaction(&mut self, position: Position, input_digest: InputDigest) {
+        let (previous, point) = (self.get_end(), position.get_point());
+        assert!(
+            point == FoldPoint::from(previous.offset + 1)
+                || point == FoldPoint { timer_count: previous.timer_count + 1, ..previous },
+            "the transaction after {previous} ends at {point}"
+        );
         let outputs_end = self.outputs_start + self.outputs.len() as u64;
         self.entries.push(Entry { position, input_digest, outputs_end, is_snapshot_point: false });
     }
@@ -120,42 +145,52 @@ impl UncommittedResults {
     /// Makes a step end at the current end and declare a snapshot point.
     pub fn mark_snapshot_point(&mut self) {
         if let Some(entry) = self.entries.last_mut() {
+            assert_eq!(entry.position.timer_count, 0, "a snapshot point is between two inputs");
             entry.is_snapshot_point = true;
         }
     }
 
-    /// Returns `None` if `offset` is outside `start..=end`.
-    pub fn find_position(&self, offset: InputOffset) -> Option<Position> {
-        self.find_cursor(offset).map(|(position, _)| position)
+    /// Returns the last position at or before `point`, or `None` if that is trimmed.
+    pub fn find_position(&self, point: FoldPoint) -> Option<Position> {
+        (point >= self.get_start()).then(|| *self.get_cursor(self.count_entries_through(point)).0)
     }
 
     #[inline]
-    fn find_cursor(&self, offset: InputOffset) -> Option<(Position, u64)> {
-        match offset.0.checked_sub(self.get_start().0)?.checked_sub(1) {
-            None => Some((self.base, self.outputs_start)),
-            Some(index) => {
-                self.entries.get(index as usize).map(|entry| (entry.position, entry.outputs_end))
-            }
+    fn count_entries_through(&self, point: FoldPoint) -> usize {
+        self.entries.partition_point(|entry| entry.position.get_point() <= point)
+    }
+
+    /// Returns the position and the total size of the outputs after `entry_count` entries.
+    #[inline]
+    fn get_cursor(&self, entry_count: usize) -> (&Position, u64) {
+        match self.entries[..entry_count].last() {
+            Some(entry) => (&entry.position, entry.outputs_end),
+            None => (&self.base, self.outputs_start),
         }
     }
 
-    /// Discards the results of the inputs below `offset`.
+    /// Discards the results of the transactions before `point`.
     #[inline]
-    pub fn trim(&mut self, offset: InputOffset) {
-        let offset = offset.min(self.get_end());
-        if offset > self.get_start()
-            && let Some((base, outputs_start)) = self.find_cursor(offset)
-        {
-            self.entries.drain(..(offset.0 - self.get_start().0) as usize);
-            self.outputs.drain(..(outputs_start - self.outputs_start) as usize);
-            self.migrations.retain(|(input_offset, _)| *input_offset >= offset);
-            while let Some((_, effects)) = self.effects.pop_front_if(|(input, _)| *input < offset) {
-                self.effect_bytes -= effects.len();
-            }
-            (self.base, self.outputs_start) = (base, outputs_start);
-            if self.outputs.capacity() > MAX_UNUSED_OUTPUT_BYTES + 4 * self.outputs.len() {
-                self.shrink_buffers();
-            }
+    pub fn trim(&mut self, point: FoldPoint) {
+        let entry_count = self.count_entries_through(point);
+        if entry_count == 0 {
+            return;
+        }
+        let (&base, outputs_start) = self.get_cursor(entry_count);
+        self.entries.drain(..entry_count);
+        self.outputs.drain(..(outputs_start - self.outputs_start) as usize);
+        self.migrations.retain(|(start, _)| *start >= base.get_point());
+        while let Some(effects) = self.effects.pop_front_if(|next| next.start < base.get_point()) {
+            self.effect_bytes -= effects.get_size_bytes();
+        }
+        (self.base, self.outputs_start) = (base, outputs_start);
+        assert!(
+            !self.entries.is_empty() || self.get_size_bytes() == 0,
+            "{} bytes belong to no transaction",
+            self.get_size_bytes()
+        );
+        if self.outputs.capacity() > MAX_UNUSED_OUTPUT_BYTES + 4 * self.outputs.len() {
+            self.shrink_buffers();
         }
     }
 
@@ -166,21 +201,25 @@ impl UncommittedResults {
         self.outputs.shrink_to(1024.max(self.outputs.len() * 2));
     }
 
-    /// Appends a step that starts at `from`, which must be in `start..end`, and returns its end.
+    /// Appends a step that starts at the last position at or before `from`, which must be in
+    /// `start..end`, and returns its end.
     #[inline]
     pub fn encode_step(
         &self,
         (workload, revision): (WorkloadIndex, Revision),
-        from: InputOffset,
+        from: FoldPoint,
         scratch: &mut Vec<u8>,
         steps: &mut StepBatch,
-    ) -> InputOffset {
-        let (expected, step_start) = self.find_cursor(from).expect("the results contains `from`");
-        let entries = &self.entries[(from.0 - self.get_start().0) as usize..];
-        let (mut last, mut input_count, mut cursor) = (&entries[0], 0, step_start);
+    ) -> FoldPoint {
+        let (start, end) = (self.get_start(), self.get_end());
+        assert!((start..end).contains(&from), "a step starts at {from}, outside {start}..{end}");
+        let first_index = self.count_entries_through(from);
+        let (&expected, step_start) = self.get_cursor(first_index);
+        let (from, entries) = (expected.get_point(), &self.entries[first_index..]);
+        let (mut last, mut entry_count, mut cursor) = (&entries[0], 0, step_start);
         scratch.clear();
-        let mut first_fault = None;
-        let mut effect_index = self.effects.partition_point(|(offset, _)| *offset < from);
+        let (mut first_fault, mut input_index, mut summary) = (None, 0, None);
+        let mut effect_index = self.effects.partition_point(|effects| effects.start < from);
         let mut step_effects = Vec::new();
         'entries: for entry in entries {
             if entry.position.deployment != last.position.deployment {
@@ -189,58 +228,59 @@ impl UncommittedResults {
             let range = cursor - self.outputs_start..entry.outputs_end - self.outputs_start;
             let outputs = &self.outputs[range.start as usize..range.end as usize];
             for output in decode_sequence::<StepOutput<'_>>(outputs) {
-                let body = output.expect("the runtime encoded the output").body;
+                let output = output.expect("the runtime encoded the output");
                 // The shard can pause a workload only at the start of a step. If it commits the fault
                 // that starts one, it also commits later faults of that kind.
-                if let Some((kind, _)) = body.find_fault() {
-                    first_fault = first_fault.or((input_count == 0).then_some(kind));
+                if let Some((kind, _)) = output.body.find_fault() {
+                    first_fault = first_fault.or((entry_count == 0).then_some(kind));
                     if first_fault != Some(kind) {
                         break 'entries;
                     }
                 }
-                encode_into(&StepOutput { input_index: input_count, body }, scratch);
+                encode_into(&StepOutput { input_index, ..output }, scratch);
             }
-            if let Some((offset, effects)) = self.effects.get(effect_index)
-                && *offset < entry.position.next_input_offset
+            if let Some(effects) = self.effects.get(effect_index)
+                && effects.start < entry.position.get_point()
             {
-                step_effects.reserve(effects.len() + 16);
-                for effect in decode_sequence::<Effect<'_>>(effects) {
-                    encode_into(
-                        &(input_count, effect.expect("the runtime encoded it")),
-                        &mut step_effects,
-                    );
+                step_effects.reserve(effects.encoded.len() + 16);
+                for effect in decode_sequence::<Effect<'_>>(&effects.encoded) {
+                    let effect = effect.expect("the runtime encoded the effect");
+                    encode_into(&(input_index, effect), &mut step_effects);
                 }
-                effect_index += 1;
+                (summary, effect_index) = (effects.timers.or(summary), effect_index + 1);
             }
-            (last, input_count, cursor) = (entry, input_count + 1, entry.outputs_end);
+            input_index += u32::from(entry.position.timer_count == 0);
+            (last, entry_count, cursor) = (entry, entry_count + 1, entry.outputs_end);
             let size_bytes = cursor - step_start + step_effects.len() as u64;
             if entry.is_snapshot_point || size_bytes >= MAX_STEP_OUTPUT_BYTES {
                 break;
             }
         }
-        let migrations = self.migrations.iter().filter(|(offset, _)| *offset == from);
+        let timer_count = last.position.timer_count;
+        assert!(timer_count == 0 || summary.is_some(), "a timer fired without a summary");
+        let earlier = entries[..entry_count - 1].iter();
+        let inputs = earlier.filter(|entry| entry.position.timer_count == 0).chain([last]);
+        let migrations = self.migrations.iter().filter(|(start, _)| *start == from);
         steps.push(&Step {
             workload,
             expected,
             revision,
             migrations: migrations.map(|(_, verdict)| verdict.clone()).collect(),
-            input_count,
+            input_count: input_index,
             chain_hash: last.position.chain_hash,
             is_snapshot_point: last.is_snapshot_point,
             outputs: scratch,
             effects: StepEffects(&step_effects),
-            input_digest: entries[..input_count as usize]
-                .iter()
-                .map(|entry| entry.input_digest)
-                .sum(),
+            input_digest: inputs.map(|entry| entry.input_digest).sum(),
+            timers: summary.map(|summary| StepTimers { timer_count, summary }),
         });
-        last.position.next_input_offset
+        last.position.get_point()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::{DeploymentId, Digest, OutputOffset, records::OutputBody};
+    use tailfold_protocol::{DeploymentId, Digest, InputOffset, OutputOffset, records::OutputBody};
 
     use super::*;
 
@@ -250,6 +290,7 @@ mod tests {
             output_tail: OutputOffset(offset),
             chain_hash: Digest([offset as u8; 32]),
             deployment: DeploymentId(deployment),
+            timer_count: 0,
         }
     }
 
@@ -262,15 +303,17 @@ mod tests {
                 4 => results.record_migration(MigrationVerdict::Migrated),
                 _ => {}
             }
-            let output = StepOutput { input_index: 0, body: OutputBody::Data(&[offset]) };
+            let output =
+                StepOutput { input_index: 0, timer_id: None, body: OutputBody::Data(&[offset]) };
             encode_into(&output, results.get_output_buffer());
             let position = create_position(u64::from(offset) + 1, 1 + u32::from(offset >= 4));
-            results.record_input(position, InputDigest::default());
+            results.record_transaction(position, InputDigest::default());
         }
         results
     }
 
-    fn encode_steps(results: &UncommittedResults, mut from: InputOffset) -> StepBatch {
+    fn encode_steps(results: &UncommittedResults, offset: InputOffset) -> StepBatch {
+        let mut from = FoldPoint::from(offset);
         let mut steps = StepBatch::default();
         while from < results.get_end() {
             from = results.encode_step(Default::default(), from, &mut Vec::new(), &mut steps);
@@ -284,8 +327,8 @@ mod tests {
             let mut results = UncommittedResults::new(create_position(0, 1));
             while !results.is_full() {
                 results.get_output_buffer().extend(vec![0; output_bytes]);
-                results.record_input(
-                    create_position(results.get_end().0 + 1, 1),
+                results.record_transaction(
+                    create_position(results.get_end().offset.0 + 1, 1),
                     InputDigest::default(),
                 );
             }
@@ -307,13 +350,16 @@ mod tests {
     #[test]
     fn resends_from_the_middle_of_a_step_after_a_trim() {
         let mut results = create_results();
-        results.trim(InputOffset(3));
-        assert_eq!(results.find_position(InputOffset(2)), None);
+        results.trim(InputOffset(3).into());
+        assert_eq!(results.find_position(InputOffset(2).into()), None);
         let steps = encode_steps(&results, InputOffset(5));
         let step = steps.iter().next().unwrap().unwrap();
         assert_eq!((step.expected, step.input_count), (create_position(5, 2), 1));
         assert_eq!(step.migrations, []);
         let outputs: Vec<_> = step.decode_outputs().map(Result::unwrap).collect();
-        assert_eq!(outputs, [StepOutput { input_index: 0, body: OutputBody::Data(&[5]) }]);
+        assert_eq!(
+            outputs,
+            [StepOutput { input_index: 0, timer_id: None, body: OutputBody::Data(&[5]) }]
+        );
     }
 }

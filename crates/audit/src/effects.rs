@@ -15,7 +15,6 @@ use crate::{
     AuditError, Auditor, Explanation, Payload, report::serialize_time, source::WorkloadSource,
 };
 
-const MAX_FOLLOWED_MESSAGE_COUNT: usize = 1000;
 const CONCURRENT_SEARCH_COUNT: usize = 32;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A search reads this many pages of a receiver's inputs, each up to twice as long as the last.
@@ -30,12 +29,20 @@ pub enum CauseReport {
         timer_id: TimerId,
         #[serde(serialize_with = "serialize_time")]
         deadline: Timestamp,
-        set_by: InputOffset,
+        /// Unknown for a timer from format version 2 that fires before its own input.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        set_by: Option<InputOffset>,
     },
     Message {
         app: String,
         key: String,
         sent_by: InputOffset,
+    },
+    RedriveTimers {
+        faulted_at: InputOffset,
+    },
+    DismissTimers {
+        end: InputOffset,
     },
 }
 
@@ -44,11 +51,13 @@ impl CauseReport {
     pub fn from_input(input: &InputRecord<'_>) -> Option<Self> {
         Some(match input.cause.decode().ok()?? {
             InputCause::Timer { timer_id, deadline, set_by } => {
-                Self::Timer { timer_id, deadline, set_by }
+                Self::Timer { timer_id, deadline, set_by: Some(set_by) }
             }
             InputCause::Message { app, key, sent_by, .. } => {
                 Self::Message { app: app.into(), key: key.into(), sent_by }
             }
+            InputCause::RedriveTimers { faulted_at, .. } => Self::RedriveTimers { faulted_at },
+            InputCause::DismissTimers { end } => Self::DismissTimers { end },
         })
     }
 }
@@ -56,8 +65,17 @@ impl CauseReport {
 impl fmt::Display for CauseReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Timer { timer_id: TimerId(id), deadline, set_by } => {
+            Self::Timer { timer_id: TimerId(id), deadline, set_by: Some(set_by) } => {
                 write!(formatter, "timer {id}, which input {set_by} set for {deadline}")
+            }
+            Self::Timer { timer_id: TimerId(id), deadline, set_by: None } => {
+                write!(formatter, "timer {id}, which was set for {deadline}")
+            }
+            Self::RedriveTimers { faulted_at } => {
+                write!(formatter, "a redrive of the timers that faulted at input {faulted_at}")
+            }
+            Self::DismissTimers { end } => {
+                write!(formatter, "a dismissal of the timers that faulted before input {end}")
             }
             Self::Message { app, key, sent_by } => {
                 write!(formatter, "a message from input {sent_by} of {app}/{key}")
@@ -106,7 +124,7 @@ impl From<Effect<'_>> for EffectReport {
 
 impl Auditor {
     /// Adds the receiver's input offset to the messages in the `explanation` of `app`/`key`. Omits those
-    /// that have not arrived, or whose receiver is unavailable or is refused by `can_audit`.
+    /// that have not arrived, or whose receiver `can_audit` refuses. Counts those whose search fails.
     pub async fn follow_messages(
         &self,
         client: &Client,
@@ -114,7 +132,11 @@ impl Auditor {
         explanation: &mut Explanation,
         can_audit: impl Fn(&str, &str) -> bool,
     ) -> Result<(), AuditError> {
-        if explanation.inputs.iter().all(|input| input.effects.is_empty()) {
+        if explanation
+            .inputs
+            .iter()
+            .all(|input| input.effects.is_empty() && input.timers.is_empty())
+        {
             return Ok(());
         }
         let (_, _, admission) = &self.admit_query(client, app, key).await?;
@@ -122,15 +144,13 @@ impl Auditor {
         let mut searches = Vec::new();
         for input in &mut explanation.inputs {
             let (sent_by, sent_after) = (input.offset, input.timestamp);
-            let messages = input
-                .effects
-                .iter_mut()
+            let messages = (input.timers.iter_mut().flat_map(|timer| &mut timer.effects))
+                .chain(input.effects.iter_mut().filter(|_| input.omitted_timer_count == 0))
                 .filter(|effect| matches!(effect, EffectReport::Send { .. }));
             for (message_index, message) in (0..).zip(messages) {
                 if let EffectReport::Send {
                     app: receiver_app, key: receiver_key, received_as, ..
                 } = message
-                    && searches.len() < MAX_FOLLOWED_MESSAGE_COUNT
                     && can_audit(receiver_app, receiver_key)
                     && let Ok(app_id) = map.find_application(receiver_app)
                 {
@@ -138,14 +158,18 @@ impl Auditor {
                         WorkloadSource::new(client, app_id, receiver_key.clone(), admission);
                     let cause = InputCause::Message { app, key, sent_by, message_index };
                     searches.push(async move {
-                        *received_as =
-                            find_input(&receiver, cause, sent_after).await.unwrap_or_default();
+                        *received_as = find_input(&receiver, cause, sent_after).await?;
+                        Ok::<_, Error>(())
                     });
                 }
             }
         }
+        let search_count = searches.len();
         let searches = stream::iter(searches).buffer_unordered(CONCURRENT_SEARCH_COUNT);
-        searches.take_until(tokio::time::sleep(SEARCH_TIMEOUT)).count().await;
+        let results = searches.take_until(tokio::time::sleep(SEARCH_TIMEOUT));
+        let followed_count =
+            results.filter(|result| std::future::ready(result.is_ok())).count().await;
+        explanation.unfollowed_message_count = (search_count - followed_count) as u64;
         Ok(())
     }
 }
@@ -159,7 +183,7 @@ async fn find_input(
     for page_index in 0..MAX_PAGE_COUNT {
         let inputs = source.read_inputs(from, FIRST_PAGE_INPUT_COUNT << page_index).await?;
         if inputs.is_empty() {
-            break;
+            return Ok(None);
         }
         for input in inputs.iter() {
             let input = input?;
@@ -169,5 +193,5 @@ async fn find_input(
             from = input.offset + 1;
         }
     }
-    Ok(None)
+    Err(Error::NotFound(format!("the message among the inputs before offset {from}")))
 }

@@ -1,13 +1,17 @@
 //! Explains a period input by input.
 
 use tailfold_client::Client;
-use tailfold_protocol::records::{InputRecord, OutputRecord};
-use tailfold_runtime::QueryError;
+use tailfold_protocol::{
+    Error, OutputOffset,
+    effect::InputCause,
+    records::{InputRecord, OutputRecord},
+};
+use tailfold_runtime::{DueTimer, QueryError};
 
 use crate::{
     AuditError, Auditor, CauseReport, ExplainedInput, Explanation, Payload, Period, StatePoint,
     history::History,
-    replay::{Replay, visit_inputs},
+    replay::{Replay, Transaction, visit_inputs},
     source::WorkloadSource,
     state_diff::{Value, list_changes, parse_state},
 };
@@ -50,39 +54,96 @@ impl Explainer {
         input: &InputRecord<'_>,
         committed: Option<&[OutputRecord<'_>]>,
     ) -> Result<(), AuditError> {
-        let migrations = self.replay.run_migrations()?;
-        let output_offset = self.replay.workload.get_position().output_tail;
-        let cause = CauseReport::from_input(input);
-        let is_cancelled = matches!(cause, Some(CauseReport::Timer { timer_id, deadline, .. })
-            if self.replay.workload.get_timers().get_deadline(timer_id) != Some(deadline));
-        let gas_used = self.replay.apply_input(input, committed)?.gas_used;
-        let state = self.query_state()?;
-        let changes = self
-            .state
-            .as_ref()
-            .zip(state.as_ref())
-            .map(|(before, after)| list_changes(before, after));
-        self.state = state;
-        self.examined_bytes += input.data.len() + self.replay.get_output_bytes();
-        let deployment = self.replay.workload.get_program().get_deployment();
+        let (mut timers, mut omitted_timer_count, mut migrations) = (Vec::new(), 0, Vec::new());
+        let names_timer = matches!(CauseReport::from_input(input), Some(CauseReport::Timer { .. }));
+        let mut explained = loop {
+            let output_offset = self.replay.workload.get_position().output_tail;
+            migrations.extend(self.replay.run_migrations(input)?);
+            let is_cancelled = names_timer && !self.replay.workload.is_timer_fired_by(input);
+            let transaction = self.replay.run_transaction(input)?;
+            if transaction.timer.is_some() && self.examined_bytes >= MAX_EXAMINED_BYTES {
+                omitted_timer_count += 1;
+                if self.replay.workload.find_due_timer(input).is_none() {
+                    self.state = self.query_state()?;
+                }
+                continue;
+            }
+            let mut explained = self.explain_transaction(input, &transaction, output_offset)?;
+            explained.migrations = std::mem::take(&mut migrations);
+            match transaction.timer {
+                Some(_) => timers.push(explained),
+                None => break ExplainedInput { is_cancelled, ..explained },
+            }
+        };
+        self.replay.check_outputs(input.offset, committed)?;
+        // An input that only advanced the time stands for the last timer that it fired.
+        if explained.is_cancelled
+            && explained.migrations.is_empty()
+            && explained.outputs.is_empty()
+            && omitted_timer_count == 0
+        {
+            explained = timers.pop().unwrap_or(explained);
+        }
+        let restored_time = input.cause.find_restored_time();
         self.inputs.push(ExplainedInput {
-            offset: input.offset,
-            timestamp: input.timestamp,
-            data: Payload(input.data.to_vec()),
-            origin: None,
-            cause,
-            is_cancelled,
-            effects: self.replay.list_effects(),
-            migrations,
-            deployment: deployment.id,
-            module_hash: deployment.module_hash,
-            gas_used,
-            output_offset,
-            outputs: self.replay.list_outputs(),
-            rejection_detail: self.replay.workload.get_fault_detail().map(String::from),
-            changes,
+            timers,
+            omitted_timer_count,
+            restored_time,
+            ..explained
         });
         Ok(())
+    }
+
+    /// Describes the last transaction, without the migrations and the timers before it.
+    fn explain_transaction(
+        &mut self,
+        input: &InputRecord<'_>,
+        transaction: &Transaction,
+        output_offset: OutputOffset,
+    ) -> Result<ExplainedInput, AuditError> {
+        let rejection_detail = self.replay.workload.get_fault_detail().map(String::from);
+        let state = self.query_state()?;
+        let states = self.state.as_ref().zip(state.as_ref());
+        let changes = states.map(|(before, after)| list_changes(before, after));
+        self.state = state;
+        let (data, cause) = match transaction.timer {
+            Some(DueTimer { timer_id, deadline, set_by, .. }) => {
+                // Of a timer from format version 2, only its own input has the setter.
+                let set_by = set_by.or(match input.cause.decode().map_err(Error::from)? {
+                    Some(InputCause::Timer { timer_id: id, set_by, .. }) if id == timer_id => {
+                        Some(set_by)
+                    }
+                    _ => None,
+                });
+                (&[][..], Some(CauseReport::Timer { timer_id, deadline, set_by }))
+            }
+            None => (input.data, CauseReport::from_input(input)),
+        };
+        self.examined_bytes +=
+            size_of::<ExplainedInput>() + data.len() + self.replay.count_result_bytes(transaction);
+        let (outputs, effects) = self.replay.list_results(transaction);
+        let deployment = self.replay.workload.get_program().get_deployment();
+        Ok(ExplainedInput {
+            offset: input.offset,
+            timestamp: input.timestamp,
+            data: Payload(data.to_vec()),
+            origin: None,
+            cause,
+            handler_time: transaction.timer.map(|timer| timer.time),
+            restored_time: None,
+            timers: Vec::new(),
+            omitted_timer_count: 0,
+            is_cancelled: false,
+            effects,
+            migrations: Vec::new(),
+            deployment: deployment.id,
+            module_hash: deployment.module_hash,
+            gas_used: transaction.outcome.gas_used,
+            output_offset,
+            outputs,
+            rejection_detail,
+            changes,
+        })
     }
 }
 
@@ -148,6 +209,7 @@ impl Auditor {
             to_offset,
             next_offset,
             inputs: explainer.inputs,
+            unfollowed_message_count: 0,
         })
     }
 }

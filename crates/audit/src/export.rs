@@ -139,9 +139,9 @@ pub fn verify_export(
     };
     let program = read_program()?;
     let mut migrations = VecDeque::new();
-    for Boundary { input_offset, verdict, .. } in boundaries {
-        let verdict = verdict.ok_or_else(|| create_error("a migration verdict"))?;
-        migrations.push_back(PendingMigration { input_offset, target: read_program()?, verdict });
+    for boundary in boundaries {
+        boundary.verdict.as_ref().ok_or_else(|| create_error("a migration verdict"))?;
+        migrations.push_back(PendingMigration { boundary, target: read_program()? });
     }
     let chunks = snapshot.chunk_hashes.iter().map(|_| match reader.read_frame()? {
         Frame::Chunk(chunk) => Ok(chunk),

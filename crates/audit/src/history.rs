@@ -273,15 +273,7 @@ impl History {
         };
         let reader = SpanReader::new(self.source.clone(), start..offset, options);
 
-        let mut migrations = VecDeque::new();
-        for Boundary { deployment, input_offset, verdict } in self.boundaries.clone() {
-            if let Some(verdict) =
-                verdict.filter(|_| (start..self.range.end).contains(&input_offset))
-            {
-                let target = self.load_program(deployment).await?.program;
-                migrations.push_back(PendingMigration { input_offset, target, verdict });
-            }
-        }
+        let migrations = self.load_migrations(start..self.range.end).await?;
         let (key, skips, committed) = (self.source.key.clone(), self.skips.clone(), self.committed);
         let job = self.prepare_workload(snapshot).await?.add_step(move |mut workload| {
             workload.set_skips(&skips);
@@ -297,6 +289,41 @@ impl History {
             }
             replay.check_committed_position(&committed).map(|()| replay)
         }))
+    }
+
+    /// Returns the committed boundaries at the inputs in `range`.
+    async fn load_migrations(
+        &self,
+        range: Range<InputOffset>,
+    ) -> Result<VecDeque<PendingMigration>, AuditError> {
+        let mut migrations = VecDeque::new();
+        for boundary in &self.boundaries {
+            if boundary.verdict.is_some() && range.contains(&boundary.input_offset) {
+                let target = self.load_program(boundary.deployment).await?.program;
+                migrations.push_back(PendingMigration { boundary: boundary.clone(), target });
+            }
+        }
+        Ok(migrations)
+    }
+
+    /// Continues `replay`, which is at `range.end`, with the committed timers that are due by `time`.
+    pub async fn fire_timers(
+        &self,
+        mut replay: Replay,
+        time: Timestamp,
+    ) -> Result<Replay, AuditError> {
+        let (offset, committed) = (self.range.end, self.committed);
+        if committed.get_point() <= offset.into() {
+            return Ok(replay);
+        }
+        replay.migrations = self.load_migrations(offset..offset + 1).await?;
+        let inputs = self.source.read_inputs(offset, 1).await?;
+        let fire_timers = move || {
+            let input = inputs.iter().next().transpose().map_err(Error::from)?;
+            let input = input.ok_or_else(|| Error::NotFound(format!("input {offset}")))?;
+            replay.fire_timers(&input, time, &committed).map(|()| replay)
+        };
+        self.auditor.run_job(fire_timers).await
     }
 
     /// Replays the spans of `reader`, and passes each span's input count to `report_progress`.

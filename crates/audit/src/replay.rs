@@ -3,22 +3,30 @@
 use std::collections::VecDeque;
 
 use tailfold_protocol::{
-    Error, InputOffset,
+    Error, InputOffset, OutputOffset, Timestamp,
     codec::decode_sequence,
-    deployment::MigrationVerdict,
+    deployment::{Boundary, MigrationVerdict},
     effect::Effect,
     records::{InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, StepOutput},
 };
-use tailfold_runtime::{InputOutcome, Program, Workload};
+use tailfold_runtime::{DueTimer, InputOutcome, Program, Workload};
 
 use crate::{AuditError, EffectReport, MigrationReport, Output, span::Span};
 
 /// A deployment boundary that a replay has not reached yet.
 pub struct PendingMigration {
-    pub input_offset: InputOffset,
+    /// Has a verdict.
+    pub boundary: Boundary,
     pub target: Program,
-    pub verdict: MigrationVerdict,
+}
+
+/// A timer or an input that was replayed.
+pub struct Transaction {
+    pub timer: Option<DueTimer>,
+    pub outcome: InputOutcome,
+    /// Where its encodings start in `Replay::outputs` and `Replay::effects`.
+    starts: (usize, usize),
 }
 
 pub struct Replay {
@@ -26,10 +34,12 @@ pub struct Replay {
     /// In order.
     pub migrations: VecDeque<PendingMigration>,
     pub snapshot_count: u64,
-    /// The `StepOutput` encodings of the last input.
+    /// The `StepOutput` encodings of the last input and of the timers before it.
     outputs: Vec<u8>,
-    /// Its `Effect` encodings.
+    /// Their `Effect` encodings.
     effects: Vec<u8>,
+    /// The offset of the first of `outputs`.
+    output_start: OutputOffset,
 }
 
 pub fn create_mismatch(offset: InputOffset, description: impl Into<String>) -> AuditError {
@@ -67,69 +77,103 @@ pub fn visit_inputs<'a>(
 
 impl Replay {
     pub fn new(workload: Workload, migrations: VecDeque<PendingMigration>) -> Self {
-        Self { workload, migrations, snapshot_count: 0, outputs: Vec::new(), effects: Vec::new() }
+        let (snapshot_count, outputs, effects, output_start) = Default::default();
+        Self { workload, migrations, snapshot_count, outputs, effects, output_start }
     }
 
     pub fn get_offset(&self) -> InputOffset {
         self.workload.get_position().next_input_offset
     }
 
-    /// Runs the migrations that precede the next input.
+    /// Runs the migrations that precede the next transaction. `input` is the next input.
     #[inline]
-    pub fn run_migrations(&mut self) -> Result<Vec<MigrationReport>, AuditError> {
-        let (offset, mut reports) = (self.get_offset(), Vec::new());
-        while let Some(migration) = self.migrations.pop_front_if(|next| next.input_offset == offset)
+    pub fn run_migrations(
+        &mut self,
+        input: &InputRecord<'_>,
+    ) -> Result<Vec<MigrationReport>, AuditError> {
+        let mut reports = Vec::new();
+        while let Some(PendingMigration { boundary, target }) =
+            self.migrations.pop_front_if(|next| self.workload.is_at_boundary(&next.boundary, input))
         {
-            let (deployment, committed) = (migration.target.get_deployment().id, migration.verdict);
-            let replayed = self.workload.replay_migration(&migration.target)?;
-            if replayed != committed {
+            let replayed = self.workload.replay_migration(&target)?;
+            self.workload.adopt_timers(boundary.starts_at, input);
+            let Boundary { deployment, verdict: committed, .. } = boundary;
+            if committed.as_ref() != Some(&replayed) {
                 let description = format!(
                     "migration to deployment {deployment}: committed={committed:?}, replayed={replayed:?}"
                 );
-                return Err(create_mismatch(offset, description));
+                return Err(create_mismatch(input.offset, description));
             }
             reports.push(MigrationReport { deployment, failure: get_failure(replayed) });
         }
         Ok(reports)
     }
 
-    /// Folds `input`, and compares its outputs and the chain hash with `committed`, if given.
+    /// Runs the next timer that precedes `input`, or else `input`, after its migrations.
+    #[inline]
+    pub fn run_transaction(&mut self, input: &InputRecord<'_>) -> Result<Transaction, AuditError> {
+        let before = self.workload.get_position();
+        if input.offset != before.next_input_offset {
+            let description = format!("the next stored input is {}", input.offset);
+            return Err(create_mismatch(before.next_input_offset, description));
+        } else if before.timer_count == 0 {
+            self.outputs.clear();
+            self.effects.clear();
+            self.output_start = before.output_tail;
+        }
+        self.run_migrations(input)?;
+        let (timer, starts) =
+            (self.workload.find_due_timer(input), (self.outputs.len(), self.effects.len()));
+        let outcome = self.workload.run_transaction(input, 0, &mut self.outputs)?;
+        self.effects.extend(self.workload.take_effects());
+        Ok(Transaction { timer, outcome, starts })
+    }
+
+    /// Runs the timers that precede `input`, then `input`, and compares their outputs and the chain
+    /// hash with `committed`, if given. Returns the outcome of the input itself.
     #[inline]
     pub fn apply_input(
         &mut self,
         input: &InputRecord<'_>,
         committed: Option<&[OutputRecord<'_>]>,
     ) -> Result<InputOutcome, AuditError> {
-        let before = self.workload.get_position();
-        if input.offset != before.next_input_offset {
-            let description = format!("the next stored input is {}", input.offset);
-            return Err(create_mismatch(before.next_input_offset, description));
+        loop {
+            if let Transaction { timer: None, outcome, .. } = self.run_transaction(input)? {
+                return self.check_outputs(input.offset, committed).map(|()| outcome);
+            }
         }
-        self.outputs.clear();
-        let outcome = self.workload.apply_input(input, 0, &mut self.outputs)?;
-        self.effects = self.workload.take_effects();
-        let Some(committed) = committed else { return Ok(outcome) };
-        let description = if committed.len() != outcome.output_count as usize {
+    }
+
+    /// Compares the outputs of the transactions at `offset` and the chain hash with `committed`.
+    #[inline]
+    pub fn check_outputs(
+        &self,
+        offset: InputOffset,
+        committed: Option<&[OutputRecord<'_>]>,
+    ) -> Result<(), AuditError> {
+        let Some(committed) = committed else { return Ok(()) };
+        let output_count = self.workload.get_position().output_tail.0 - self.output_start.0;
+        let description = if committed.len() != output_count as usize {
             format!(
                 "committed_output_count={}, replayed_output_count={}",
                 committed.len(),
-                outcome.output_count
+                output_count
             )
         } else if !self.has_outputs(committed) {
-            format!("the outputs from offset {} differ", before.output_tail)
+            format!("the outputs from offset {} differ", self.output_start)
         } else if (0..)
             .zip(committed)
-            .any(|(index, output)| output.offset != before.output_tail + index)
+            .any(|(index, output)| output.offset != self.output_start + index)
         {
-            format!("the committed outputs are not numbered from {}", before.output_tail)
+            format!("the committed outputs are not numbered from {}", self.output_start)
         } else if let Some(check) = committed.last().and_then(|output| output.chain_check)
             && check != self.workload.get_position().chain_hash.get_prefix()
         {
             "the chain hash differs".into()
         } else {
-            return Ok(outcome);
+            return Ok(());
         };
-        Err(create_mismatch(input.offset, description))
+        Err(create_mismatch(offset, description))
     }
 
     fn list_bodies(&self) -> impl Iterator<Item = OutputBody<'_>> {
@@ -139,17 +183,19 @@ impl Replay {
     /// Returns whether the last input produced exactly `committed`.
     #[inline]
     fn has_outputs(&self, committed: &[OutputRecord<'_>]) -> bool {
-        self.list_bodies().eq(committed.iter().map(|output| output.body))
+        (decode_sequence::<StepOutput<'_>>(&self.outputs).flatten())
+            .map(|output| (output.timer_id, output.body))
+            .eq(committed.iter().map(|output| (output.timer_id, output.body)))
     }
 
     /// Returns whether the last inputs of both replays produced the same outputs and effects.
     pub fn has_same_outputs(&self, other: &Self) -> bool {
-        self.outputs == other.outputs && self.effects == other.effects
+        self.list_bodies().eq(other.list_bodies()) && self.effects == other.effects
     }
 
-    /// Returns the encoded size of the outputs of the last input.
-    pub fn get_output_bytes(&self) -> usize {
-        self.outputs.len() + self.effects.len()
+    /// Returns the encoded size of the outputs and the effects of `last`, the last transaction.
+    pub fn count_result_bytes(&self, last: &Transaction) -> usize {
+        self.outputs.len() - last.starts.0 + self.effects.len() - last.starts.1
     }
 
     /// Returns the outputs of the last input.
@@ -161,10 +207,31 @@ impl Replay {
         decode_sequence::<Effect<'_>>(&self.effects).flatten().map(EffectReport::from).collect()
     }
 
+    /// Returns the outputs and the effects of `last`, which is the last transaction.
+    pub fn list_results(&self, last: &Transaction) -> (Vec<Output>, Vec<EffectReport>) {
+        let outputs = decode_sequence::<StepOutput<'_>>(&self.outputs[last.starts.0..]).flatten();
+        let effects = decode_sequence::<Effect<'_>>(&self.effects[last.starts.1..]).flatten();
+        (outputs.map(|output| output.body.into()).collect(), effects.map(Into::into).collect())
+    }
+
+    /// Runs the timers before `input` that are due by `time` and precede the position `committed`.
+    pub fn fire_timers(
+        &mut self,
+        input: &InputRecord<'_>,
+        time: Timestamp,
+        committed: &Position,
+    ) -> Result<(), AuditError> {
+        while self.workload.get_position().get_point() < committed.get_point()
+            && self.workload.find_due_timer(input).is_some_and(|timer| timer.time <= time)
+        {
+            self.run_transaction(input)?;
+        }
+        self.check_committed_position(committed)
+    }
+
     pub fn replay_span(&mut self, span: &Span) -> Result<(), AuditError> {
         let mut snapshots = span.snapshots.iter().peekable();
         visit_inputs(span, |input, committed| {
-            self.run_migrations()?;
             self.apply_input(input, committed)?;
             let offset = self.get_offset();
             if let Some(snapshot) =
@@ -190,9 +257,9 @@ impl Replay {
         Ok(())
     }
 
-    /// Compares the whole chain hash if the replay has reached the last processed input.
+    /// Compares the whole chain hash if the replay has reached the last committed transaction.
     pub fn check_committed_position(&self, committed: &Position) -> Result<(), AuditError> {
-        if self.get_offset() < committed.next_input_offset {
+        if self.workload.get_position().get_point() < committed.get_point() {
             return Ok(());
         }
         self.check_position(committed, "the shard")

@@ -19,7 +19,7 @@ pub enum StatePoint {
     Latest,
     /// The state after this many inputs.
     Offset(InputOffset),
-    /// The state after every input stamped at or before this time.
+    /// The state after every input stamped at or before this time, and the timers due by then.
     Time(Timestamp),
 }
 
@@ -81,6 +81,10 @@ fn serialize_optional_time<S: Serializer>(
     time.map(|time| time.to_string()).serialize(serializer)
 }
 
+fn is_zero<T: Default + PartialEq>(count: &T) -> bool {
+    *count == T::default()
+}
+
 /// Record bytes. Serializes as `{"encoding": "utf8" | "base64", "data": TEXT}`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payload(pub Vec<u8>);
@@ -126,6 +130,12 @@ pub struct StateReport {
     #[serde(serialize_with = "serialize_optional_time", skip_serializing_if = "Option::is_none")]
     pub time: Option<Timestamp>,
     pub offset: InputOffset,
+    /// The timers that fired after those inputs and by `time`, and that the state includes.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub fired_timer_count: u32,
+    /// The timers that were due by `time`, and that the state does not include.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unfired_timer_count: u64,
     /// The hash of the guest's memory and globals.
     pub digest: Digest,
     /// What the guest's `query` emits. `None` if the module does not export `query`.
@@ -149,6 +159,9 @@ pub struct Explanation {
     pub to_offset: InputOffset,
     pub next_offset: InputOffset,
     pub inputs: Vec<ExplainedInput>,
+    /// The messages whose search in the receiver's log failed or did not end in time.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unfollowed_message_count: u64,
 }
 
 /// One input and what the replay of it produced.
@@ -162,7 +175,20 @@ pub struct ExplainedInput {
     /// Present for a timer or a message.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cause: Option<CauseReport>,
-    /// Whether an earlier input cancelled or replaced the timer, so that the guest was not called.
+    /// For a timer under the rules of format version 3, the time that its handler received.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "serialize_optional_time")]
+    pub handler_time: Option<Timestamp>,
+    /// Present if a restored cluster saved the input during its pause. The input then precedes the
+    /// timers that became due after this time.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "serialize_optional_time")]
+    pub restored_time: Option<Timestamp>,
+    /// The timers that fired immediately before, in order. The other fields do not include them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub timers: Vec<ExplainedInput>,
+    /// The timers that fired after `timers`, and that exceed the size of an explanation.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub omitted_timer_count: u64,
+    /// Whether the input's timer had fired, or was cancelled or replaced, so that the guest was not called.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_cancelled: bool,
     /// Present for a copy of another input.

@@ -1,16 +1,16 @@
 //! Past states and the deployment history.
 
-use std::time::Duration;
+use std::{ops::ControlFlow, time::Duration};
 
 use serde_json::value::RawValue;
 use tailfold_client::Client;
-use tailfold_protocol::{fault::FaultKind, release::Releases};
+use tailfold_protocol::{Timestamp, fault::FaultKind, release::Releases};
 use tailfold_runtime::{QueryError, Workload};
 
 use crate::{
     AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport,
     history::{History, wait_until_processed},
-    replay::get_failure,
+    replay::{Replay, get_failure},
     source::WorkloadSource,
 };
 
@@ -37,6 +37,8 @@ impl StateReport {
         Ok(Self {
             time: None,
             offset: position.next_input_offset,
+            fired_timer_count: position.timer_count,
+            unfired_timer_count: 0,
             digest,
             state,
             chain_hash: position.chain_hash,
@@ -47,15 +49,37 @@ impl StateReport {
 }
 
 impl History {
-    /// Returns the state at `range.start`.
-    pub async fn query_state(&self, query_argument: &[u8]) -> Result<StateReport, AuditError> {
+    /// Returns the state at `range.start`, after the committed timers that are due by `time`.
+    pub async fn query_state(
+        &self,
+        time: Option<Timestamp>,
+        query_argument: &[u8],
+    ) -> Result<StateReport, AuditError> {
+        let count_due = move |replay: &Replay| {
+            time.map_or(0, |time| replay.workload.get_timers().count_due(time))
+        };
         let argument = query_argument.to_vec();
-        let job = self.prepare_replay().await?.add_step(move |mut replay| {
+        let build_report = move |mut replay: Replay| {
             let report = StateReport::from_workload(&mut replay.workload, &argument)?;
+            let report = StateReport { unfired_timer_count: count_due(&replay) as u64, ..report };
             replay.workload.recycle_instance()?;
             Ok(report)
+        };
+        // Most states have no due timer, and need only one job.
+        let build_early_report = build_report.clone();
+        let job = self.prepare_replay().await?.add_step(move |replay| {
+            Ok(match time.filter(|_| count_due(&replay) > 0) {
+                Some(time) => ControlFlow::Continue((replay, time)),
+                None => ControlFlow::Break(build_early_report(replay)?),
+            })
         });
-        job.run_steps(&self.auditor).await
+        match job.run_steps(&self.auditor).await? {
+            ControlFlow::Break(report) => Ok(report),
+            ControlFlow::Continue((replay, time)) => {
+                let replay = self.fire_timers(replay, time).await?;
+                self.auditor.run_job(move || build_report(replay)).await
+            }
+        }
     }
 }
 
@@ -95,7 +119,7 @@ impl Auditor {
             {
                 history.rewind_before_first_input(time);
             }
-            history.query_state(query_argument).await
+            history.query_state(point.get_time(), query_argument).await
         };
         source.retry_after_trim(attempt).await
     }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, Error, GroupId, Timestamp, deployment::Deployment, shard::WorkloadInfo,
+    AppId, Error, GroupId, Timestamp, deployment::Deployment, shard::WorkloadInfo, timer::FoldPoint,
 };
 use tokio::time::Instant;
 
@@ -170,10 +170,10 @@ impl ScanParameters {
         if info.position.deployment.0 as usize <= self.deployments.len() {
             let mut history =
                 History::from_description(&auditor, &source, &info, self.deployments.clone());
-            if offset < history.range.end {
+            if FoldPoint::from(offset) < info.position.get_point() {
                 (history.range, history.first_offset) = (offset..offset, Default::default());
             }
-            match history.query_state(&self.query_argument).await {
+            match history.query_state(Some(self.time), &self.query_argument).await {
                 // This replay assumed that nothing is trimmed. The one below looks up the horizon.
                 Err(AuditError::Mismatch { .. } | AuditError::Cluster(Error::Trimmed { .. })) => {}
                 result => return result.map(Some),

@@ -2,6 +2,7 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_client::Client;
+use tailfold_protocol::Timestamp;
 
 use crate::{
     AuditError, Auditor, Mismatch, Period, Verification, history::History, source::WorkloadSource,
@@ -61,6 +62,7 @@ impl Auditor {
         let start = replay.workload.get_position();
         let reader = history.create_reader(history.range.clone(), true);
         let replay = history.continue_replay(replay, reader, report_progress).await?;
+        let replay = history.fire_timers(replay, Timestamp(i64::MAX)).await?;
         let end = replay.workload.get_position();
         Ok(Verification {
             input_count: end.next_input_offset.0 - start.next_input_offset.0,

@@ -7,6 +7,7 @@ use tailfold_client::{Cursor, Receipt};
 use tailfold_gateway::lines::{Encoding, LineEncoder};
 use tailfold_protocol::{
     InputOffset,
+    effect::TimerId,
     origin::InputOrigin,
     records::{InputRecord, KeyedOutput, OutputBatch, OutputBody, OutputRecord},
 };
@@ -47,8 +48,10 @@ impl RecordPrinter {
     pub fn write_input(&mut self, record: &InputRecord<'_>, origin: Option<&InputOrigin>) {
         match self {
             Self::Text(text) => match CauseReport::from_input(record) {
-                Some(timer @ CauseReport::Timer { .. }) => *text += &format!("{timer}\n"),
-                _ => write_body(text, record.offset, OutputBody::Data(record.data)),
+                None | Some(CauseReport::Message { .. }) => {
+                    write_body(text, (record.offset, None), OutputBody::Data(record.data))
+                }
+                Some(cause) => *text += &format!("{cause}\n"),
             },
             Self::Json(encoder) => encoder.write_input(record, origin),
         }
@@ -56,7 +59,9 @@ impl RecordPrinter {
 
     pub fn write_output(&mut self, record: &OutputRecord<'_>) {
         match self {
-            Self::Text(text) => write_body(text, record.input_offset, record.body),
+            Self::Text(text) => {
+                write_body(text, (record.input_offset, record.timer_id), record.body)
+            }
             Self::Json(encoder) => encoder.write_output(record),
         }
     }
@@ -65,7 +70,7 @@ impl RecordPrinter {
         match self {
             Self::Text(text) => {
                 text.extend([&escape_controls(record.key), "\t"]);
-                write_body(text, record.input_offset, record.body);
+                write_body(text, (record.input_offset, record.timer_id), record.body);
             }
             Self::Json(encoder) => encoder.write_keyed_output(record),
         }
@@ -82,7 +87,7 @@ impl RecordPrinter {
             Self::Text(text) => {
                 for output in outputs.into_iter().flat_map(OutputBatch::iter) {
                     text.extend(key.map(|key| escape_controls(key) + "\t"));
-                    write_body(text, receipt.offset, output?.body);
+                    write_body(text, (receipt.offset, None), output?.body);
                 }
             }
             Self::Json(encoder) => encoder.write_call_result(key, receipt, outputs)?,
@@ -105,11 +110,22 @@ impl RecordPrinter {
     }
 }
 
-fn write_body(text: &mut String, input_offset: InputOffset, body: OutputBody<'_>) {
+/// Returns the words that precede "input N" in a line about one of the timers before it.
+pub fn format_timer_prefix(timer_id: Option<TimerId>) -> String {
+    timer_id.map(|TimerId(id)| format!("timer {id} before ")).unwrap_or_default()
+}
+
+fn write_body(
+    text: &mut String,
+    (input_offset, timer_id): (InputOffset, Option<TimerId>),
+    body: OutputBody<'_>,
+) {
     match body {
         OutputBody::Data(data) => text.extend([&format_payload(data), "\n"]),
         OutputBody::Rejected { reason } => {
-            *text += &format!("rejected input {input_offset}: {}\n", escape_controls(reason));
+            let timer = format_timer_prefix(timer_id);
+            *text +=
+                &format!("rejected {timer}input {input_offset}: {}\n", escape_controls(reason));
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
+    time::Duration,
 };
 
 use futures_util::{
@@ -11,12 +12,14 @@ use futures_util::{
 };
 use serde::Serialize;
 use tailfold_protocol::{
-    AppId, Error, InputOffset,
+    AppId, Error, InputOffset, OutputOffset,
+    codec::encode_value,
+    effect::{EncodedCause, InputCause, TimerId},
     fault::{FaultKind, FaultRange},
     metadata::Change,
     origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive},
     pause::Incident,
-    records::{InputBatch, OutputBody},
+    records::{InputBatch, InputRecord, OutputBody, OutputRecord},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
     version::FormatVersion,
 };
@@ -29,11 +32,14 @@ const REDRIVE_BATCH_BYTES: usize = 128 << 10;
 /// Inputs that are further apart are read separately.
 const MAX_INPUTS_PER_READ: u64 = 4096;
 
-/// A rejected input that needs an operator.
+/// A rejected input or timer that needs an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Fault {
     pub key: String,
     pub input_offset: InputOffset,
+    /// Present for a timer, which preceded the input at `input_offset`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timer_id: Option<TimerId>,
     pub kind: FaultKind,
     pub reason: String,
     /// False once the fault is redriven or dismissed.
@@ -67,6 +73,8 @@ struct FaultScanner {
     ranges: VecDeque<Range<InputOffset>>,
     /// The first input inside the audit horizon, or that of `ranges` if it is later.
     first_offset: InputOffset,
+    /// The next output, if the last read ended among the timers before the first of those inputs.
+    next_output: Option<OutputOffset>,
     scans_history: bool,
 }
 
@@ -81,7 +89,7 @@ impl FaultScanner {
             client.find_first_unexpired(info.app, &info.key, LogKind::Inputs, from).await?,
         );
         ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
-        Ok(Self { client, info, ranges, first_offset: first, scans_history })
+        Ok(Self { client, info, ranges, first_offset: first, next_output: None, scans_history })
     }
 
     /// Returns one entry for all open faults that can no longer be read.
@@ -90,7 +98,7 @@ impl FaultScanner {
         (input_offset < self.first_offset).then(|| Fault {
             key: self.info.key.clone(),
             input_offset,
-            kind: FaultKind::Expired,
+timer_id: None, kind: FaultKind::Expired,
             reason: format!(
                 "the faults before input {} are past the audit horizon; a redrive closes them without appending their inputs",
                 self.first_offset
@@ -100,66 +108,85 @@ impl FaultScanner {
     }
 
     /// Returns the faults among `rejections`, which ascend.
-    async fn select_faults(&self, rejections: &[(InputOffset, &str)]) -> Result<Vec<Fault>, Error> {
+    async fn select_faults(
+        &self,
+        rejections: &[(InputOffset, Option<TimerId>, &str)],
+    ) -> Result<Vec<Fault>, Error> {
         let WorkloadInfo { app, key, closed_fault_offset, open_faults, .. } = &self.info;
         let mut deliberate =
-            rejections.iter().filter(|(_, reason)| FaultKind::from_reason(reason).is_none());
+            rejections.iter().filter(|(.., reason)| FaultKind::from_reason(reason).is_none());
         let has_redrive_faults =
             FaultKind::Redrive.exists_in(self.client.get_cluster_map().active_version);
         let origins = match deliberate.next().filter(|_| has_redrive_faults) {
-            Some((first, _)) => {
-                let last = deliberate.next_back().map_or(first, |(last, _)| last);
+            Some((first, ..)) => {
+                let last = deliberate.next_back().map_or(first, |(last, ..)| last);
                 self.client.read_origins(*app, key, *first..*last + 1).await?
             }
             None => BTreeMap::new(),
         };
-        let find_fault = |&(input_offset, reason): &(InputOffset, &str)| {
-            let is_closed = input_offset < *closed_fault_offset;
-            let (kind, reason, is_open) = match FaultKind::from_reason(reason) {
-                Some(kind) => {
-                    let is_untracked = self.info.untracked_fault_range.contains(&input_offset);
-                    (kind, reason.to_owned(), !is_closed || is_untracked)
-                }
-                // Under the rules of version 2, the rejection of a copy is no fault.
-                None if !is_closed && !FaultRange::contains_offset(open_faults, input_offset) => {
-                    return None;
-                }
-                None => {
-                    let InputOrigin::Redrive { original_offset } = origins.get(&input_offset)?;
-                    let reason =
-                        format!("the redrive of input {original_offset} was rejected: {reason}");
-                    (FaultKind::Redrive, reason, !is_closed)
-                }
+        let find_fault =
+            |&(input_offset, timer_id, reason): &(InputOffset, Option<TimerId>, &str)| {
+                let is_closed = input_offset < *closed_fault_offset;
+                let (kind, reason, is_open) = match FaultKind::from_reason(reason) {
+                    Some(kind) => {
+                        let is_untracked = self.info.untracked_fault_range.contains(&input_offset);
+                        (kind, reason.to_owned(), !is_closed || is_untracked)
+                    }
+                    // Under the rules of version 2, the rejection of a copy is no fault.
+                    None if !is_closed
+                        && !FaultRange::contains_offset(open_faults, input_offset) =>
+                    {
+                        return None;
+                    }
+                    None => {
+                        let InputOrigin::Redrive { original_offset } =
+                            origins.get(&input_offset)?;
+                        let reason = format!(
+                            "the redrive of input {original_offset} was rejected: {reason}"
+                        );
+                        (FaultKind::Redrive, reason, !is_closed)
+                    }
+                };
+                Some(Fault { key: key.clone(), input_offset, timer_id, kind, reason, is_open })
             };
-            Some(Fault { key: key.clone(), input_offset, kind, reason, is_open })
-        };
         Ok(rejections.iter().filter_map(find_fault).collect())
     }
 
-    /// Returns the next faults, or none at the end.
+    /// Returns all faults at the next few offsets, or none at the end.
     async fn read_faults(&mut self) -> Result<Vec<Fault>, Error> {
         let (WorkloadInfo { app, key, .. }, mut faults) = (&self.info, Vec::new());
-        while faults.is_empty()
+        while (faults.is_empty() || self.next_output.is_some())
             && let Some(range) = self.ranges.pop_front()
         {
             if range.is_empty() {
                 continue;
             }
             let limit = u32::try_from(range.end.0 - range.start.0).unwrap_or(u32::MAX);
-            let outputs = self.client.read_outputs_of_inputs(*app, key, range.start, limit).await?;
+            let is_continued = self.next_output.is_some();
+            let outputs = match self.next_output.take() {
+                Some(from) => {
+                    self.client.read_outputs(*app, key, from, u32::MAX, Duration::ZERO).await?
+                }
+                None => self.client.read_outputs_of_inputs(*app, key, range.start, limit).await?,
+            };
             let (mut next_offset, mut rejections) = (range.end, Vec::new());
             for output in outputs.iter() {
-                let (input_offset, body) =
-                    output.map(|output| (output.input_offset, output.body))?;
+                let OutputRecord { offset, input_offset, timer_id, body, .. } = output?;
+                if is_continued && input_offset > range.start {
+                    (next_offset, self.next_output) = (input_offset, None);
+                    break;
+                }
                 // A rejection is its input's only output, so the rest of a cut input can be left out.
-                next_offset = input_offset + 1;
+                next_offset = input_offset + u64::from(timer_id.is_none());
+                self.next_output =
+                    (timer_id.is_some() && input_offset < range.end).then_some(offset + 1);
                 if let OutputBody::Rejected { reason } = body
                     && input_offset < range.end
                 {
-                    rejections.push((input_offset, reason));
+                    rejections.push((input_offset, timer_id, reason));
                 }
             }
-            faults = self.select_faults(&rejections).await?;
+            faults.extend(self.select_faults(&rejections).await?);
             self.ranges.push_front(next_offset..range.end);
         }
         Ok(faults)
@@ -173,12 +200,14 @@ impl FaultScanner {
         while let faults = self.read_faults().await?
             && !faults.is_empty()
         {
-            let open = faults.iter().filter(|fault| fault.is_open);
-            let offsets: Vec<_> = open.map(|fault| fault.input_offset).collect();
-            let tracked = offsets.iter().filter(|offset| **offset >= self.info.closed_fault_offset);
+            let mut open: Vec<_> = faults.into_iter().filter(|fault| fault.is_open).collect();
+            let tracked =
+                open.iter().filter(|fault| fault.input_offset >= self.info.closed_fault_offset);
             expired_count = expired_count.saturating_sub(tracked.count() as u64);
+            // The faults of timers stay open until the input that they precede is processed.
+            open.retain(|fault| fault.input_offset < self.info.position.next_input_offset);
             closed_count +=
-                if is_dismissal { offsets.len() } else { self.redrive_inputs(&offsets).await? };
+                if is_dismissal { open.len() } else { self.redrive_inputs(&open).await? };
         }
         if closed_count > 0 || !self.info.open_faults.is_empty() {
             self.send_redrive(InputBatch::default(), self.info.position.next_input_offset).await?;
@@ -190,20 +219,34 @@ impl FaultScanner {
         })
     }
 
-    async fn redrive_inputs(&self, mut offsets: &[InputOffset]) -> Result<usize, Error> {
+    async fn redrive_inputs(&self, mut faults: &[Fault]) -> Result<usize, Error> {
         let (WorkloadInfo { app, key, .. }, mut copy_count) = (&self.info, 0);
-        while let Some(&from) = offsets.first() {
-            let near_count = offsets.partition_point(|offset| *offset < from + MAX_INPUTS_PER_READ);
-            let limit = (offsets[near_count - 1].0 - from.0 + 1) as u32;
+        while let Some(from) = faults.first().map(|fault| fault.input_offset) {
+            let near_count =
+                faults.partition_point(|fault| fault.input_offset < from + MAX_INPUTS_PER_READ);
+            let limit = (faults[near_count - 1].input_offset.0 - from.0 + 1) as u32;
             let (mut batch, mut end) = (InputBatch::default(), from);
             for input in self.client.read_inputs(*app, key, from, limit).await?.iter() {
                 let input = input?;
-                if offsets.first() == Some(&input.offset)
-                    && batch.get_size_bytes() < REDRIVE_BATCH_BYTES
+                let count = faults.partition_point(|fault| fault.input_offset <= input.offset);
+                if count == 0
+                    || faults[0].input_offset != input.offset
+                    || batch.get_size_bytes() >= REDRIVE_BATCH_BYTES
                 {
-                    batch.push(&input);
-                    (offsets, end) = (&offsets[1..], input.offset + 1);
+                    continue;
                 }
+                let timer_count = faults[..count].iter().filter_map(|fault| fault.timer_id).count();
+                if timer_count > 0 {
+                    let (faulted_at, fault_count) = (input.offset, timer_count as u64);
+                    let cause =
+                        encode_value(&InputCause::RedriveTimers { faulted_at, fault_count });
+                    batch.push(&InputRecord { data: &[], cause: EncodedCause(&cause), ..input });
+                }
+                copy_count += timer_count;
+                if timer_count < count {
+                    batch.push(&input);
+                }
+                (faults, end) = (&faults[count..], input.offset + 1);
             }
             if batch.is_empty() {
                 return Err(Error::NotFound(format!("input {from} of workload {key:?}")));

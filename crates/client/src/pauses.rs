@@ -51,15 +51,15 @@ impl Client {
         Ok(map.restore_pause.is_some())
     }
 
-    /// Like [`Self::resume_workloads`], and rejects the input at which `key` is paused. Without a
-    /// key, rejects each input whose fault caused a pause.
+    /// Like [`Self::resume_workloads`], and rejects the input or timer at which `key` is paused.
+    /// Without a key, rejects each one whose fault caused a pause.
     pub async fn skip_inputs(
         &self,
         app_name: &str,
         key: Option<&str>,
         actor: Option<String>,
     ) -> Result<(), Error> {
-        let mut expected_offset = None;
+        let (mut expected_offset, mut expected_timer_index) = (None, None);
         if let Some(key) = key {
             let info = self.describe_workload(self.find_application(app_name).await?, key).await?;
             let refusal = match info.and_then(|info| Some((info.pause?, info.input_tail))) {
@@ -72,6 +72,7 @@ impl Client {
                 }
                 Some((pause, _)) => {
                     expected_offset = Some(pause.offset);
+                    expected_timer_index = pause.find_timer_index();
                     (!pause.cause.is_skippable())
                         .then(|| format!("it needs another deployment, because {}", pause.cause))
                 }
@@ -82,8 +83,13 @@ impl Client {
                 )));
             }
         }
-        self.issue_directive(app_name, key, DirectiveAction::SkipInput { expected_offset }, actor)
-            .await
+        self.issue_directive(
+            app_name,
+            key,
+            DirectiveAction::SkipInput { expected_offset, expected_timer_index },
+            actor,
+        )
+        .await
     }
 
     async fn issue_directive(

@@ -6,7 +6,8 @@ use tailfold_protocol::{
     InputOffset, MonotonicTime, NodeId, WorkloadIndex,
     agent::FeedItem,
     records::InputRecord,
-    step::{Step, StepVerdict},
+    step::{Position, Step, StepVerdict},
+    timer::FoldPoint,
 };
 use tailfold_shard_state::{ShardState, Workload};
 
@@ -134,9 +135,9 @@ impl Router {
             let is_author = self.agent_table.get_link(feed.link).node == agent;
             let (item, urgency) = match (is_committed, is_author) {
                 (true, true) => {
-                    let next_input_offset = position.next_input_offset;
+                    let Position { next_input_offset, timer_count, .. } = position;
                     (
-                        FeedItem::StepCommitted { workload: index, next_input_offset },
+                        FeedItem::StepCommitted { workload: index, next_input_offset, timer_count },
                         Urgency::Piggyback,
                     )
                 }
@@ -146,9 +147,15 @@ impl Router {
                     (item, Urgency::Piggyback)
                 }
                 (false, true) => {
-                    let end = step.get_input_range().end;
+                    let FoldPoint { offset: end, timer_count: end_timer_count } = step.get_end();
                     (
-                        FeedItem::StepRefused { workload: index, verdict, end, position },
+                        FeedItem::StepRefused {
+                            workload: index,
+                            verdict,
+                            end,
+                            position,
+                            end_timer_count,
+                        },
                         Urgency::NextFlush,
                     )
                 }

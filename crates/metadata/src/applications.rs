@@ -185,10 +185,16 @@ impl Applications {
         Ok(match directive.action {
             DirectiveAction::Pause => format!("paused {workloads}"),
             DirectiveAction::Resume => format!("resumed {workloads}"),
-            DirectiveAction::SkipInput { expected_offset: Some(offset) } => {
+            DirectiveAction::SkipInput {
+                expected_offset: Some(offset),
+                expected_timer_index: Some(_),
+            } => {
+                format!("resumed {workloads} and skipped a timer before input {offset}")
+            }
+            DirectiveAction::SkipInput { expected_offset: Some(offset), .. } => {
                 format!("resumed {workloads} and skipped input {offset}")
             }
-            DirectiveAction::SkipInput { expected_offset: None } => {
+            DirectiveAction::SkipInput { expected_offset: None, .. } => {
                 format!("resumed {workloads} and skipped each input that caused a pause")
             }
         })

@@ -75,6 +75,8 @@ pub enum FeedItem<'a> {
     StepCommitted {
         workload: WorkloadIndex,
         next_input_offset: InputOffset,
+        #[serde(default, with = "crate::version::since_v3")]
+        timer_count: u32,
     },
     /// The recipient's own step, which would have advanced the workload to `end`, was refused.
     /// `position` is the committed position.
@@ -83,6 +85,8 @@ pub enum FeedItem<'a> {
         verdict: StepVerdict,
         end: InputOffset,
         position: Position,
+        #[serde(default, with = "crate::version::since_v3")]
+        end_timer_count: u32,
     },
     /// Another agent's step committed.
     Progress {

@@ -191,11 +191,19 @@ pub enum MigrationVerdict {
 ///
 /// The migration runs immediately before the input at `input_offset`, so the state at
 /// `input_offset` and any snapshot of it precede the migration. Deployments with no input between
-/// them share an `input_offset` and run in order.
+/// them share an `input_offset` and run in order. Of the timers before that input, `timer_count`
+/// and `starts_at` select those that precede the migration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Boundary {
     pub deployment: DeploymentId,
     pub input_offset: InputOffset,
-    /// `None` until the step that consumes `input_offset` commits.
+    /// `None` until the step that passes the boundary commits.
     pub verdict: Option<MigrationVerdict>,
+    /// The timers that had fired at `input_offset` when the shard placed the boundary.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub timer_count: u32,
+    /// When the deployment took effect. The timers that were due before then precede the migration.
+    /// `None` if the deployment takes over all unprocessed work, as after a pause or a withdrawal.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub starts_at: Option<Timestamp>,
 }

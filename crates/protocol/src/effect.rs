@@ -53,11 +53,16 @@ pub enum Effect<'a> {
 /// Why a shard, and not a producer, appended an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputCause<'a> {
-    /// The workload's input at `set_by` set the timer.
+    /// The timer is due, and the transaction at `set_by` set it. Under the rules of format version 3,
+    /// the timer precedes this input, which only advances the time.
     Timer { timer_id: TimerId, deadline: Timestamp, set_by: InputOffset },
     /// The input at `sent_by` of the workload `app`/`key` sent the message, after `message_index`
-    /// others.
+    /// others. The timers that precede that input count as part of it.
     Message { app: &'a str, key: &'a str, sent_by: InputOffset, message_index: u32 },
+    /// Fires again the `fault_count` timers that faulted before the input at `faulted_at`.
+    RedriveTimers { faulted_at: InputOffset, fault_count: u64 },
+    /// Discards the timers that faulted at an offset below `end`.
+    DismissTimers { end: InputOffset },
 }
 
 /// Starts a cause that has a restored time. No variant of [`InputCause`] has this index.

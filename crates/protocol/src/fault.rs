@@ -14,6 +14,9 @@ pub const SKIP_REASON: &str = "skipped by an operator";
 /// From sandbox version 3, starts the reason of a message that its receiver rejected.
 pub const MESSAGE_REJECTION_PREFIX: &str = "the receiver rejected the message from ";
 
+/// From sandbox version 3, starts the reason of a timer whose handler returned an error.
+pub const TIMER_REJECTION_PREFIX: &str = "the timer's handler failed: ";
+
 const LIMIT_PREFIXES: [&str; 5] = [
     "gas limit exceeded: limit=",
     "stack limit exceeded: limit=",
@@ -36,14 +39,23 @@ pub enum FaultKind {
     /// The guest rejected the copy that a redrive appended. Its reason is the guest's own, so only
     /// the input's origin identifies it.
     Redrive,
+    /// A timer's handler returned an error, which no producer receives.
+    Timer,
     /// Only in listings: stands for the open faults whose records are past the audit horizon.
     Expired,
 }
 
 impl FaultKind {
     /// The kinds that a shard counts.
-    pub const ALL: &[Self] =
-        &[Self::Limit, Self::Trap, Self::Panic, Self::Skip, Self::Message, Self::Redrive];
+    pub const ALL: &[Self] = &[
+        Self::Limit,
+        Self::Trap,
+        Self::Panic,
+        Self::Skip,
+        Self::Message,
+        Self::Redrive,
+        Self::Timer,
+    ];
 
     /// Like [`Self::from_reason`], under the rules of a deployment with `sandbox_version`.
     pub fn from_reason_in(sandbox_version: FormatVersion, reason: &str) -> Option<Self> {
@@ -65,6 +77,8 @@ impl FaultKind {
             Some(Self::Panic)
         } else if reason.starts_with(MESSAGE_REJECTION_PREFIX) {
             Some(Self::Message)
+        } else if reason.starts_with(TIMER_REJECTION_PREFIX) {
+            Some(Self::Timer)
         } else {
             reason.starts_with(SKIP_REASON).then_some(Self::Skip)
         }
@@ -78,6 +92,7 @@ impl FaultKind {
             Self::Skip => "skip",
             Self::Message => "message",
             Self::Redrive => "redrive",
+            Self::Timer => "timer",
             Self::Expired => "expired",
         }
     }
@@ -122,9 +137,11 @@ impl FaultPolicy {
         match kind {
             FaultKind::Limit => self.on_limit.unwrap_or(FaultAction::Pause),
             FaultKind::Trap | FaultKind::Panic => self.on_trap.unwrap_or(FaultAction::Reject),
-            FaultKind::Skip | FaultKind::Message | FaultKind::Redrive | FaultKind::Expired => {
-                FaultAction::Reject
-            }
+            FaultKind::Skip
+            | FaultKind::Message
+            | FaultKind::Redrive
+            | FaultKind::Timer
+            | FaultKind::Expired => FaultAction::Reject,
         }
     }
 

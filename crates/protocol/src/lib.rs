@@ -37,6 +37,7 @@ pub mod step;
 pub mod text;
 pub mod throttle;
 pub mod time;
+pub mod timer;
 pub mod version;
 pub mod wait;
 

@@ -21,7 +21,8 @@ pub enum InputOrigin {
 pub struct Redrive {
     pub app: AppId,
     pub key: String,
-    /// The originals, in ascending order of offset.
+    /// The originals, in ascending order of offset. One record with `InputCause::RedriveTimers`
+    /// stands for the timers that faulted before an input, and precedes that input.
     pub inputs: InputBatch,
     pub end: InputOffset,
     /// Whether the request also covers the faults that format version 1 committed.

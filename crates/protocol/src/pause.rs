@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
-    DeploymentId, DirectiveId, Error, InputOffset, Timestamp, codec::scope::Scope,
+    DeploymentId, DirectiveId, Error, InputOffset, Timestamp, codec::scope::Scope, effect::TimerId,
     fault::FaultKind, version::FormatVersion,
 };
 
@@ -23,9 +23,18 @@ pub struct Pause {
     /// The deployment that governed the input at `offset` when the workload paused.
     pub deployment: DeploymentId,
     pub paused_at: Timestamp,
+    /// The timers that have fired before the input at `offset`.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub timer_count: u32,
 }
 
 impl Pause {
+    /// Returns the [`Skip::timer_index`] of the transaction that a skip rejects.
+    pub fn find_timer_index(&self) -> Option<u32> {
+        matches!(self.cause, PauseCause::Fault { timer_id: Some(_), .. })
+            .then_some(self.timer_count)
+    }
+
     /// Returns the refusal of a request that needs the waiting inputs to be processed.
     pub fn build_error(&self) -> Error {
         Error::WorkloadPaused { offset: self.offset, reason: self.cause.to_string() }
@@ -40,7 +49,8 @@ fn serialize_cause<S: Serializer>(cause: &PauseCause, serializer: S) -> Result<S
         && !scope.is_lossless
     {
         let (kind, reason) = (FaultKind::Trap, cause.to_string());
-        return PauseCause::Fault { kind, reason, migration_failure: None }.serialize(serializer);
+        return PauseCause::Fault { kind, reason, migration_failure: None, timer_id: None }
+            .serialize(serializer);
     }
     cause.serialize(serializer)
 }
@@ -54,6 +64,9 @@ pub enum PauseCause {
         reason: String,
         /// Why the workload is not on the deployment that governs the input.
         migration_failure: Option<String>,
+        /// Present if the fault is that of a timer which precedes the input.
+        #[serde(default, with = "crate::version::since_v3")]
+        timer_id: Option<TimerId>,
     },
     /// The state cannot migrate out of the withdrawn deployment that holds it.
     Migration {
@@ -98,12 +111,17 @@ impl fmt::Display for PauseCause {
             Self::Operator => formatter.write_str("an operator paused it"),
             Self::Restore => formatter
                 .write_str("the cluster was restored and waits for `tailfold resume --all`"),
-            Self::Fault { reason, migration_failure: None, .. } => formatter.write_str(reason),
-            Self::Fault { reason, migration_failure: Some(failure), .. } => {
-                write!(
-                    formatter,
-                    "{reason}, on an earlier module because a migration failed: {failure}"
-                )
+            Self::Fault { reason, migration_failure, timer_id, .. } => {
+                if let Some(TimerId(id)) = timer_id {
+                    write!(formatter, "timer {id}, which precedes the input, faulted: ")?;
+                }
+                formatter.write_str(reason)?;
+                migration_failure.iter().try_for_each(|failure| {
+                    write!(
+                        formatter,
+                        ", on an earlier module because a migration failed: {failure}"
+                    )
+                })
             }
             Self::Migration { withdrawn, reason } => {
                 write!(
@@ -124,11 +142,14 @@ impl fmt::Display for PauseCause {
     }
 }
 
-/// An input that is rejected with `reason` and never passed to the guest.
+/// An input or a timer that is rejected with `reason` and never passed to the guest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skip {
     pub offset: InputOffset,
     pub reason: String,
+    /// Selects one of the timers that precede the input at `offset`, instead of that input.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub timer_index: Option<u32>,
 }
 
 /// An operator's decision about one workload, or about all of an application if `key` is `None`.
@@ -145,10 +166,12 @@ pub enum DirectiveAction {
     /// Also applies to workloads that have no input yet.
     Pause,
     Resume,
-    /// Resumes, and skips the input at which the workload is paused unless `expected_offset` names
-    /// another. Without a key, skips only inputs that faulted.
+    /// Resumes, and skips the input or timer at which the workload is paused unless `expected_offset`
+    /// and `expected_timer_index` name another. Without a key, skips only those that faulted.
     SkipInput {
         expected_offset: Option<InputOffset>,
+        #[serde(default, with = "crate::version::since_v3")]
+        expected_timer_index: Option<u32>,
     },
 }
 

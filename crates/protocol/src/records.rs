@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, define_batch,
-    effect::EncodedCause, fault::FaultKind, limits,
+    effect::{EncodedCause, TimerId},
+    fault::FaultKind,
+    limits,
 };
 
 /// An input for the workload `(app, key)`, before it has an offset.
@@ -136,7 +138,7 @@ define_batch!(InputBatch of InputRecord);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutputBody<'a> {
     Data(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// The only output of a rejected input.
+    /// The only output of a rejected input or timer.
     Rejected {
         reason: &'a str,
     },
@@ -156,6 +158,9 @@ impl<'a> OutputBody<'a> {
 pub struct OutputRecord<'a> {
     pub offset: OutputOffset,
     pub input_offset: InputOffset,
+    /// Present if the output is that of a timer which precedes the input.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub timer_id: Option<TimerId>,
     /// The prefix of the chain hash after `input_offset`. Present on the last output of a step
     /// whose last input has an output.
     pub chain_check: Option<[u8; 4]>,
@@ -172,6 +177,9 @@ pub struct KeyedOutput<'a> {
     pub key: &'a str,
     pub offset: OutputOffset,
     pub input_offset: InputOffset,
+    /// Present if the output is that of a timer which precedes the input.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub timer_id: Option<TimerId>,
     #[serde(borrow)]
     pub body: OutputBody<'a>,
 }

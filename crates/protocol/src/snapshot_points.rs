@@ -32,6 +32,7 @@ mod tests {
         let (mut shard_points, mut standby_points) = (Vec::new(), Vec::new());
         for offset in 1..=POINT_COUNT {
             let point = Position {
+                timer_count: 0,
                 next_input_offset: InputOffset(offset),
                 output_tail: OutputOffset(offset),
                 chain_hash: Digest::default(),

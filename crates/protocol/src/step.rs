@@ -3,10 +3,10 @@
 //! # Invariants
 //!
 //! - A step commits only if `expected` equals the workload's committed [`Position`], and
-//!   `input_digest` equals the digest of the saved inputs that it consumes.
+//!   `input_digest` equals the digest of the saved inputs that it reads.
 //! - A step commits only if `revision` is the workload's, and the workload is not paused.
 //! - A step that has a fault starts with one of the same kind, so that the shard can pause there.
-//! - A step commits whole or not at all, and consumes at least one input.
+//! - A step commits whole or not at all, and has at least one transaction.
 //! - No lease, epoch or clock is part of the condition.
 
 use serde::{Deserialize, Serialize};
@@ -16,11 +16,12 @@ use crate::{
     codec::{DecodeError, decode_sequence},
     define_batch,
     deployment::{Deployment, MigrationVerdict},
-    effect::Effect,
+    effect::{Effect, TimerId},
     input_digest::InputDigest,
     pause::Revision,
     records::OutputBody,
-    version::since_v2,
+    timer::{FoldPoint, StepTimers},
+    version::{since_v2, since_v3},
 };
 
 /// How far a workload has been folded.
@@ -32,9 +33,17 @@ pub struct Position {
     pub chain_hash: Digest,
     /// The last deployment boundary passed, whether or not its migration succeeded.
     pub deployment: DeploymentId,
+    /// The timers that have fired since the last processed input. No snapshot has any.
+    #[serde(default, with = "since_v3")]
+    pub timer_count: u32,
 }
 
 impl Position {
+    #[inline]
+    pub fn get_point(&self) -> FoldPoint {
+        FoldPoint { offset: self.next_input_offset, timer_count: self.timer_count }
+    }
+
     /// Returns the position of a workload whose first input `deployment` governs.
     pub fn new_initial(deployment: &Deployment) -> Self {
         Self {
@@ -42,20 +51,21 @@ impl Position {
             output_tail: OutputOffset(0),
             chain_hash: deployment.compute_digest(),
             deployment: deployment.id,
+            timer_count: 0,
         }
     }
 }
 
-/// The result of folding consecutive inputs of one workload from the position `expected`.
+/// The result of consecutive transactions of one workload from the position `expected`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step<'a, P = Position> {
     pub workload: WorkloadIndex,
     pub expected: P,
-    /// One verdict for each boundary at `expected.next_input_offset`. No other boundary may lie
-    /// within the consumed inputs.
+    /// One verdict for each boundary that precedes the first transaction. No other boundary may lie
+    /// within the step.
     pub migrations: Vec<MigrationVerdict>,
     pub input_count: u32,
-    /// The chain hash after the last consumed input.
+    /// The chain hash after the last transaction.
     pub chain_hash: Digest,
     /// Makes the shard remember the resulting position, so that it can accept a snapshot of that
     /// position after later steps have committed.
@@ -63,7 +73,7 @@ pub struct Step<'a, P = Position> {
     /// Concatenated [`StepOutput`] encodings in order.
     #[serde(with = "serde_bytes")]
     pub outputs: &'a [u8],
-    /// The digest of the consumed inputs, as the agent folded them.
+    /// The digest of the inputs in `get_input_range`, as the agent folded them.
     #[serde(default, with = "since_v2")]
     pub input_digest: InputDigest,
     /// The revision of the assignment from which the step was computed.
@@ -71,6 +81,9 @@ pub struct Step<'a, P = Position> {
     pub revision: Revision,
     #[serde(borrow, default, with = "since_v2")]
     pub effects: StepEffects<'a>,
+    /// Present if the step fires, sets or cancels a timer under the rules of format version 3.
+    #[serde(default, with = "since_v3")]
+    pub timers: Option<StepTimers>,
 }
 
 impl<'a, P> Step<'a, P> {
@@ -88,16 +101,32 @@ impl<'a, P> Step<'a, P> {
             input_digest: self.input_digest,
             revision: self.revision,
             effects: self.effects,
+            timers: self.timers,
         }
     }
 }
 
 impl<'a> Step<'a> {
-    /// Returns the offsets of the consumed inputs.
+    #[inline]
+    pub fn get_end(&self) -> FoldPoint {
+        let offset = self.expected.next_input_offset.0.saturating_add(self.input_count.into());
+        let timer_count = self.timers.map_or(0, |timers| timers.timer_count);
+        FoldPoint { offset: InputOffset(offset), timer_count }
+    }
+
+    /// Returns the offsets of the inputs that the step reads: those that it consumes, and the next
+    /// one if it ends among the timers before that.
     #[inline]
     pub fn get_input_range(&self) -> std::ops::Range<InputOffset> {
-        let start = self.expected.next_input_offset;
-        start..InputOffset(start.0.saturating_add(self.input_count.into()))
+        let FoldPoint { offset, timer_count } = self.get_end();
+        self.expected.next_input_offset
+            ..InputOffset(offset.0.saturating_add((timer_count > 0).into()))
+    }
+
+    /// Returns whether the step reads an input with `input_index`.
+    #[inline]
+    pub fn has_input_index(&self, input_index: u32) -> bool {
+        self.get_input_range().contains(&(self.expected.next_input_offset + input_index.into()))
     }
 
     #[inline]
@@ -119,11 +148,54 @@ impl<'a> StepEffects<'a> {
 
 /// One output of a [`Step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedOutput<'a>", into = "EncodedOutput<'a>", bound(deserialize = "'de: 'a"))]
 pub struct StepOutput<'a> {
-    /// The input's index within the step, in `0..input_count`.
+    /// The input's index within the step's `get_input_range`.
     pub input_index: u32,
-    #[serde(borrow)]
+    /// Present if the output is that of a timer which precedes the input.
+    pub timer_id: Option<TimerId>,
     pub body: OutputBody<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedOutput<'a> {
+    input_index: u32,
+    #[serde(borrow)]
+    body: EncodedBody<'a>,
+}
+
+/// A step's outputs are not transcoded between versions, so the first two variants are those of
+/// [`OutputBody`], and only a timer's output has another encoding.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "OutputBody")]
+enum EncodedBody<'a> {
+    Data(#[serde(with = "serde_bytes")] &'a [u8]),
+    Rejected { reason: &'a str },
+    Timer(TimerId, #[serde(borrow)] OutputBody<'a>),
+}
+
+impl<'a> From<StepOutput<'a>> for EncodedOutput<'a> {
+    #[inline]
+    fn from(StepOutput { input_index, timer_id, body }: StepOutput<'a>) -> Self {
+        let body = match (timer_id, body) {
+            (None, OutputBody::Data(data)) => EncodedBody::Data(data),
+            (None, OutputBody::Rejected { reason }) => EncodedBody::Rejected { reason },
+            (Some(timer_id), body) => EncodedBody::Timer(timer_id, body),
+        };
+        Self { input_index, body }
+    }
+}
+
+impl<'a> From<EncodedOutput<'a>> for StepOutput<'a> {
+    #[inline]
+    fn from(EncodedOutput { input_index, body }: EncodedOutput<'a>) -> Self {
+        let (timer_id, body) = match body {
+            EncodedBody::Data(data) => (None, OutputBody::Data(data)),
+            EncodedBody::Rejected { reason } => (None, OutputBody::Rejected { reason }),
+            EncodedBody::Timer(timer_id, body) => (Some(timer_id), body),
+        };
+        Self { input_index, timer_id, body }
+    }
 }
 
 define_batch!(StepBatch of Step);

@@ -13,7 +13,7 @@ use tailfold_module::format::{HOST_MODULE, HostFunction};
 use tailfold_module::undo::ARENA_BYTES;
 use tailfold_protocol::{
     effect::InputCause,
-    fault::{FaultKind, MESSAGE_REJECTION_PREFIX},
+    fault::{FaultKind, MESSAGE_REJECTION_PREFIX, TIMER_REJECTION_PREFIX},
     version::FormatVersion,
 };
 use wasmtime::{Caller, Engine, Linker, ResourceLimiter, Trap};
@@ -92,7 +92,7 @@ pub enum Fault {
 impl Fault {
     /// Returns the reason of the rejection. From version 2, a guest's own reason, which can repeat
     /// its input, never has the text by which a shard recognizes a fault other than a panic. From
-    /// version 3, its rejection of a message gets the text of such a fault.
+    /// version 3, its rejection of a message or a timer gets the text of such a fault.
     pub fn describe_rejection(
         &self,
         sandbox_version: FormatVersion,
@@ -105,6 +105,9 @@ impl Fault {
                 if sandbox_version >= FormatVersion::V3 =>
             {
                 format!("{MESSAGE_REJECTION_PREFIX}input {sent_by} of {app}/{key}: {reason}")
+            }
+            (_, Some(InputCause::Timer { .. })) if sandbox_version >= FormatVersion::V3 => {
+                format!("{TIMER_REJECTION_PREFIX}{reason}")
             }
             (Some(_), _) if sandbox_version >= FormatVersion::V2 => format!("rejected: {reason}"),
             _ => reason.clone(),

@@ -1,6 +1,6 @@
 //! The chain hash, which identifies a workload's whole history.
 //!
-//! Each input and each migration is one link: the hash of the previous hash, a tag and the
+//! Each input, each timer that precedes one, and each migration is one link: the hash of the previous hash, a tag and the
 //! fields below, with little-endian integers. The hash is SHA-256 up to 8,192 bytes and BLAKE3
 //! above. This is a stored format.
 //!
@@ -11,6 +11,9 @@
 //! | 2, migration | deployment digest (32) |
 //! | 3, failed migration | deployment digest (32), reason |
 //! | 4, after an input with a cause or effects | length (4), cause, effects; always SHA-256 |
+//! | 5, after a timer | length (4), timer id (8), deadline (8), effects; always SHA-256 |
+//!
+//! A timer starts with the link of an input that has its handler's time and no data.
 //!
 //! The transcript of a guest call is its link's preimage, so hashing it needs no copy.
 
@@ -20,6 +23,8 @@ use tailfold_protocol::{
     deployment::{Deployment, MigrationVerdict},
     records::InputRecord,
 };
+
+use crate::DueTimer;
 
 const TAG_INDEX: usize = 32;
 /// SHA-256 instructions are faster for a short link, and BLAKE3's parallelism for a long one.
@@ -31,6 +36,7 @@ enum Tag {
     Migration,
     FailedMigration,
     Effects,
+    Timer,
 }
 
 /// Returns the bytes that precede an accepted input's data.
@@ -62,13 +68,17 @@ pub fn hash_link(preimage: &[u8]) -> Digest {
 }
 
 pub fn hash_effects(previous: &Digest, cause: &[u8], effects: &[u8]) -> Digest {
-    let parts = [
-        &previous.0[..],
-        &[Tag::Effects as u8],
-        &(cause.len() as u32).to_le_bytes(),
-        cause,
-        effects,
-    ];
+    hash_tagged_effects(previous, Tag::Effects, cause, effects)
+}
+
+pub fn hash_timer(previous: &Digest, timer: &DueTimer, effects: &[u8]) -> Digest {
+    let cause = [timer.timer_id.0.to_le_bytes(), timer.deadline.0.to_le_bytes()];
+    hash_tagged_effects(previous, Tag::Timer, cause.as_flattened(), effects)
+}
+
+fn hash_tagged_effects(previous: &Digest, tag: Tag, cause: &[u8], effects: &[u8]) -> Digest {
+    let parts =
+        [&previous.0[..], &[tag as u8], &(cause.len() as u32).to_le_bytes(), cause, effects];
     Digest(parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into())
 }
 

@@ -53,7 +53,7 @@ impl EffectContext {
                     .iter()
                     .for_each(|part| self.sender.extend_from_slice(part.as_bytes()));
             }
-            None => {}
+            _ => {}
         }
     }
 

@@ -42,7 +42,7 @@ pub use crate::{
     },
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot},
-    timers::PendingTimers,
+    timers::{DueTimer, PendingTimers},
     workload::{InputOutcome, ReplayCost, Workload},
 };
 

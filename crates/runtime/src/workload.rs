@@ -2,25 +2,25 @@
 //!
 //! # Invariants
 //!
-//! - Each input is one guest call, so the state does not depend on batching.
-//! - A rejected input, a query and a failed migration leave the memory bit for bit unchanged.
-//! - A rejected input has no effects. A timer whose input faults stays pending, so a redrive runs it.
+//! - Each input and each timer is one guest call, so the state does not depend on batching.
+//! - A rejection, a query and a failed migration leave the memory bit for bit unchanged.
+//! - A rejected input or timer has no effects. A timer that faults is kept for a redrive.
+
+mod transaction;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tailfold_module::format::Entry;
 use tailfold_protocol::{
-    Digest,
-    codec::encode_into,
-    deployment::MigrationVerdict,
-    effect::{InputCause, TimerId},
-    fault::FaultKind,
+    Digest, Timestamp,
+    deployment::{Boundary, MigrationVerdict},
     pause::Skip,
-    records::{InputRecord, OutputBody},
-    step::{Position, SnapshotManifest, StepOutput},
+    records::InputRecord,
+    step::{Position, SnapshotManifest},
 };
 
+pub use self::transaction::InputOutcome;
 use crate::{
     CapturedSnapshot, PendingTimers, Program, QueryError, RuntimeError,
     call::{Call, Fault},
@@ -28,18 +28,9 @@ use crate::{
     effects::WorkloadKey,
     instance::Instance,
     migration::{LossCheck, Migration, MigrationFailure, StateLoss, Transfer},
-    program::{compute_input_budget, compute_state_budget},
+    program::compute_state_budget,
     snapshot::{Capture, restore_instance},
 };
-
-/// The result of [`Workload::apply_input`], apart from the outputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct InputOutcome {
-    /// 1 for a rejected input.
-    pub output_count: u32,
-    pub is_rejected: bool,
-    pub gas_used: u64,
-}
 
 /// The work since the last restore or `begin_snapshot`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,19 +47,6 @@ impl ReplayCost {
     }
 }
 
-/// A rejection unwinds the guest and copies pages, which takes as long as this much gas.
-const ROLLBACK_GAS: u64 = 10_000;
-
-/// What folds an input.
-enum Handler {
-    Apply,
-    Timer(TimerId),
-    /// The guest is not called. A cancelled or replaced timer has no rejection.
-    Host {
-        rejection: Option<String>,
-    },
-}
-
 /// One workload's instance and position.
 pub struct Workload {
     instance: Instance,
@@ -82,7 +60,7 @@ pub struct Workload {
     skips: Vec<Skip>,
     key: WorkloadKey,
     timers: PendingTimers,
-    /// Those of the last input.
+    /// Those of the last transaction.
     effects: Vec<u8>,
 }
 
@@ -137,7 +115,7 @@ impl Workload {
         self.fault_detail.as_deref()
     }
 
-    /// Makes the fold reject the inputs of `skips`, which ascend, without calling the guest.
+    /// Makes the fold reject the inputs and timers of `skips`, which ascend, without calling the guest.
     pub fn set_skips(&mut self, skips: &[Skip]) {
         let is_ahead = |skip: &&Skip| skip.offset >= self.position.next_input_offset;
         self.skips = skips.iter().rev().take_while(is_ahead).cloned().collect();
@@ -152,7 +130,7 @@ impl Workload {
         &self.timers
     }
 
-    /// Removes the concatenated `Effect` encodings of the last input.
+    /// Removes the concatenated `Effect` encodings of the last transaction.
     #[inline]
     pub fn take_effects(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.effects)
@@ -164,147 +142,24 @@ impl Workload {
         self.instance.prefetch_lines();
     }
 
-    /// Folds `input`, whose offset must be the position's `next_input_offset`, and appends one
-    /// `StepOutput` encoding with `input_index` to `outputs` for each output or for the rejection.
-    pub fn apply_input(
-        &mut self,
-        input: &InputRecord<'_>,
-        input_index: u32,
-        outputs: &mut Vec<u8>,
-    ) -> Result<InputOutcome, RuntimeError> {
-        let outcome = self.try_apply_input(input, input_index, outputs, u64::MAX)?;
-        Ok(outcome.expect("the allowance is not below the deployment's limit"))
+    /// Returns whether the migration of `boundary`, which is the next one, precedes the next
+    /// transaction. `input` is the next input.
+    pub fn is_at_boundary(&self, boundary: &Boundary, input: &InputRecord<'_>) -> bool {
+        let timer = self.find_due_timer(input);
+        boundary.input_offset == input.offset
+            && boundary.timer_count <= self.position.timer_count
+            && timer.zip(boundary.starts_at).is_none_or(|(timer, start)| timer.time >= start)
     }
 
-    /// Like [`Self::apply_input`], but changes nothing and returns `None` if the input exceeds a
-    /// `gas_allowance` that is below the deployment's limit. A guest cannot read its gas, so any
-    /// other result does not depend on `gas_allowance`.
-    pub fn try_apply_input(
-        &mut self,
-        input: &InputRecord<'_>,
-        input_index: u32,
-        outputs: &mut Vec<u8>,
-        gas_allowance: u64,
-    ) -> Result<Option<InputOutcome>, RuntimeError> {
-        let (expected, actual) = (self.position.next_input_offset, input.offset);
-        if actual != expected {
-            return Err(RuntimeError::OffsetMismatch { expected, actual });
+    /// Must follow each migration. Under the rules of format version 3, applies them to the older
+    /// timers that are due from the boundary's `starts_at` on, or without it, after the next `input`.
+    pub fn adopt_timers(&mut self, starts_at: Option<Timestamp>, input: &InputRecord<'_>) {
+        if self.program.get_deployment().has_v3_rules() {
+            match starts_at {
+                Some(start) => self.timers.adopt_timers(start),
+                None => self.timers.adopt_timers_after(input),
+            }
         }
-        let header = chain::encode_input_header(&self.position.chain_hash, input);
-        let full = compute_input_budget(&self.program.get_deployment().limits);
-        let budget = full.apply_allowance(gas_allowance, self.get_memory_bytes());
-        let mut call = Call::new(&header, input.data, budget)?;
-        let cause = input
-            .cause
-            .decode()
-            .map_err(|error| RuntimeError::Host(format!("the cause of input {actual}: {error}")))?;
-        self.effects.clear();
-        let (entry, fired_timer) = match self.select_handler(input, cause) {
-            Handler::Apply => (Entry::Apply, None),
-            Handler::Timer(timer_id) => (Entry::HandleTimer, Some(timer_id)),
-            Handler::Host { rejection } => {
-                self.fault_detail = None;
-                if let Some(reason) = &rejection {
-                    reject_input(&mut call, reason, input_index, outputs);
-                }
-                let is_rejected = rejection.is_some();
-                let outcome =
-                    InputOutcome { output_count: is_rejected.into(), is_rejected, gas_used: 0 };
-                return Ok(Some(self.advance_position(&call, input, outcome)));
-            }
-        };
-        if self.program.has_effect_imports() {
-            call.effects.begin_input(&self.program, &self.key, cause);
-        }
-        let mut result = self.instance.run_call(&mut call, entry, actual.0, input.timestamp.0)?;
-        if call.effects.count > 0
-            && result.fault.is_none()
-            && self.timers.exceeds_limit(fired_timer, &call.effects.encoded, full.memory_bytes)
-        {
-            result.fault = Some(Fault::Memory(full.memory_bytes));
-        }
-
-        let outcome = if let Some(fault) = result.fault {
-            self.instance.roll_back(&mut call)?;
-            if budget.is_allowance_fault(&full, &fault) {
-                return Ok(None);
-            }
-            self.fault_detail = call.find_abort_detail().map(Into::into);
-            let reason = fault.describe_rejection(budget.sandbox_version, cause);
-            reject_input(&mut call, &reason, input_index, outputs);
-            if let Some(timer_id) = fired_timer
-                && FaultKind::from_reason_in(budget.sandbox_version, &reason).is_none()
-            {
-                self.timers.set_deadline(timer_id, None);
-            }
-            self.replay_cost.gas += ROLLBACK_GAS;
-            InputOutcome { output_count: 1, is_rejected: true, gas_used: result.gas_used }
-        } else {
-            self.fault_detail = None;
-            if let Some(capture) = self.capture.as_mut().filter(|capture| !capture.is_complete()) {
-                self.instance.flush_undo_log(&mut call)?;
-                capture.preserve_pages(&call.undo_log);
-            }
-            if let Some(timer_id) = fired_timer {
-                self.timers.set_deadline(timer_id, None);
-            }
-            if call.effects.count > 0 {
-                self.effects.clone_from(&call.effects.encoded);
-                self.timers.apply_effects(&self.effects);
-            }
-            for data in call.list_outputs() {
-                encode_into(&StepOutput { input_index, body: OutputBody::Data(data) }, outputs);
-            }
-            InputOutcome {
-                output_count: call.output_count,
-                is_rejected: false,
-                gas_used: result.gas_used,
-            }
-        };
-        Ok(Some(self.advance_position(&call, input, outcome)))
-    }
-
-    #[inline]
-    fn select_handler(
-        &mut self,
-        input: &InputRecord<'_>,
-        cause: Option<InputCause<'_>>,
-    ) -> Handler {
-        if let Some(skip) = self.skips.pop_if(|skip| skip.offset == input.offset) {
-            return Handler::Host { rejection: Some(skip.reason) };
-        }
-        let Some(InputCause::Timer { timer_id, deadline, .. }) = cause else {
-            return Handler::Apply;
-        };
-        if self.timers.get_deadline(timer_id) != Some(deadline) {
-            Handler::Host { rejection: None }
-        } else if self.program.has_timer_handler() {
-            Handler::Timer(timer_id)
-        } else {
-            let fault = Fault::Trap("the module does not export `handle_timer`");
-            Handler::Host { rejection: Some(fault.to_string()) }
-        }
-    }
-
-    /// Passes the input whose link is the transcript of `call`.
-    #[inline]
-    fn advance_position(
-        &mut self,
-        call: &Call,
-        input: &InputRecord<'_>,
-        outcome: InputOutcome,
-    ) -> InputOutcome {
-        self.position.chain_hash = chain::hash_link(&call.transcript);
-        if !input.cause.0.is_empty() || !self.effects.is_empty() {
-            self.position.chain_hash =
-                chain::hash_effects(&self.position.chain_hash, input.cause.0, &self.effects);
-        }
-        self.position.next_input_offset.0 += 1;
-        self.position.output_tail.0 += u64::from(outcome.output_count);
-        self.replay_cost.input_count += 1;
-        self.replay_cost.input_bytes += call.argument_range.len() as u64;
-        self.replay_cost.gas += outcome.gas_used;
-        outcome
     }
 
     /// Passes the deployment boundary of `target` and advances the chain hash. A capture in
@@ -480,6 +335,7 @@ impl Workload {
     /// Starts a copy-on-write capture of the current position and resets the replay cost. Inputs
     /// may be applied during the capture. Replaces a capture in progress.
     pub fn begin_snapshot(&mut self) {
+        assert_eq!(self.position.timer_count, 0, "a snapshot is taken between two inputs");
         self.replay_cost = ReplayCost::default();
         self.capture = Some(Box::new(Capture::new(
             &mut self.instance,
@@ -501,11 +357,4 @@ impl Workload {
         self.replay_cost = ReplayCost::default();
         self.copy_state()
     }
-}
-
-/// Makes a rejection the only output of the input of `call`.
-fn reject_input(call: &mut Call, reason: &str, input_index: u32, outputs: &mut Vec<u8>) {
-    let data_end = call.argument_range.end;
-    chain::record_rejection(&mut call.transcript, data_end, reason);
-    encode_into(&StepOutput { input_index, body: OutputBody::Rejected { reason } }, outputs);
 }

@@ -445,7 +445,7 @@ impl ShardState {
             Err(verdict) => {
                 let is_divergent =
                     matches!(verdict, StepVerdict::PositionMismatch | StepVerdict::InputMismatch)
-                        && step.expected.next_input_offset == workload.position.next_input_offset;
+                        && step.expected.get_point() == workload.position.get_point();
                 self.counters.refused_step_count += u64::from(verdict != StepVerdict::Superseded);
                 if is_divergent {
                     self.counters.divergence_count += 1;
@@ -456,11 +456,13 @@ impl ShardState {
         };
         workload.commit_step(step, output_count, self.time);
         for (output_index, output) in (0..).zip(step.decode_outputs().map_while(Result::ok)) {
-            let ends_step =
-                output_index + 1 == output_count && output.input_index + 1 == step.input_count;
+            let ends_step = output_index + 1 == output_count
+                && output.input_index + 1 == step.input_count
+                && step.get_end().timer_count == 0;
             let record = OutputRecord {
                 offset: step.expected.output_tail + output_index,
                 input_offset: step.expected.next_input_offset + u64::from(output.input_index),
+                timer_id: output.timer_id,
                 chain_check: ends_step.then(|| step.chain_hash.get_prefix()),
                 body: output.body,
             };
@@ -483,7 +485,7 @@ impl ShardState {
         if has_rejection_or_migration {
             self.record_step_result(step);
         }
-        if !step.effects.0.is_empty() {
+        if !step.effects.0.is_empty() || step.timers.is_some() {
             self.apply_effects(step);
         }
     }

@@ -191,6 +191,7 @@ impl From<WorkloadV1> for Workload {
             input_deployment: stored.input_deployment,
             boundaries: stored.boundaries,
             key_bounds: None,
+            timers: None,
             input_digests: Default::default(),
             revision: Default::default(),
             control: None,

@@ -3,9 +3,9 @@
 //! # Invariant
 //!
 //! From a workload's first committed step on, only a step changes its position, and each step raises
-//! `next_input_offset`. So a positive offset names one position. If the leader finds `expected` equal
-//! to its applied position, then at any later entry the offsets are equal if and only if the whole
-//! positions are, and the shortened step has the verdict of the original one.
+//! its point. So a positive offset names one position whose `timer_count` is 0. If the leader finds
+//! `expected` equal to its applied position, then at any later entry the points are equal if and only
+//! if the whole positions are, and the shortened step has the verdict of the original one.
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
@@ -24,12 +24,14 @@ pub enum LoggedPosition {
 }
 
 impl LoggedPosition {
-    /// Returns a position that has the original's offset, and equals `current` if the original does.
+    /// Returns a position that has the original's point, and equals `current` if the original does.
     #[inline]
     pub(crate) fn resolve(self, current: &Position) -> Position {
         match self {
             Self::Explicit(position) => position,
-            Self::Committed(next_input_offset) => Position { next_input_offset, ..*current },
+            Self::Committed(next_input_offset) => {
+                Position { next_input_offset, timer_count: 0, ..*current }
+            }
         }
     }
 }
@@ -44,7 +46,11 @@ pub fn shorten_steps(workloads: &WorkloadTable, steps: &StepBatch) -> LoggedStep
     for step in steps.iter().map_while(Result::ok) {
         let offset = step.expected.next_input_offset;
         let expected = match workloads.get(step.workload) {
-            Some(workload) if offset.0 > 0 && workload.position == step.expected => {
+            Some(workload)
+                if offset.0 > 0
+                    && step.expected.timer_count == 0
+                    && workload.position == step.expected =>
+            {
                 LoggedPosition::Committed(offset)
             }
             _ => LoggedPosition::Explicit(step.expected),

@@ -224,6 +224,7 @@ impl TestShard {
         let migrations = Vec::new();
         let digests = self.input_digests.iter().skip(expected.next_input_offset.0 as usize);
         Step {
+            timers: None,
             revision: self.state.workloads[WORKLOAD].revision,
             workload: WORKLOAD,
             expected,

@@ -38,7 +38,10 @@ pub(crate) fn create_workload(app: AppId, key: &str) -> Workload {
 fn encode_outputs(input_indexes: &[u32]) -> Vec<u8> {
     let mut outputs = Vec::new();
     for &input_index in input_indexes {
-        encode_into(&StepOutput { input_index, body: OutputBody::Data(b"output") }, &mut outputs);
+        encode_into(
+            &StepOutput { input_index, timer_id: None, body: OutputBody::Data(b"output") },
+            &mut outputs,
+        );
     }
     outputs
 }

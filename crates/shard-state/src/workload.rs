@@ -6,7 +6,7 @@
 //! - The deployments of `boundaries` ascend from above `initial_deployment` to `input_deployment`.
 //! - A boundary has a verdict if and only if its deployment is at most `position.deployment`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,9 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    arrival_times::ArrivalTimes, control::WorkloadControl, effects::has_valid_effects,
+    arrival_times::ArrivalTimes,
+    control::WorkloadControl,
+    effects::{WorkloadTimers, has_valid_effects},
     input_digests::InputDigests,
 };
 
@@ -53,6 +55,8 @@ pub struct Workload {
     pub snapshots: Box<SnapshotState>,
     /// Covers the idempotency keys since format version 2 became active, if there were any.
     pub key_bounds: Option<Box<super::keys::KeyBounds>>,
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub timers: Option<Box<WorkloadTimers>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -111,6 +115,7 @@ impl Workload {
             revision: Revision::default(),
             control: None,
             key_bounds: None,
+            timers: None,
             snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
         }
     }
@@ -175,19 +180,23 @@ impl Workload {
         if step.expected != self.position {
             return Err(StepVerdict::PositionMismatch);
         }
-        let start = self.position.next_input_offset;
-        let end = start + u64::from(step.input_count);
+        let Range { start, end } = step.get_input_range();
         let pending = self.get_pending_boundaries();
         let starting_count = pending.iter().take_while(|b| b.input_offset == start).count();
         let limit = pending.get(starting_count).map_or(self.input_tail, |b| b.input_offset);
-        if end == start
+        // Timers that were due before a deployment precede its boundary.
+        let has_migrations = match pending[..starting_count].get(step.migrations.len()) {
+            Some(next) => next.starts_at.is_some() && step.input_count == 0,
+            None => step.migrations.len() == starting_count,
+        };
+        if step.get_end() <= self.position.get_point()
             || end > limit
-            || step.migrations.len() != starting_count
+            || !has_migrations
             || (!step.effects.0.is_empty() && !has_valid_effects(step))
         {
             return Err(StepVerdict::Invalid);
         }
-        let mut previous_index = 0;
+        let (mut previous_index, index_end) = (0, end.0 - start.0);
         let (mut output_count, mut has_rejection_or_migration) = (0, starting_count > 0);
         for output in step.decode_outputs() {
             let output = output.map_err(|_| StepVerdict::Invalid)?;
@@ -195,12 +204,12 @@ impl Workload {
                 OutputBody::Data(data) => data.len(),
                 OutputBody::Rejected { reason } => reason.len(),
             };
-            if !(previous_index..step.input_count).contains(&output.input_index)
+            if !(previous_index..index_end).contains(&output.input_index.into())
                 || size_bytes > MAX_RECORD_BYTES
             {
                 return Err(StepVerdict::Invalid);
             }
-            previous_index = output.input_index;
+            previous_index = output.input_index.into();
             output_count += 1;
             has_rejection_or_migration |= matches!(output.body, OutputBody::Rejected { .. });
         }
@@ -242,6 +251,7 @@ impl Workload {
             output_tail: self.position.output_tail + output_count,
             chain_hash: step.chain_hash,
             deployment: self.position.deployment,
+            timer_count: step.get_end().timer_count,
         };
         self.last_progress_at = time;
         self.arrival_times.discard_processed(self.position.next_input_offset);
@@ -275,7 +285,8 @@ impl Workload {
         if position.next_input_offset <= self.snapshots.latest_offset {
             return Err(SnapshotRefusal::Superseded);
         }
-        if position != self.position && !self.snapshots.points.contains(&position) {
+        let is_known = position == self.position || self.snapshots.points.contains(&position);
+        if !is_known || position.timer_count > 0 {
             return Err(SnapshotRefusal::UnknownPosition);
         }
         if manifest.running_deployment != self.find_running_deployment(position.deployment) {

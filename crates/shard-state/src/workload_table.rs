@@ -220,6 +220,10 @@ impl WorkloadTable {
         self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
         *self.application_counts.entry(workload.app).or_default() += 1;
         self.incidents.insert_workload(index, &workload);
+        if let Some(timers) = &workload.timers {
+            let table = &mut self.effect_rows.timers;
+            table.replace_summary((workload.app, index), &Default::default(), &timers.summary);
+        }
         self.key_bytes += workload.key.len();
         let (page_index, _) = split_index(index);
         if page_index == self.pages.len() {

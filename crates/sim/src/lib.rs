@@ -66,6 +66,9 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
         let count = profile.fault_kinds.len();
         profile.fault_kinds.resize(2 * count, faults::FaultKind::OperatorActions);
     }
+    if variant == Variant::UnorderedTimers {
+        profile.active_version = tailfold_protocol::version::FormatVersion::V2;
+    }
     if variant.has_restores() {
         profile.round_count = 3;
     }
@@ -101,7 +104,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     }
 
     simulation.require_progress()?;
-    if simulation.profile.variant == Variant::Upgrade {
+    if simulation.profile.variant.has_upgrade() {
         simulation.complete_upgrade()?;
     }
     // A delayed append with an unknown outcome must not change a log while it is read back.
@@ -120,7 +123,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
 }
 
 fn summarize_run(
-    Simulation { world, history, faults, kafka, transfer_totals, .. }: &Simulation,
+    Simulation { world, history, faults, kafka, transfers, .. }: &Simulation,
 ) -> RunSummary {
     let acknowledged =
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
@@ -140,8 +143,13 @@ fn summarize_run(
         ("replays from a snapshot", history.restored_snapshot_count),
         ("simulated seconds", world.scheduler.now.0 / 1_000_000),
         ("step verdicts", world.monitor.step_verdict_count),
-        ("delivered messages", transfer_totals.received_count as u64),
-        ("fired timers", transfer_totals.fired_timer_count as u64),
+        ("delivered messages", transfers.totals.received_count as u64),
+        ("fired timers", transfers.totals.fired_timer_count as u64),
+        ("compared transfer outputs", transfers.order_counts.compared_output_count),
+        ("timers before their own input", transfers.order_counts.early_timer_count),
+        ("inputs before a due timer", transfers.order_counts.deferring_input_count),
+        ("boundaries among timers", transfers.order_counts.divided_boundary_count),
+        ("skipped timers", transfers.order_counts.skipped_timer_count),
         ("tasks", world.step_count),
     ];
     let fault_counts =

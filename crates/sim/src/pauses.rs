@@ -66,7 +66,10 @@ impl Simulation {
                 build_directive(key, DirectiveAction::Pause)
             }
             2 => build_directive(key, DirectiveAction::Resume),
-            3..5 => build_directive(key, DirectiveAction::SkipInput { expected_offset: None }),
+            3..5 => build_directive(
+                key,
+                DirectiveAction::SkipInput { expected_offset: None, expected_timer_index: None },
+            ),
             5 => Change::Rollback { app: APP_NAME.into(), allows_state_change },
             6 => Change::Promote { app: APP_NAME.into(), allows_state_change },
             _ => {
@@ -134,7 +137,10 @@ impl Simulation {
             PauseCause::Fault { .. } if self.world.scheduler.random.random_bool(0.5) => {
                 build_directive(
                     key,
-                    DirectiveAction::SkipInput { expected_offset: Some(pause.offset) },
+                    DirectiveAction::SkipInput {
+                        expected_offset: Some(pause.offset),
+                        expected_timer_index: None,
+                    },
                 )
             }
             PauseCause::StateChange { .. } if self.world.scheduler.random.random_bool(0.7) => {

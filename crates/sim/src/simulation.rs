@@ -35,14 +35,14 @@ pub struct Simulation {
     pub traffic: Traffic,
     pub faults: FaultSchedule,
     pub kafka: Option<KafkaClients>,
-    pub transfer_totals: tailfold_transfer_guest::Totals,
+    pub transfers: crate::transfers::TransferResults,
 }
 
 impl Simulation {
     /// Creates the cluster, starts its nodes and deploys the first module.
     pub fn start(profile: Profile, mut scheduler: Scheduler) -> Result<Self, Violation> {
         let mut config = profile.draw_process_config(&mut scheduler);
-        let is_upgrade = profile.variant == crate::Variant::Upgrade;
+        let is_upgrade = profile.variant.has_upgrade();
         config.agent.defect_for_tests = profile.variant.get_agent_defect();
         if is_upgrade {
             std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V2;
@@ -69,7 +69,7 @@ impl Simulation {
             traffic,
             faults: FaultSchedule::default(),
             kafka: None,
-            transfer_totals: Default::default(),
+            transfers: Default::default(),
         };
         let request = simulation.build_deploy_request();
         simulation.require_response(GroupId::METADATA, request)?;

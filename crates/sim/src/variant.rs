@@ -38,6 +38,10 @@ pub enum Variant {
     Kafka,
     /// Half of the faults are an operator's releases, and the first module has a field to lose
     Releases,
+    /// Both `upgrade` and `transfers`
+    UpgradedTransfers,
+    /// Transfers in format version 2, checked against the order of timers that version 3 promises
+    UnorderedTimers,
 }
 
 impl Variant {
@@ -46,7 +50,15 @@ impl Variant {
     }
 
     pub(crate) fn has_transfers(self) -> bool {
-        matches!(self, Self::Transfers | Self::RestoredTransfers)
+        matches!(self, Self::Transfers | Self::RestoredTransfers) || self.has_version_2_timers()
+    }
+
+    pub(crate) fn has_version_2_timers(self) -> bool {
+        matches!(self, Self::UpgradedTransfers | Self::UnorderedTimers)
+    }
+
+    pub(crate) fn has_upgrade(self) -> bool {
+        matches!(self, Self::Upgrade | Self::UpgradedTransfers)
     }
 
     pub(crate) fn get_agent_defect(self) -> Option<SpeculationDefect> {
@@ -56,6 +68,8 @@ impl Variant {
             | Self::Releases
             | Self::Transfers
             | Self::Kafka
+            | Self::UpgradedTransfers
+            | Self::UnorderedTimers
             | Self::Restore
             | Self::RestoredTransfers => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),

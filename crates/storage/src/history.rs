@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tailfold_protocol::{
     InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
-    codec::{DecodeError, decode_stored, decode_value},
+    codec::{DecodeError, decode_prefix, decode_stored, decode_value},
     effect::EncodedCause,
     records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
 };
@@ -67,7 +67,11 @@ impl History<'_> {
                     if record.id.order != offset.0 {
                         return false;
                     }
-                    result = decode_output(record).map(|output| batch.push(&output));
+                    result = decode_output(record).map(|output| {
+                        if output.timer_id.is_none() {
+                            batch.push(&output);
+                        }
+                    });
                     result.is_ok()
                 })?;
                 result.map_err(StorageError::Malformed)?;
@@ -371,7 +375,9 @@ impl History<'_> {
 
 #[inline]
 fn decode_output<'a>(record: &Record<'a>) -> Result<OutputRecord<'a>, DecodeError> {
-    let (chain_check, body) = decode_value(record.payload)?;
+    let mut remainder = record.payload;
+    let (chain_check, body) = decode_prefix(&mut remainder)?;
+    let timer_id = (!remainder.is_empty()).then(|| decode_value(remainder)).transpose()?;
     let (offset, input_offset) = (OutputOffset(record.id.key), InputOffset(record.id.order));
-    Ok(OutputRecord { offset, input_offset, chain_check, body })
+    Ok(OutputRecord { offset, input_offset, timer_id, chain_check, body })
 }

@@ -1,6 +1,7 @@
 ;; lib.rs describes the inputs, the outputs and the totals.
 ;;
-;; Memory: 0 totals; 512 sent counts, 1024 received counts and 1536 deadlines, each by index below 64;
+;; Memory: 0 totals; 64 the remaining repetitions and 72 their period;
+;; 512 sent counts, 1024 received counts and 1536 deadlines, each by index below 64;
 ;; 2048 the input; 2112 a key; 2176 the sender; 2560 the output; 2624 the application name.
 (module
   (import "tailfold" "read" (func $read (param i32)))
@@ -18,10 +19,17 @@
   (func $count_violation_if (param $condition i32)
     (call $add (i32.const 16) (i64.extend_i32_u (local.get $condition))))
 
-  (func $emit_pair (param $kind i64) (param $value i64)
+  (func $emit_pair (param $kind i64) (param $value i64) (param $time i64)
     (i64.store (i32.const 2560) (local.get $kind))
     (i64.store (i32.const 2568) (local.get $value))
-    (call $emit (i32.const 2560) (i32.const 16)))
+    (i64.store (i32.const 2576) (local.get $time))
+    (i64.store (i32.const 2584) (i64.const VERSION))
+    (call $emit (i32.const 2560) (i32.const 32)))
+
+  (func $repeat_timer (param $time i64)
+    (if (i64.eqz (i64.load (i32.const 64))) (then return))
+    (call $add (i32.const 64) (i64.const -1))
+    (call $set_timer (i64.const -1) (i64.add (local.get $time) (i64.load (i32.const 72)))))
 
   ;; Records the deadline of a checked timer, or 0 if it is not pending, and returns the previous one.
   (func $replace_deadline (param $id i64) (param $deadline i64) (result i64)
@@ -69,7 +77,7 @@
           (i64.ne (i64.load offset=1024 (local.get $slot)) (i64.load (i32.const 2080)))))
         (call $add (i32.add (local.get $slot) (i32.const 1024)) (i64.const 1))
         (call $add (i32.const 40) (i64.const 1))
-        (call $emit_pair (i64.const 1) (i64.sub (local.get $time) (i64.load (i32.const 2088)))))
+        (call $emit_pair (i64.const 1) (i64.sub (local.get $time) (i64.load (i32.const 2088))) (local.get $time)))
       (else (call $add (i32.const 8) (i64.load (i32.const 2056)))))
     (if (i64.ne (i64.load (i32.const 2064)) (i64.const 0))
       (then (call $transfer
@@ -86,20 +94,27 @@
       (br_if $timers (i64.ne (local.tee $count (i64.sub (local.get $count) (i64.const 1))) (i64.const 0)))))
 
   (func (export "apply") (param $length i32) (param $offset i64) (param $time i64)
-    (local $first i64)
+    (local $first i64) (local $traps i32)
     (call $read (i32.const 2048))
+    (local.set $traps (i32.load (i32.const 2052)))
     (local.set $first (i64.load (i32.const 2056)))
-    (block $done (block $cancel (block $set (block $receive (block $echo
-      (br_table $echo $receive $set $cancel (i32.load (i32.const 2048))))
-      (call $emit_pair (i64.const 0) (local.get $first))
+    (block $done (block $repeat (block $cancel (block $set (block $receive (block $echo
+      (br_table $echo $receive $set $cancel $repeat (i32.load (i32.const 2048))))
+      (call $emit_pair (i64.const 0) (local.get $first) (local.get $time))
       (br $done))
       (call $receive (local.get $offset) (local.get $time))
       (br $done))
       (call $set_timers (local.get $first) (i64.load (i32.const 2064)) (i64.load (i32.const 2072)))
       (br $done))
-      (drop (call $replace_deadline (local.get $first) (i64.const 0)))
-      (call $cancel_timer (local.get $first)))
-    (if (i32.load (i32.const 2052)) (then unreachable)))
+      (call $emit_pair (i64.const 0)
+        (i64.extend_i32_u (i64.ne (call $replace_deadline (local.get $first) (i64.const 0)) (i64.const 0)))
+        (local.get $time))
+      (call $cancel_timer (local.get $first))
+      (br $done))
+      (i64.store (i32.const 64) (local.get $first))
+      (i64.store (i32.const 72) (i64.load (i32.const 2064)))
+      (call $repeat_timer (local.get $time)))
+    (if (local.get $traps) (then unreachable)))
 
   (func (export "handle_timer") (param $id i64) (param $offset i64) (param $time i64)
     (local $deadline i64)
@@ -107,7 +122,9 @@
     (call $count_violation_if
       (i32.or (i64.eqz (local.get $deadline)) (i64.lt_s (local.get $time) (local.get $deadline))))
     (call $add (i32.const 48) (i64.const 1))
-    (call $emit_pair (i64.const 2) (local.get $id))
+    (call $emit_pair (i64.const 2) (local.get $id) (local.get $time))
+    (if (i64.eq (local.get $id) (i64.const -2)) (then unreachable))
+    (if (i64.eq (local.get $id) (i64.const -1)) (then (call $repeat_timer (local.get $time)) (return)))
     (if (i64.ne (i64.load (i32.const 56)) (i64.const 0))
       (then (call $transfer (i64.const 1) (i64.const 0) (local.get $time) (local.get $time)))))
 

@@ -2,10 +2,18 @@
 //!
 //! It checks the guarantees in its own state, so the checks also hold after trimming and after a restore:
 //! the order of each sender's messages if there are at most 64 accounts, and that a timer with an id
-//! below 64 fires once, only while it is pending, and not before its latest deadline.
+//! below 64 fires once, only while it is pending, and not before its latest deadline. Each output also
+//! has its time and the module's version, so it shows the order of timers, inputs and migrations.
 
 /// The name under which the module must be deployed.
 pub const APP_NAME: &str = "transfers";
+
+/// The guest tracks the timers whose id is below this.
+pub const CHECKED_TIMER_COUNT: i64 = 64;
+/// The timer of [`Request::RepeatTimer`]. It sends nothing.
+pub const REPEATING_TIMER_ID: i64 = -1;
+/// A timer whose handler traps.
+pub const FAILING_TIMER_ID: i64 = -2;
 
 /// Returns WebAssembly text. Versions behave alike, and a state migrates between them.
 pub fn build_source(version: u32) -> String {
@@ -33,8 +41,14 @@ pub enum Request {
         count: i64,
         deadline_us: i64,
     },
+    /// Echoes 1 if the timer was pending, and otherwise 0.
     CancelTimer {
         id: i64,
+    },
+    /// Fires a timer `count` times, each `period_us` after the time of the last.
+    RepeatTimer {
+        count: i64,
+        period_us: i64,
     },
 }
 
@@ -47,6 +61,7 @@ impl Request {
             }
             Self::SetTimers { first_id, count, deadline_us } => [2, first_id, count, deadline_us],
             Self::CancelTimer { id } => [3, id, 0, 0],
+            Self::RepeatTimer { count, period_us } => [4, count, period_us, 0],
         };
         fields.map(i64::to_le_bytes).concat()
     }

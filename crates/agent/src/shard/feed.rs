@@ -6,6 +6,7 @@ use tailfold_protocol::{
     agent::{FeedBatch, FeedItem},
     codec::{DecodeError, batch::measure_batch, decode_prefix},
     prefetch::prefetch_value,
+    timer::FoldPoint,
 };
 
 use super::{
@@ -77,14 +78,15 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             }
             slot
         }
-        FeedItem::StepCommitted { workload, next_input_offset } => {
+        FeedItem::StepCommitted { workload, next_input_offset: offset, timer_count } => {
             let Some(slot) = slots.find_slot(workload) else { return };
-            if !slot.handle_commit(scope, next_input_offset) {
+            if !slot.handle_commit(scope, FoldPoint { offset, timer_count }) {
                 return;
             }
             slot
         }
-        FeedItem::StepRefused { workload, verdict, end, position } => {
+        FeedItem::StepRefused { workload, verdict, end, position, end_timer_count } => {
+            let end = FoldPoint { offset: end, timer_count: end_timer_count };
             let Some(slot) = slots.find_slot(workload) else { return };
             slot.handle_refusal(scope, verdict, end, position);
             slot

@@ -4,9 +4,9 @@
 //! If it exhausts that, it is rolled back and repeated in a job with a larger allowance, and then in
 //! one with the deployment's limit. A guest cannot read its gas, so each attempt has the same result.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use tailfold_protocol::{InputOffset, MonotonicTime, records::InputRecord};
+use tailfold_protocol::{InputOffset, MonotonicTime, records::InputRecord, step::Position};
 use tailfold_runtime::RuntimeError;
 
 use super::{InstanceState, Slot, WakeCondition};
@@ -36,7 +36,8 @@ impl Slot {
         (self.input_tail, self.used_at) = (self.input_tail.max(input.offset + 1), scope.now);
         self.last_input_time = input.timestamp;
         let (is_owner, gas_allowance) = (self.is_owner(), self.get_inline_gas(scope));
-        if let InstanceState::Present(instance) = &mut self.instance
+        // Each iteration runs a timer that precedes the input, or the input.
+        while let InstanceState::Present(instance) = &mut self.instance
             && is_owner
             && input.offset == instance.get_offset()
             && input.offset < self.next_boundary_offset
@@ -46,11 +47,13 @@ impl Slot {
             && !instance.results.is_full()
             && scope.usage.get(self.app).has_result_space(self.has_cheap_inputs)
         {
-            let result = instance.try_input(input, gas_allowance);
-            let is_folded = result.as_ref().is_ok_and(|cost| cost.input_count > 0);
+            let result = instance.try_transaction(input, gas_allowance);
+            let cost = result.as_ref().copied().unwrap_or_default();
             self.record_inline_fold(scope, result);
-            if is_folded {
+            if cost.input_count > 0 {
                 return true;
+            } else if cost.transaction_count == 0 {
+                break;
             }
         }
         let limit_bytes = scope.host.config.max_buffered_input_bytes;
@@ -112,7 +115,7 @@ impl Slot {
         match self.is_owner() {
             true => self.input_tail,
             false => (self.snapshot.targets.first())
-                .map_or(self.committed_offset, |target| target.next_input_offset),
+                .map_or(self.committed.offset, |target| target.next_input_offset),
         }
     }
 
@@ -121,9 +124,10 @@ impl Slot {
         let InstanceState::Present(instance) = &mut self.instance else {
             return WakeCondition::Event;
         };
-        let offset = instance.get_offset();
+        let Position { next_input_offset: offset, deployment, .. } =
+            instance.workload.get_position();
         let upcoming = &self.boundaries
-            [self.boundaries.partition_point(|boundary| boundary.input_offset < offset)..];
+            [self.boundaries.partition_point(|boundary| boundary.deployment <= deployment)..];
         self.next_boundary_offset =
             upcoming.first().map_or(InputOffset(u64::MAX), |next| next.input_offset);
         let Some(run) = self.inputs.take_run(offset) else { return WakeCondition::Event };
@@ -132,11 +136,12 @@ impl Slot {
         if offset >= limit || instance.results.is_full() {
             self.inputs.insert_run(run);
             // The limit may be reached only by results that `flush_results` is about to trim.
-            let can_trim = offset < limit && instance.results.get_start() < self.committed_offset;
+            let can_trim = offset < limit && instance.results.get_start() < self.committed;
             return if can_trim { WakeCondition::Run } else { WakeCondition::Event };
         }
-        let migrations: Vec<_> =
-            due.iter().filter_map(|next| scope.load_program(self.app, next.deployment)).collect();
+        let migrations: VecDeque<_> = (due.iter())
+            .filter_map(|next| Some((next.clone(), scope.load_program(self.app, next.deployment)?)))
+            .collect();
         if migrations.len() < due.len() {
             self.inputs.insert_run(run);
             let deployments: Vec<_> = due.iter().map(|next| next.deployment).collect();
@@ -190,7 +195,7 @@ impl Slot {
         }
         Some(FoldTask {
             run: self.inputs.take_run(offset)?,
-            migrations: Vec::new(),
+            migrations: VecDeque::new(),
             limit,
             budget_ns: JOB_QUANTUM_NS,
             gas_allowance: JOB_GAS_ALLOWANCE,
@@ -231,7 +236,7 @@ impl Slot {
                     (self.has_cheap_inputs, self.heavy_until) = (false, MonotonicTime(u64::MAX));
                 } else if cost.max_input_ns / 1000 >= scope.host.config.heavy_input_us {
                     (self.has_cheap_inputs, self.heavy_until) = (false, scope.now + HEAVY_DURATION);
-                } else if cost.input_count > 0
+                } else if cost.transaction_count > 0
                     && !std::mem::replace(&mut self.has_cheap_inputs, true)
                 {
                     self.heavy_until = self.heavy_until.min(scope.now + HEAVY_DURATION);
@@ -247,7 +252,7 @@ impl Slot {
     #[inline]
     fn record_utilization(&self, scope: &mut Scope<'_>, cost: &FoldCost) {
         if let InstanceState::Present(instance) = &self.instance
-            && instance.get_offset() >= self.committed_offset.max(InputOffset(1)) + cost.input_count
+            && instance.get_offset() >= self.committed.offset.max(InputOffset(1)) + cost.input_count
         {
             scope.host.fold_time_meter.record_time(self.app, cost.total_ns);
         }

@@ -14,7 +14,7 @@ use crate::{
 
 impl Slot {
     fn get_flow_key(&self, tier: Tier) -> FlowKey {
-        FlowKey { tier, app: self.app, is_new: self.committed_offset == InputOffset(0) }
+        FlowKey { tier, app: self.app, is_new: self.committed.offset == InputOffset(0) }
     }
 
     /// Returns whether the slot may call [`Self::spawn_job`]. Otherwise the pool runs it later.
@@ -40,7 +40,7 @@ impl Slot {
         let (shard, workload, flow) = (scope.port.shard, self.index, self.get_flow_key(tier));
         let job_id = scope.host.allocate_job_id();
         self.instance =
-            InstanceState::InJob { job_id, end, committed_at_start: self.committed_offset };
+            InstanceState::InJob { job_id, end, committed_at_start: self.committed.offset };
         self.account_bytes(scope);
         scope.host.guest_pool.record_start(scope.now, flow);
         scope.host.spawn_job(scope.host.guest_pool.select_job_class(flow), move || {

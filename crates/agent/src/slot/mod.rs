@@ -9,7 +9,7 @@
 //! - A step is sent only from a position that this instance computed itself.
 //! - The results are trimmed to a position of another agent only after the two were compared.
 //! - An instance is discarded when its position differs from the committed one at the same
-//!   offset. A refusal alone never discards it.
+//!   point. A refusal alone never discards it.
 //! - Nothing that depends on an uncommitted input outlives the connection that delivered it.
 
 mod eviction;
@@ -29,6 +29,7 @@ use tailfold_protocol::{
     pause::{Revision, Skip},
     snapshot_points,
     step::{Position, StepVerdict},
+    timer::FoldPoint,
 };
 
 pub use self::query::send_reply;
@@ -110,9 +111,9 @@ pub struct Slot {
     input_tail: InputOffset,
     /// The timestamp of the last input from the current leader.
     last_input_time: Timestamp,
-    committed_offset: InputOffset,
+    committed: FoldPoint,
     /// The end of the last step sent.
-    sent_offset: InputOffset,
+    sent: FoldPoint,
     /// Whether a step was refused while later ones are in flight. Sending resumes after the last
     /// of them, so that a resend never duplicates a step that can still commit.
     is_awaiting_verdicts: bool,
@@ -158,8 +159,8 @@ impl Slot {
             inputs: InputQueue::default(),
             input_tail: InputOffset(0),
             last_input_time: Timestamp::default(),
-            committed_offset: InputOffset(0),
-            sent_offset: InputOffset(0),
+            committed: FoldPoint::default(),
+            sent: FoldPoint::default(),
             is_awaiting_verdicts: false,
             is_ready_notice_due: false,
             has_requested_standby: false,
@@ -191,10 +192,10 @@ impl Slot {
 
     /// Verdicts may have been lost before an assignment, so an owner resends from its position.
     pub fn handle_assignment(&mut self, scope: &mut Scope<'_>, assignment: Assignment) {
-        let offset = assignment.position.next_input_offset;
+        let point = assignment.position.get_point();
         // Only a forced confirmation of a log replica can move a workload backward. A leader of
         // wire version 1 sends no key.
-        if offset < self.committed_offset
+        if point < self.committed
             || assignment.input_tail < self.input_tail
             || assignment.app != self.app
             || *assignment.key != *self.key
@@ -206,8 +207,7 @@ impl Slot {
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
         (self.role, self.used_at) = (Some(assignment.role), scope.now);
         (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
-        (self.input_tail, self.committed_offset, self.sent_offset) =
-            (assignment.input_tail, offset, offset);
+        (self.input_tail, self.committed, self.sent) = (assignment.input_tail, point, point);
         (self.is_ready_notice_due, self.has_requested_standby, self.is_awaiting_verdicts) =
             (true, false, false);
         self.snapshot.targets = Vec::new();
@@ -231,12 +231,14 @@ impl Slot {
                 }
                 _ => defect == Some(SpeculationDefect::KeepsInstance),
             };
-            if !is_kept
-                && self.get_needed_offset().is_some_and(|offset| offset > self.committed_offset)
-            {
+            let end = match &self.instance {
+                InstanceState::Present(instance) => Some(instance.get_point()),
+                _ => self.get_needed_offset().map(FoldPoint::from),
+            };
+            if !is_kept && end.is_some_and(|end| end > self.committed) {
                 self.discard_instance(scope);
             }
-            self.input_tail = self.committed_offset;
+            self.input_tail = self.committed.offset;
             match defect {
                 Some(SpeculationDefect::KeepsQueuedInputs) => self.role = None,
                 _ => self.release(scope),
@@ -248,8 +250,8 @@ impl Slot {
 
     /// Returns whether the slot has more to do than trimming its results.
     #[inline]
-    pub fn handle_commit(&mut self, scope: &mut Scope<'_>, next_input_offset: InputOffset) -> bool {
-        self.committed_offset = self.committed_offset.max(next_input_offset);
+    pub fn handle_commit(&mut self, scope: &mut Scope<'_>, point: FoldPoint) -> bool {
+        self.committed = self.committed.max(point);
         self.has_committed =
             matches!(self.instance, InstanceState::Present(_) | InstanceState::InJob { .. });
         if let InstanceState::Present(instance) = &mut self.instance
@@ -258,7 +260,7 @@ impl Slot {
             && self.snapshot.captured.is_none()
             && instance.get_offset() >= self.input_tail
         {
-            instance.results.trim(self.committed_offset);
+            instance.results.trim(self.committed);
             self.account_bytes(scope);
             return false;
         }
@@ -269,7 +271,7 @@ impl Slot {
         &mut self,
         scope: &mut Scope<'_>,
         verdict: StepVerdict,
-        end: InputOffset,
+        end: FoldPoint,
         position: Position,
     ) {
         scope.host.metrics.refused_steps.increment(1);
@@ -287,9 +289,9 @@ impl Slot {
             // The buffered inputs can have the same origin.
             self.evict(scope);
         }
-        self.is_awaiting_verdicts = end < self.sent_offset;
+        self.is_awaiting_verdicts = end < self.sent;
         if !self.is_awaiting_verdicts {
-            self.sent_offset = position.next_input_offset;
+            self.sent = position.get_point();
         }
         self.record_position(position);
     }
@@ -311,7 +313,7 @@ impl Slot {
     }
 
     fn record_position(&mut self, position: Position) {
-        self.committed_offset = self.committed_offset.max(position.next_input_offset);
+        self.committed = self.committed.max(position.get_point());
         match &mut self.unverified {
             Some(unverified) => **unverified = position,
             None => self.unverified = Some(Box::new(position)),
@@ -330,17 +332,18 @@ impl Slot {
         }
         let is_owner = self.is_owner();
         if let InstanceState::Present(instance) = &mut self.instance {
-            instance.results.trim(self.committed_offset);
+            instance.results.trim(self.committed);
             let (results, port) = (&instance.results, &mut *scope.port);
-            let start = self.committed_offset.max(results.get_start());
-            if self.sent_offset <= start {
-                (self.sent_offset, self.is_awaiting_verdicts) = (start, false);
+            let start = self.committed.max(results.get_start());
+            if self.sent <= start {
+                (self.sent, self.is_awaiting_verdicts) = (start, false);
             }
-            while is_owner && !self.is_awaiting_verdicts && self.sent_offset < results.get_end() {
+            while is_owner && !self.is_awaiting_verdicts && self.sent < results.get_end() {
+                assert!(self.sent >= self.committed, "a step would resend committed results");
                 let steps = &mut port.report.steps;
-                self.sent_offset = results.encode_step(
+                self.sent = results.encode_step(
                     (self.index, self.revision),
-                    self.sent_offset,
+                    self.sent,
                     &mut port.scratch,
                     steps,
                 );
@@ -348,7 +351,7 @@ impl Slot {
                     port.send_report(scope.network);
                 }
             }
-            if instance.get_offset() >= self.committed_offset {
+            if instance.get_offset() >= self.committed.offset {
                 self.send_ready_notice(scope);
             }
         }
@@ -358,11 +361,11 @@ impl Slot {
     fn verify_position(&mut self, scope: &mut Scope<'_>) {
         let InstanceState::Present(instance) = &self.instance else { return };
         let Some(committed) =
-            self.unverified.take_if(|position| position.next_input_offset <= instance.get_offset())
+            self.unverified.take_if(|position| position.get_point() <= instance.get_point())
         else {
             return;
         };
-        if let Some(own) = instance.results.find_position(committed.next_input_offset)
+        if let Some(own) = instance.results.find_position(committed.get_point())
             && own != *committed
         {
             scope.host.metrics.divergences.increment(1);
@@ -396,7 +399,7 @@ impl Slot {
 
     /// Returns whether every known input is committed, so that eviction loses no work.
     pub fn is_idle(&self) -> bool {
-        self.committed_offset >= self.input_tail
+        self.committed.offset >= self.input_tail
             && !self.is_ready_notice_due
             && self.queries.is_none()
     }

@@ -81,7 +81,9 @@ impl Slot {
                     send_reply(scope, &query, Some(answer));
                 }
                 continue;
-            } else if instance.get_offset() < query.min_offset.max(pending.min_offset) {
+            } else if instance.get_offset() < query.min_offset.max(pending.min_offset)
+                || instance.get_point().timer_count > 0
+            {
                 return WakeCondition::Event;
             }
             if pending.expensive_id == Some(query.id) {

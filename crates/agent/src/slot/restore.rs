@@ -55,7 +55,7 @@ impl Slot {
 
     /// Creates the instance if everything that it needs has arrived.
     pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
-        let is_new = self.committed_offset == InputOffset(0);
+        let is_new = self.committed.offset == InputOffset(0);
         if matches!(self.instance, InstanceState::Absent) && is_new && self.needs_instance() {
             if !scope.host.memory.can_create_instance(self.app) {
                 return WakeCondition::Memory;

@@ -25,7 +25,7 @@ impl Slot {
         self.skips = assignment.skips.as_slice().into();
         match &mut self.instance {
             InstanceState::Present(instance)
-                if (InputOffset(1)..=self.committed_offset).contains(&instance.get_offset()) =>
+                if (InputOffset(1).into()..=self.committed).contains(&instance.get_point()) =>
             {
                 instance.workload.set_skips(&self.skips);
             }
@@ -44,7 +44,7 @@ impl Slot {
             Some((*deployment, scope.host.find_invalid_module(key)?.to_owned()))
         });
         let Some((deployment, reason)) = invalid else { return WakeCondition::Retry };
-        if self.committed_offset >= self.input_tail {
+        if self.committed.offset >= self.input_tail {
             return WakeCondition::Event;
         }
         if scope.network.get_wire_version(scope.port.main) >= FormatVersion::V2 {

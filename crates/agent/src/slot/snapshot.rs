@@ -56,6 +56,7 @@ impl Slot {
         };
         let (offset, state, config) =
             (instance.get_offset(), &mut self.snapshot, &scope.host.config);
+        let point = instance.get_point();
         let seed = scope.host.seed ^ u64::from(self.index.0);
         instance.schedule.update_threshold(seed, || instance.workload.estimate_snapshot_duration());
         let is_due = if role.is_owner {
@@ -63,8 +64,8 @@ impl Slot {
                 self.has_requested_standby = true;
                 scope.port.push_notice(Notice::StandbyNeeded(self.index));
             }
-            let is_unsent = offset > self.sent_offset.max(self.committed_offset);
-            let is_current = offset == self.committed_offset && offset == self.input_tail;
+            let is_unsent = point > self.sent.max(self.committed);
+            let is_current = point == self.committed && offset == self.input_tail;
             (is_unsent && instance.schedule.is_due(config, offset))
                 || (state.is_requested && (is_unsent || is_current))
         } else {
@@ -73,11 +74,11 @@ impl Slot {
                 state.targets.partition_point(|target| target.next_input_offset <= offset);
             state.targets.drain(..reached_count).any(|target| target.next_input_offset == offset)
         };
-        if !is_due {
+        if !is_due || point.timer_count > 0 {
             return;
         }
         // A standby cannot capture a position that no step declares.
-        if role.takes_snapshots || (state.is_requested && offset == self.committed_offset) {
+        if role.takes_snapshots || (state.is_requested && offset == self.committed.offset) {
             let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
             if is_busy || !scope.uploader.has_capacity(self.app, is_small(instance)) {
                 return;
@@ -103,11 +104,15 @@ impl Slot {
             (self.snapshot.captured, instance.is_capturing) = (Some(Box::new(captured)), false);
         }
         let is_committed = |captured: &mut Box<CapturedSnapshot>| {
-            captured.get_position().next_input_offset <= self.committed_offset
+            captured.get_position().next_input_offset <= self.committed.offset
         };
         let Some(captured) = self.snapshot.captured.take_if(is_committed) else {
             return WakeCondition::Event;
         };
+        assert!(
+            instance.get_point() >= captured.get_position().get_point(),
+            "the capture is ahead of its instance"
+        );
         if is_small(instance) {
             let snapshot = captured.encode();
             let size_bytes: usize = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();

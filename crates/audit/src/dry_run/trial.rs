@@ -76,11 +76,20 @@ impl Trial {
 
     fn fold_span(&mut self, span: &Span) -> Result<(), AuditError> {
         visit_inputs(span, |input, committed| {
-            self.baseline.run_migrations()?;
+            self.baseline.run_migrations(input)?;
             if matches!(self.candidate, Candidate::Unmigrated)
                 && let Some(path) = self.paths.remove(&input.offset)
             {
-                self.start_candidate(&path)?;
+                // Timers can precede the migration, after which `path` starts.
+                let next = self.baseline.migrations.front();
+                if next.is_some_and(|next| next.boundary.input_offset == input.offset) {
+                    self.paths.entry(input.offset + 1).or_insert(path);
+                } else {
+                    self.start_candidate(&path)?;
+                }
+                if let Candidate::Running(candidate) = &mut self.candidate {
+                    candidate.workload.adopt_timers(None, input);
+                }
             }
             self.baseline.apply_input(input, committed)?;
             self.compare_input(input).map(|()| true)

@@ -37,6 +37,7 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
         workload.apply_input(&input, 0, &mut encoded).unwrap();
         inputs.push(&input);
         outputs.push(&OutputRecord {
+            timer_id: None,
             offset: OutputOffset(offset),
             input_offset: input.offset,
             chain_check: (offset == 1).then(|| workload.get_position().chain_hash.get_prefix()),

@@ -287,7 +287,13 @@ fn detects_early_and_late_upgrade_and_wrong_verdict() {
     ] {
         let mut logs = create_logs(&[0, 1, 2]);
         let (deployment, input_offset) = (DeploymentId(1), InputOffset(1));
-        logs.boundaries.push(Boundary { deployment, input_offset, verdict: None });
+        logs.boundaries.push(Boundary {
+            deployment,
+            input_offset,
+            verdict: None,
+            timer_count: 0,
+            starts_at: None,
+        });
         logs.boundaries[0].verdict =
             Some(if fold_inputs(&logs).migration_results[0] == has_true_verdict {
                 MigrationVerdict::Migrated

@@ -54,6 +54,7 @@ pub(crate) fn convert_record<'a>(
         )?)
     };
     Ok(KeyedOutput {
+        timer_id: None,
         sequence: OutputSequence(offset as u64),
         key: str::from_utf8(key.unwrap_or_default())?,
         offset: OutputOffset(read_header(OUTPUT_OFFSET_HEADER)?.parse()?),

@@ -271,6 +271,7 @@ async fn complete_request(
             for line in reply.outputs.iter().flatten() {
                 let data = line.data.as_ref().map(|data| OutputBody::Data(&data.0));
                 outputs.push(&KeyedOutput {
+                    timer_id: None,
                     sequence: Default::default(),
                     key: &first_workload.key,
                     offset: OutputOffset(line.offset),

@@ -306,6 +306,7 @@ mod tests {
             }
             for (offset, (input_offset, data)) in (0..).zip(&outputs) {
                 let output = KeyedOutput {
+                    timer_id: None,
                     sequence: OutputSequence(offset),
                     key: "key",
                     offset: OutputOffset(offset),

@@ -54,13 +54,28 @@ fn format_explanation(explanation: &Explanation) -> String {
         paragraphs
             .push(format!("The period has no inputs. Its state is the one at offset {to_offset}."));
     }
+    if let count @ 1.. = explanation.unfollowed_message_count {
+        paragraphs.push(format!(
+            "{count} messages were not followed to their receivers. Explain a shorter period."
+        ));
+    }
     paragraphs.join("\n\n")
 }
 
 fn format_input(input: &ExplainedInput) -> String {
+    let heading = format!("input {} at {}", input.offset, input.timestamp);
+    let timer_heading = format!("timer before input {}", input.offset);
+    let timers = input.timers.iter().map(|timer| format_transaction(&timer_heading, timer));
+    let omission = (input.omitted_timer_count > 0).then(|| {
+        format!("{} more timers fired before input {}.", input.omitted_timer_count, input.offset)
+    });
+    Vec::from_iter(timers.chain(omission).chain([format_transaction(&heading, input)])).join("\n\n")
+}
+
+fn format_transaction(heading: &str, input: &ExplainedInput) -> String {
     let mut lines = vec![format!(
-        "input {} at {}, deployment {} (module {:.16})",
-        input.offset, input.timestamp, input.deployment, input.module_hash
+        "{heading}, deployment {} (module {:.16})",
+        input.deployment, input.module_hash
     )];
     let mut add_line =
         |label: &str, text: &str| lines.push(format!("  {label:9}{}", escape_controls(text)));
@@ -79,13 +94,24 @@ fn format_input(input: &ExplainedInput) -> String {
     }
     if let Some(cause) = &input.cause {
         let note = if input.is_cancelled {
-            "; ignored, because it was cancelled or replaced since"
+            "; ignored, because it has fired, or was cancelled or replaced since"
         } else {
             ""
         };
         add_line("cause", &format!("{cause}{note}"));
     }
-    if !matches!(input.cause, Some(CauseReport::Timer { .. })) {
+    if let Some(time) = input.handler_time {
+        add_line("time", &time.to_string());
+    }
+    if let Some(time) = input.restored_time {
+        add_line(
+            "restore",
+            &format!(
+                "saved during the pause of a cluster that was restored to {time}, so it precedes the timers that became due after that time"
+            ),
+        );
+    }
+    if matches!(input.cause, None | Some(CauseReport::Message { .. })) {
         add_line("data", &format_payload(&input.data.0));
     }
     for output in &input.outputs {

@@ -91,7 +91,12 @@ pub async fn redrive_faults(arguments: Arguments) -> anyhow::Result<()> {
     )
 }
 
-fn format_fault(Fault { key, input_offset, reason, is_open, .. }: &Fault) -> String {
+fn format_fault(Fault { key, input_offset, timer_id, reason, is_open, .. }: &Fault) -> String {
     let suffix = if *is_open { "" } else { " (closed)" };
-    format!("{}, input {input_offset}{suffix}: {}", escape_controls(key), escape_controls(reason))
+    let timer = crate::record_printer::format_timer_prefix(*timer_id);
+    format!(
+        "{}, {timer}input {input_offset}{suffix}: {}",
+        escape_controls(key),
+        escape_controls(reason)
+    )
 }

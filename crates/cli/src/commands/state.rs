@@ -62,8 +62,16 @@ pub fn format_state(report: &StateReport) -> String {
     let state =
         report.state.as_ref().map_or("(the module does not export `query`)", |state| state.get());
     let time = report.time.map(|time| format!("time        {time}\n")).unwrap_or_default();
+    let mut timers = String::new();
+    if let count @ 1.. = report.fired_timer_count {
+        timers += &format!("timers      includes {count} that fired after that many inputs\n");
+    }
+    if let count @ 1.. = report.unfired_timer_count {
+        timers +=
+            &format!("timers      excludes {count} that were due by then and had not fired\n");
+    }
     format!(
-        "{time}offset      {}\ndigest      {}\nchain hash  {}\ndeployment  {} (module {:.16})\nstate       {}",
+        "{time}offset      {}\n{timers}digest      {}\nchain hash  {}\ndeployment  {} (module {:.16})\nstate       {}",
         report.offset,
         report.digest,
         report.chain_hash,

@@ -296,6 +296,7 @@ impl Model {
             while let Some(data) = self.log.get(*sequence as usize).filter(|_| *credit_bytes > 0) {
                 let mut outputs = KeyedOutputBatch::default();
                 outputs.push(&KeyedOutput {
+                    timer_id: None,
                     sequence: OutputSequence(*sequence),
                     key: "key",
                     offset: OutputOffset(*sequence),

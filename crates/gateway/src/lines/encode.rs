@@ -9,6 +9,7 @@ use tailfold_client::{Cursor, Receipt};
 use tailfold_protocol::{
     InputOffset, OutputOffset, Timestamp,
     codec::DecodeError,
+    effect::TimerId,
     origin::InputOrigin,
     records::{InputRecord, KeyedOutput, OutputBatch, OutputBody, OutputRecord},
 };
@@ -74,13 +75,13 @@ impl LineEncoder {
 
     pub fn write_output(&mut self, record: &OutputRecord<'_>) {
         self.write_raw("{");
-        self.write_output_fields(record.offset, record.input_offset, record.body);
+        self.write_output_fields(record.offset, record.input_offset, record.timer_id, record.body);
     }
 
     pub fn write_keyed_output(&mut self, record: &KeyedOutput<'_>) {
         self.write_value(r#"{"key":"#, record.key);
         self.write_raw(",");
-        self.write_output_fields(record.offset, record.input_offset, record.body);
+        self.write_output_fields(record.offset, record.input_offset, record.timer_id, record.body);
     }
 
     /// Writes the result of a successful append.
@@ -130,10 +131,14 @@ impl LineEncoder {
         &mut self,
         offset: OutputOffset,
         input_offset: InputOffset,
+        timer_id: Option<TimerId>,
         body: OutputBody<'_>,
     ) {
         self.write_integer(r#""offset":"#, offset.0);
         self.write_integer(r#","input_offset":"#, input_offset.0);
+        if let Some(timer_id) = timer_id {
+            self.write_integer(r#","timer_id":"#, timer_id.0);
+        }
         match body {
             OutputBody::Data(data) => self.write_payload(data),
             OutputBody::Rejected { reason } => {

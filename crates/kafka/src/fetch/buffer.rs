@@ -15,7 +15,9 @@ use tailfold_protocol::{
 
 use crate::{
     error::Refusal,
-    records::{BatchWriter, INPUT_OFFSET_HEADER, OUTPUT_OFFSET_HEADER, REJECTED_HEADER},
+    records::{
+        BatchWriter, INPUT_OFFSET_HEADER, OUTPUT_OFFSET_HEADER, REJECTED_HEADER, TIMER_ID_HEADER,
+    },
 };
 
 const FULL_BATCH_BYTES: usize = 64 << 10;
@@ -49,19 +51,21 @@ pub(super) fn encode_chunk(chunk: &OutputChunk) -> Result<Vec<EncodedBatch>, Err
 
 #[inline]
 fn write_output(writer: &mut BatchWriter, output: &KeyedOutput<'_>) {
-    let [mut input_digits, mut output_digits] = [itoa::Buffer::new(); 2];
-    let input_offset = (INPUT_OFFSET_HEADER, input_digits.format(output.input_offset.0).as_bytes());
-    let output_offset = (OUTPUT_OFFSET_HEADER, output_digits.format(output.offset.0).as_bytes());
-    let (offset, key) = (output.sequence.0 as i64, output.key.as_bytes());
-    match output.body {
-        OutputBody::Data(data) => {
-            writer.push_record(offset, key, Some(data), &[input_offset, output_offset])
-        }
-        OutputBody::Rejected { reason } => {
-            let headers = [input_offset, output_offset, (REJECTED_HEADER, reason.as_bytes())];
-            writer.push_record(offset, key, None, &headers);
-        }
+    let [mut input_digits, mut output_digits, mut timer_digits] = [itoa::Buffer::new(); 3];
+    let mut headers = arrayvec::ArrayVec::<_, 4>::new();
+    headers.push((INPUT_OFFSET_HEADER, input_digits.format(output.input_offset.0).as_bytes()));
+    headers.push((OUTPUT_OFFSET_HEADER, output_digits.format(output.offset.0).as_bytes()));
+    if let Some(timer_id) = output.timer_id {
+        headers.push((TIMER_ID_HEADER, timer_digits.format(timer_id.0).as_bytes()));
     }
+    let value = match output.body {
+        OutputBody::Data(data) => Some(data),
+        OutputBody::Rejected { reason } => {
+            headers.push((REJECTED_HEADER, reason.as_bytes()));
+            None
+        }
+    };
+    writer.push_record(output.sequence.0 as i64, output.key.as_bytes(), value, &headers);
 }
 
 pub(super) struct OutputBuffer {

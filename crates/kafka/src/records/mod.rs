@@ -13,6 +13,7 @@ pub use encode::BatchWriter;
 
 /// The offset of an output's input in its workload's input log, in decimal.
 pub const INPUT_OFFSET_HEADER: &str = "input_offset";
+pub const TIMER_ID_HEADER: &str = "timer_id";
 /// The offset of an output in its workload's output log, in decimal.
 pub const OUTPUT_OFFSET_HEADER: &str = "output_offset";
 /// The reason for a rejection, whose record has a null value.

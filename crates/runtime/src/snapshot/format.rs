@@ -4,16 +4,15 @@
 //! [`PageGroup`] in the protocol's codec. The first chunk has the header. The state digest is the
 //! BLAKE3 hash of the header and the groups before compression.
 //!
-//! Pending timers follow in chunks that start with [`TIMER_CHUNK_TAG`], and the digest covers them too.
+//! Pending timers follow in chunks that start with [`V2_TIMER_TAG`] or [`V3_TIMER_TAG`], and the digest covers them too.
 
 use std::cell::RefCell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    DeploymentId, Digest, Timestamp,
+    DeploymentId, Digest,
     codec::{decode_value, encode_into, encode_value},
-    effect::TimerId,
     limits::MAX_CHUNK_BYTES,
     step::{Position, SnapshotManifest},
 };
@@ -21,12 +20,14 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{
     PAGE_BYTES, PendingTimers, Program, RuntimeError, WASM_PAGE_BYTES, instance::Instance,
-    migration::compute_max_memory_bytes,
+    migration::compute_max_memory_bytes, timers::StoredTimers,
 };
 
 const FORMAT_VERSION: u8 = 1;
-const TIMER_CHUNK_TAG: u8 = b'T';
-const TIMERS_PER_CHUNK: usize = 8192;
+const V2_TIMER_TAG: u8 = b'T';
+const V3_TIMER_TAG: u8 = b'U';
+const V2_TIMERS_PER_CHUNK: usize = 8192;
+const V3_TIMERS_PER_CHUNK: usize = 4096;
 /// Leaves room within `MAX_CHUNK_BYTES` for the largest header and for incompressible pages.
 pub const PAGES_PER_CHUNK: usize = 56;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -98,11 +99,14 @@ impl StateHasher {
         self.0.update(&encode_value(&(group.index, group.page_mask, pages_hash)));
     }
 
-    fn finish(mut self, timers: &PendingTimers) -> Digest {
+    fn finish(mut self, timers: &StoredTimers) -> Digest {
         let mut encoded = Vec::new();
-        timers.list_timers().for_each(|timer| encode_into(&timer, &mut encoded));
-        self.0.update(&encoded);
-        Digest(self.0.finalize().into())
+        timers.v2_timers.iter().for_each(|timer| encode_into(timer, &mut encoded));
+        let digest = Digest(self.0.update(&encoded).finalize().into());
+        match timers.v3_items.is_empty() {
+            true => digest,
+            false => Digest::from_content(&encode_value(&(V3_TIMER_TAG, digest, &timers.v3_items))),
+        }
     }
 }
 
@@ -130,14 +134,19 @@ impl CapturedSnapshot {
     }
 
     pub fn compute_state_digest(&self) -> Digest {
+        self.hash_state(&self.timers.to_stored())
+    }
+
+    fn hash_state(&self, timers: &StoredTimers) -> Digest {
         let mut hasher = StateHasher::new(&self.header);
         self.groups.iter().for_each(|group| hasher.add_group(group));
-        hasher.finish(&self.timers)
+        hasher.finish(timers)
     }
 
     /// Hashes and compresses the pages. Run it in a job.
     pub fn encode(self) -> EncodedSnapshot {
-        let state_digest = self.compute_state_digest();
+        let timers = self.timers.to_stored();
+        let state_digest = self.hash_state(&timers);
         let mut groups = self.groups.into_iter();
         let mut content = Vec::new();
         let mut encode_chunk = |header: Option<&Header>, group: Option<PageGroup>| {
@@ -147,12 +156,12 @@ impl CapturedSnapshot {
         };
         let mut chunks = vec![encode_chunk(Some(&self.header), groups.next())];
         chunks.extend(groups.map(|group| encode_chunk(None, Some(group))));
-        let timers: Vec<_> = self.timers.list_timers().collect();
-        chunks.extend(
-            timers
-                .chunks(TIMERS_PER_CHUNK)
-                .map(|timers| compress_chunk(TIMER_CHUNK_TAG, &encode_value(timers))),
-        );
+        for part in timers.v2_timers.chunks(V2_TIMERS_PER_CHUNK) {
+            chunks.push(compress_chunk(V2_TIMER_TAG, &encode_value(part)));
+        }
+        for part in timers.v3_items.chunks(V3_TIMERS_PER_CHUNK) {
+            chunks.push(compress_chunk(V3_TIMER_TAG, &encode_value(part)));
+        }
         let manifest = SnapshotManifest {
             position: self.position,
             running_deployment: self.running_deployment,
@@ -224,12 +233,15 @@ pub fn restore_instance(
         )));
     }
     let (timer_chunks, page_chunks): (Vec<_>, Vec<_>) = (chunks.iter().zip(&manifest.chunk_hashes))
-        .partition(|(chunk, _)| chunk.starts_with(&[TIMER_CHUNK_TAG]));
-    let mut timers = PendingTimers::default();
+        .partition(|(chunk, _)| matches!(chunk.first(), Some(&(V2_TIMER_TAG | V3_TIMER_TAG))));
+    let mut timers = StoredTimers::default();
     for (chunk, hash) in timer_chunks {
-        let decoded: Vec<(TimerId, Timestamp)> =
-            decode_chunk(TIMER_CHUNK_TAG, chunk, hash).map_err(InvalidSnapshot)?;
-        decoded.into_iter().for_each(|(id, deadline)| timers.set_deadline(id, Some(deadline)));
+        let result = match chunk[0] {
+            V2_TIMER_TAG => decode_chunk(V2_TIMER_TAG, chunk, hash)
+                .map(|mut part| timers.v2_timers.append(&mut part)),
+            tag => decode_chunk(tag, chunk, hash).map(|mut part| timers.v3_items.append(&mut part)),
+        };
+        result.map_err(InvalidSnapshot)?;
     }
     let mut decoded = page_chunks.into_iter().map(|(chunk, hash)| {
         decode_chunk::<(Option<Header>, Option<PageGroup>)>(FORMAT_VERSION, chunk, hash)
@@ -250,5 +262,5 @@ pub fn restore_instance(
     if actual != expected {
         return Err(InvalidSnapshot(format!("expected_digest={expected}, actual_digest={actual}")));
     }
-    Ok((instance, timers))
+    Ok((instance, PendingTimers::from_stored(&timers)))
 }

@@ -89,6 +89,6 @@ pub(super) fn build_output<'a>(
     sequence: OutputSequence,
     output: &OutputRecord<'a>,
 ) -> KeyedOutput<'a> {
-    let OutputRecord { offset, input_offset, body, .. } = *output;
-    KeyedOutput { sequence, key: &workload.key, offset, input_offset, body }
+    let OutputRecord { offset, input_offset, timer_id, body, .. } = *output;
+    KeyedOutput { sequence, key: &workload.key, offset, input_offset, timer_id, body }
 }

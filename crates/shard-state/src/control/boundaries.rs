@@ -1,10 +1,11 @@
 //! Decides at which inputs a workload migrates to which deployments.
 
 use tailfold_protocol::{
-    DeploymentId, InputOffset,
+    DeploymentId, InputOffset, Timestamp,
     deployment::{Boundary, MigrationVerdict},
     release::Releases,
     step::Position,
+    timer::FoldPoint,
     version::FormatVersion,
 };
 
@@ -25,10 +26,15 @@ impl Workload {
                 releases.select_path(&self.key, self.predict_last_running(), newer)
             }
         };
-        self.push_boundaries(path, self.input_tail);
+        // The workload's timers run on each deployment until the next starts, unless it is withdrawn.
+        let has_start = !releases.is_withdrawn(self.predict_last_running());
+        self.push_boundaries(path, self.input_tail.into(), |id| {
+            let deployment = releases.get_deployment(id);
+            (has_start && deployment.has_v3_rules()).then_some(deployment.created_at)
+        });
     }
 
-    /// Makes the workload's target govern every input from `offset`, which is not processed.
+    /// Makes the workload's target govern all unprocessed transactions from `offset`.
     /// `excluded` is left out of the path to it.
     pub(super) fn move_boundaries(
         &mut self,
@@ -41,7 +47,9 @@ impl Workload {
             return;
         }
         let target = releases.select_target(&self.key);
-        let kept_count = self.boundaries.partition_point(|boundary| boundary.input_offset < offset);
+        let kept_count = (self.boundaries).partition_point(|boundary| {
+            boundary.input_offset < offset || boundary.verdict.is_some()
+        });
         let moved = self.boundaries.split_off(kept_count);
         if offset == InputOffset(0) {
             // There is no state to migrate.
@@ -53,13 +61,25 @@ impl Workload {
         let candidates = (moved.iter().map(|boundary| boundary.deployment).chain(newer))
             .filter(|id| Some(*id) != excluded || *id == target.id);
         let path = releases.select_path(&self.key, self.predict_last_running(), candidates);
-        self.push_boundaries(path, offset);
+        self.push_boundaries(path, self.position.get_point().max(offset.into()), |_| None);
     }
 
-    fn push_boundaries(&mut self, path: Vec<DeploymentId>, input_offset: InputOffset) {
+    fn push_boundaries(
+        &mut self,
+        path: Vec<DeploymentId>,
+        FoldPoint { offset: input_offset, timer_count }: FoldPoint,
+        find_start: impl Fn(DeploymentId) -> Option<Timestamp>,
+    ) {
         for deployment in path {
+            let starts_at = find_start(deployment);
             self.input_deployment = deployment;
-            self.boundaries.push(Boundary { deployment, input_offset, verdict: None });
+            self.boundaries.push(Boundary {
+                deployment,
+                input_offset,
+                verdict: None,
+                timer_count,
+                starts_at,
+            });
         }
     }
 

@@ -122,7 +122,7 @@ impl FaultLedger {
             self.untracked = Some(std::mem::replace(&mut self.closed_offset, offset)..offset);
         }
         let ranges = &mut self.open_ranges;
-        if let Some(last) = ranges.last_mut().filter(|last| last.end == offset) {
+        if let Some(last) = ranges.last_mut().filter(|last| last.end >= offset) {
             (last.end, last.fault_count) = (offset + 1, last.fault_count + 1);
             return;
         }
@@ -154,13 +154,20 @@ impl FaultLedger {
             Some(run) => (run.count, run.saved_at) = (run.count + 1, saved_at),
             None => self.copies.push(CopyRun { offset, original_offset, count: 1, saved_at }),
         }
+        self.record_redrive(original_offset, 1) + self.close_faults(original_offset + 1)
+    }
+
+    /// Closes the faults before `original_offset`, and `fault_count` of those at it. Returns the
+    /// number of open faults that this closes.
+    pub(super) fn record_redrive(&mut self, original_offset: InputOffset, fault_count: u64) -> u64 {
         let mut closed_count = self.close_faults(original_offset);
         let contains_original = |range: &&mut FaultRange| range.start == original_offset;
         if let Some(range) = self.open_ranges.first_mut().filter(contains_original) {
-            range.fault_count -= 1;
-            closed_count += 1;
+            let fault_count = fault_count.min(range.fault_count);
+            range.fault_count -= fault_count;
+            closed_count += fault_count;
         }
-        closed_count + self.close_faults(original_offset + 1)
+        closed_count
     }
 
     pub(super) fn close_untracked_faults(&mut self, end: InputOffset) {

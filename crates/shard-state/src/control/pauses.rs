@@ -5,6 +5,7 @@ use tailfold_protocol::{
     fault::SKIP_REASON,
     pause::{Directive, DirectiveAction, Incident, Pause, PauseCause, Revision, Skip},
     release::Releases,
+    timer::FoldPoint,
 };
 
 use crate::{apply::ApplyObserver, state::ShardState, workload::Workload};
@@ -53,8 +54,9 @@ impl ShardState {
     }
 
     fn build_pause(&self, workload: &Workload, cause: PauseCause) -> Pause {
-        let (offset, paused_at) = (workload.position.next_input_offset, self.time);
-        Pause { offset, cause, deployment: workload.get_governing_deployment(), paused_at }
+        let FoldPoint { offset, timer_count } = workload.position.get_point();
+        let deployment = workload.get_governing_deployment();
+        Pause { offset, cause, deployment, paused_at: self.time, timer_count }
     }
 
     /// Accounts for the input that is about to be saved, after applying an imposed pause that has
@@ -110,9 +112,11 @@ impl ShardState {
                 self.end_pause(index, false, observer)
             }
             DirectiveAction::Pause | DirectiveAction::Resume => {}
-            DirectiveAction::SkipInput { expected_offset } => {
+            DirectiveAction::SkipInput { expected_offset, expected_timer_index } => {
                 // The pause of a whole application may not have reached the workload.
-                let is_expected = expected_offset == Some(workload.position.next_input_offset);
+                let is_expected = expected_offset == Some(workload.position.next_input_offset)
+                    && expected_timer_index
+                        == workload.get_pause().and_then(Pause::find_timer_index);
                 if workload.is_paused() || is_expected {
                     self.end_pause(index, is_expected || expected_offset.is_none(), observer);
                 }
@@ -166,8 +170,11 @@ impl ShardState {
         observer: &mut impl ApplyObserver,
     ) {
         let (workload, releases) = self.get_workload_and_releases(index);
-        let get_plan =
-            |workload: &Workload| (workload.initial_deployment, workload.boundaries.clone());
+        let get_plan = |workload: &Workload| {
+            let boundaries =
+                workload.boundaries.iter().map(|next| (next.deployment, next.input_offset));
+            (workload.initial_deployment, Vec::from_iter(boundaries))
+        };
         let failed_plan = get_plan(workload);
         let offset = workload.position.next_input_offset;
         workload.move_boundaries(releases, offset, find_blocking_deployment(&cause));
@@ -186,13 +193,19 @@ impl ShardState {
         let (workload, releases) = self.get_workload_and_releases(index);
         let cause = workload.get_pause().map_or(PauseCause::Operator, |pause| pause.cause.clone());
         let offset = workload.position.next_input_offset;
-        let is_skipped = workload.list_skips().last().is_some_and(|skip| skip.offset == offset);
+        let timer_index = workload.get_pause().and_then(Pause::find_timer_index);
+        let mut skips = workload.list_skips().iter().rev().take_while(|skip| skip.offset == offset);
+        let is_skipped = skips.any(|skip| skip.timer_index == timer_index);
         if skips_input && cause.is_skippable() && workload.has_waiting_inputs() && !is_skipped {
             let reason = match &cause {
                 PauseCause::Fault { reason, .. } => format!("{SKIP_REASON}: {reason}"),
                 _ => SKIP_REASON.to_owned(),
             };
-            workload.control.get_or_insert_default().skips.push(Skip { offset, reason });
+            workload.control.get_or_insert_default().skips.push(Skip {
+                offset,
+                reason,
+                timer_index,
+            });
         }
         if cause != PauseCause::Restore {
             workload.move_boundaries(releases, offset, find_blocking_deployment(&cause));

@@ -2,11 +2,24 @@
 
 use tailfold_protocol::{
     Error, InputOffset,
+    codec::encode_value,
+    effect::{EncodedCause, InputCause},
     origin::{InputOrigin, Redrive},
+    records::InputRecord,
 };
 use tailfold_storage::GroupStore;
 
 use crate::{apply::ApplyObserver, state::ShardState};
+
+/// Returns `None` unless `input` stands for the timers that faulted before the input at its offset.
+fn count_redriven_timers(input: &InputRecord<'_>) -> Option<u64> {
+    match input.cause.decode().ok()?? {
+        InputCause::RedriveTimers { faulted_at, fault_count } if faulted_at == input.offset => {
+            Some(fault_count)
+        }
+        _ => None,
+    }
+}
 
 impl ShardState {
     /// Returns the copies of the request's inputs, also those that an earlier request appended.
@@ -21,9 +34,11 @@ impl ShardState {
         let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
         let processed = self.workloads[index].position.next_input_offset;
         let inputs = inputs.iter().collect::<Result<Vec<_>, _>>()?;
-        let offsets: Vec<_> = inputs.iter().map(|input| input.offset).collect();
-        if *end > processed || !offsets.iter().chain([end]).is_sorted_by(|left, right| left < right)
-        {
+        let is_ascending = (inputs.iter())
+            .map(|input| (input.offset, count_redriven_timers(input).is_none()))
+            .chain([(*end, false)])
+            .is_sorted_by(|left, right| left < right);
+        if *end > processed || !is_ascending {
             return Err(Error::InvalidRequest(format!(
                 "a redrive needs ascending offsets below end={end}, which must be at most the \
                  {processed} processed inputs"
@@ -44,7 +59,10 @@ impl ShardState {
             let offset =
                 self.save_input(index, (input.cause.remove_mark(), input.data), store, observer);
             let control = self.get_workload_and_releases(index).0.control.get_or_insert_default();
-            closed_count += control.faults.record_copy(offset, input.offset, time);
+            closed_count += match count_redriven_timers(input) {
+                Some(fault_count) => control.faults.record_redrive(input.offset, fault_count),
+                None => control.faults.record_copy(offset, input.offset, time),
+            };
         }
         let faults =
             &mut self.get_workload_and_releases(index).0.control.get_or_insert_default().faults;
@@ -53,7 +71,16 @@ impl ShardState {
             faults.close_untracked_faults(*end);
         }
         faults.expire_copies(horizon_start);
-        let copies = faults.list_copies(&offsets);
+        let originals = inputs.iter().filter(|input| count_redriven_timers(input).is_none());
+        let copies = faults.list_copies(&Vec::from_iter(originals.map(|input| input.offset)));
+        let timers = self.workloads[index].timers.as_ref();
+        if inputs.is_empty()
+            && closed_count > 0
+            && timers.is_some_and(|timers| timers.summary.has_faulted_timer)
+        {
+            let cause = encode_value(&InputCause::DismissTimers { end: *end });
+            self.save_input(index, (EncodedCause(&cause), &[]), store, observer);
+        }
         let status = &mut self.get_control_mut(*app).status;
         status.open_fault_count -= closed_count;
         status.redriven_input_count += open_inputs.len() as u64;

@@ -9,7 +9,7 @@ use tailfold_protocol::{
     fault::{FaultAction, FaultKind},
     pause::PauseCause,
     records::OutputBody,
-    step::{Step, StepVerdict},
+    step::{Step, StepOutput, StepVerdict},
     version::FormatVersion,
 };
 
@@ -49,28 +49,50 @@ impl ShardState {
         let workload = &self.workloads[step.workload];
         let releases = self.get_releases(workload.app);
         let (running, migration_failure) = find_migration_result(workload, step);
+        let precedes_boundary = step.migrations.len() < workload.list_due_boundaries().len();
         let cause = if let Some(cause) = find_state_change(workload, step) {
             cause
         } else if releases.is_withdrawn(running) {
+            if precedes_boundary {
+                return Err(self.advance_boundaries(step, observer));
+            }
             let reason = migration_failure.expect("a boundary follows a withdrawn deployment");
             PauseCause::Migration { withdrawn: running, reason: reason.to_owned() }
         } else {
             let deployment = releases.get_deployment(running);
             let pausing_fault = (step.decode_outputs().flatten())
-                .filter_map(|output| Some((output.input_index, output.body.find_fault()?)))
+                .filter_map(|output| Some((output, output.body.find_fault()?)))
                 .find(|(_, (kind, _))| deployment.get_fault_action(*kind) == FaultAction::Pause);
             match pausing_fault {
                 None => return Ok(()),
-                Some((0, (kind, reason))) => PauseCause::Fault {
-                    kind,
-                    reason: reason.to_owned(),
-                    migration_failure: migration_failure.map(str::to_owned),
-                },
+                Some((StepOutput { input_index: 0, timer_id, .. }, (kind, reason))) => {
+                    PauseCause::Fault {
+                        timer_id,
+                        kind,
+                        reason: reason.to_owned(),
+                        migration_failure: migration_failure.map(str::to_owned),
+                    }
+                }
                 Some(_) => return Err(StepVerdict::Invalid),
             }
         };
+        if precedes_boundary {
+            return Err(self.advance_boundaries(step, observer));
+        }
         self.halt_workload(step.workload, cause, observer);
         Err(StepVerdict::Superseded)
+    }
+
+    /// Refuses a step of timers that cannot run before the next boundary, and lets them follow it.
+    fn advance_boundaries(
+        &mut self,
+        step: &Step<'_>,
+        observer: &mut impl ApplyObserver,
+    ) -> StepVerdict {
+        let (workload, releases) = self.get_workload_and_releases(step.workload);
+        workload.move_boundaries(releases, step.expected.next_input_offset, None);
+        self.set_pause(step.workload, None, observer);
+        StepVerdict::Superseded
     }
 
     /// Records the rejections and the migrations of a committed step.

@@ -3,7 +3,7 @@
 //! # Invariants
 //!
 //! - The effects of a step apply in the entry that commits the step.
-//! - A timer leaves the table in the entry that saves its input, whose time is at least its deadline.
+//! - A deadline leaves the table in the entry that saves its input, whose time is at least as late.
 //! - A message stays in the outbox until an entry records that the receiving shard has saved it.
 //! - An entry that saves a message, or records its receipt, is stamped later than its cause.
 
@@ -21,10 +21,12 @@ use tailfold_protocol::{
     limits::{MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_RECORD_BYTES},
     relay::{Delivery, DeliveryReceipt, GuestMessage, InboundChannel, MessageId},
     step::Step,
+    timer::{NextTimer, TimerSummary},
 };
 use tailfold_storage::{FIRST_AUXILIARY_ROW, GroupStore};
 
 pub use self::outbox::{Channel, Destination, Directory, OutboundChannel};
+pub use self::timers::WorkloadTimers;
 use self::{
     outbox::{MessageChunk, Outbox},
     row_table::RowTable,
@@ -80,7 +82,8 @@ pub(super) fn has_valid_effects(step: &Step<'_>) -> bool {
     step.effects.decode().all(|item| {
         let Ok((input_index, effect)) = item else { return false };
         let start = std::mem::replace(&mut previous_index, input_index);
-        (start..step.input_count).contains(&input_index)
+        start <= input_index
+            && step.has_input_index(input_index)
             && match effect {
                 Effect::Send { app, key, data } => {
                     (1..=MAX_NAME_BYTES).contains(&app.len())
@@ -98,11 +101,13 @@ impl ShardState {
         let (workload, rows) = self.workloads.get_workload_and_effect_rows(step.workload);
         let (index, app) = (step.workload, workload.app);
         let deployment = self.deployments[app.0 as usize].last().expect("the workload has one");
-        let (mut cause, mut next_message) = (Vec::with_capacity(EncodedCause::MAX_BYTES), (0, 0));
+        let earlier = workload.timers.as_ref().filter(|_| step.expected.timer_count > 0);
+        let mut next_message = (0, earlier.map_or(0, |timers| timers.sent_count));
+        let mut cause = Vec::with_capacity(EncodedCause::MAX_BYTES);
         for (input_index, effect) in step.effects.decode().flatten() {
             let offset = step.expected.next_input_offset + u64::from(input_index);
             match effect {
-                Effect::SetTimer { timer_id: id, deadline } => {
+                Effect::SetTimer { timer_id: id, deadline } if step.timers.is_none() => {
                     rows.timers.set_timer(Timer {
                         app,
                         workload: index,
@@ -111,7 +116,9 @@ impl ShardState {
                         set_by: offset,
                     });
                 }
-                Effect::CancelTimer { timer_id } => rows.timers.remove_timer(index, timer_id),
+                Effect::SetTimer { timer_id, .. } | Effect::CancelTimer { timer_id } => {
+                    rows.timers.remove_timer(index, timer_id)
+                }
                 Effect::Send { app: receiver, key, data } => {
                     let message_index =
                         if next_message.0 == input_index { next_message.1 } else { 0 };
@@ -130,6 +137,37 @@ impl ShardState {
                 }
             }
         }
+        if let Some(timers) = step.timers {
+            let sent_count = if next_message.0 == step.input_count { next_message.1 } else { 0 };
+            self.set_timers(index, WorkloadTimers { summary: timers.summary, sent_count });
+        }
+    }
+
+    fn set_timers(&mut self, index: WorkloadIndex, timers: WorkloadTimers) {
+        let workload = self.workloads.get_mut(index).expect("the caller found the workload");
+        let (app, summary) = (workload.app, timers.summary);
+        let timers = (timers != WorkloadTimers::default()).then(|| Box::new(timers));
+        let previous = std::mem::replace(&mut workload.timers, timers);
+        let previous = previous.map(|timers| timers.summary).unwrap_or_default();
+        self.workloads.effect_rows.timers.replace_summary((app, index), &previous, &summary);
+    }
+
+    /// Removes the timer from the table if it is due.
+    fn take_due_timer(&mut self, index: WorkloadIndex, timer_id: TimerId) -> Option<NextTimer> {
+        let table = &mut self.workloads.effect_rows.timers;
+        if let Some(&Timer { deadline, set_by, .. }) = table.find_timer(index, timer_id) {
+            return (deadline <= self.time).then(|| {
+                table.remove_timer(index, timer_id);
+                NextTimer { timer_id, deadline, set_by }
+            });
+        }
+        let WorkloadTimers { summary, sent_count } =
+            **self.workloads.get(index)?.timers.as_ref()?;
+        let due = (summary.next)
+            .filter(|next| next.timer_id == timer_id && next.deadline <= self.time)?;
+        let summary = TimerSummary { next: None, ..summary };
+        self.set_timers(index, WorkloadTimers { summary, sent_count });
+        Some(due)
     }
 
     /// Saves an input for each of `timers` that is still pending and is due.
@@ -144,11 +182,7 @@ impl ShardState {
         }
         let mut cause = Vec::new();
         for &(index, timer_id) in timers {
-            let table = &mut self.workloads.effect_rows.timers;
-            if let Some(&Timer { deadline, set_by, .. }) = table.find_timer(index, timer_id)
-                && deadline <= self.time
-            {
-                table.remove_timer(index, timer_id);
+            if let Some(NextTimer { deadline, set_by, .. }) = self.take_due_timer(index, timer_id) {
                 cause.clear();
                 encode_into(&InputCause::Timer { timer_id, deadline, set_by }, &mut cause);
                 self.save_input(index, (EncodedCause(&cause), &[]), store, observer);

@@ -1,10 +1,15 @@
-//! A shard's pending timers, by workload and id, and by application and deadline.
+//! The deadlines at which a shard appends an input for a timer, by application.
+//!
+//! Under the rules of format version 3, only the instance has a workload's timers. Each step that
+//! changes them reports the next one, which the shard keeps in [`WorkloadTimers`]. A timer that was
+//! set under the rules of version 2 has a row of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, InputOffset, Timestamp, WorkloadIndex, codec::DecodeError, effect::TimerId,
+    timer::TimerSummary,
 };
 use tailfold_storage::GroupStore;
 
@@ -22,11 +27,21 @@ pub struct Timer {
     pub set_by: InputOffset,
 }
 
+/// What the last step that changed a workload's timers reported.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkloadTimers {
+    /// `next` is removed when the shard appends its input.
+    pub summary: TimerSummary,
+    /// The messages of the timers that have fired since the last processed input.
+    pub sent_count: u32,
+}
+
 #[derive(Debug, Default)]
 pub struct TimerTable {
     rows: RowTable<Timer>,
     rows_by_id: BTreeMap<(WorkloadIndex, TimerId), u32>,
-    /// No set is empty.
+    pending_counts: BTreeMap<AppId, u64>,
+    /// Has each row and each workload's next timer. No set is empty.
     deadlines_by_app: BTreeMap<AppId, BTreeSet<(Timestamp, WorkloadIndex, TimerId)>>,
 }
 
@@ -44,8 +59,33 @@ impl TimerTable {
     pub fn remove_timer(&mut self, workload: WorkloadIndex, id: TimerId) {
         let Some(row) = self.rows_by_id.remove(&(workload, id)) else { return };
         let Timer { app, deadline, .. } = self.rows.remove(row);
-        let deadlines = self.deadlines_by_app.get_mut(&app).expect("both indexes have the timer");
-        deadlines.remove(&(deadline, workload, id));
+        *self.pending_counts.entry(app).or_default() -= 1;
+        self.remove_deadline(app, (deadline, workload, id));
+    }
+
+    /// Indexes a change to the summary of a workload's timers.
+    pub(crate) fn replace_summary(
+        &mut self,
+        (app, workload): (AppId, WorkloadIndex),
+        previous: &TimerSummary,
+        summary: &TimerSummary,
+    ) {
+        let count = self.pending_counts.entry(app).or_default();
+        *count = *count + u64::from(summary.pending_count) - u64::from(previous.pending_count);
+        if let Some(next) = previous.next {
+            self.remove_deadline(app, (next.deadline, workload, next.timer_id));
+        }
+        if let Some(next) = summary.next {
+            // The next timer replaces any row with its id.
+            self.remove_timer(workload, next.timer_id);
+            let deadlines = self.deadlines_by_app.entry(app).or_default();
+            deadlines.insert((next.deadline, workload, next.timer_id));
+        }
+    }
+
+    fn remove_deadline(&mut self, app: AppId, entry: (Timestamp, WorkloadIndex, TimerId)) {
+        let deadlines = self.deadlines_by_app.get_mut(&app).expect("the index has the timer");
+        assert!(deadlines.remove(&entry), "the index lacks the timer {entry:?}");
         if deadlines.is_empty() {
             self.deadlines_by_app.remove(&app);
         }
@@ -68,16 +108,16 @@ impl TimerTable {
             .map(|&(_, workload, id)| (workload, id))
     }
 
-    pub fn count_timers(&self, app: AppId) -> usize {
-        self.deadlines_by_app.get(&app).map_or(0, BTreeSet::len)
+    pub fn count_timers(&self, app: AppId) -> u64 {
+        self.pending_counts.get(&app).copied().unwrap_or(0)
     }
 
     pub fn get_application_bytes(&self, app: AppId) -> usize {
-        self.count_timers(app) * TIMER_BYTES
+        self.deadlines_by_app.get(&app).map_or(0, BTreeSet::len) * TIMER_BYTES
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.rows_by_id.len() * TIMER_BYTES
+        self.deadlines_by_app.values().map(BTreeSet::len).sum::<usize>() * TIMER_BYTES
     }
 
     pub(super) fn count_changes(&self) -> usize {
@@ -97,6 +137,7 @@ impl TimerTable {
 
     fn index_timer(&mut self, row: u32, Timer { app, workload, id, deadline, .. }: Timer) {
         self.rows_by_id.insert((workload, id), row);
+        *self.pending_counts.entry(app).or_default() += 1;
         self.deadlines_by_app.entry(app).or_default().insert((deadline, workload, id));
     }
 }

@@ -39,8 +39,11 @@ impl TestCluster {
     }
 
     fn reject_input(&mut self, input_index: u32, reason: &str) -> StepVerdict {
-        let outputs =
-            &encode_value(&StepOutput { input_index, body: OutputBody::Rejected { reason } });
+        let outputs = &encode_value(&StepOutput {
+            input_index,
+            timer_id: None,
+            body: OutputBody::Rejected { reason },
+        });
         self.shard.get_verdict(&Step {
             outputs,
             ..self.build_step(input_index + 1, MigrationVerdict::Migrated)
@@ -134,8 +137,10 @@ fn a_skip_applies_once_and_refuses_a_step_in_flight() {
     cluster.shard.append_inputs(2);
     let in_flight = cluster.shard.build_step(1);
     cluster.reject_input(0, GAS_REASON);
-    let command =
-        cluster.apply_directive(None, DirectiveAction::SkipInput { expected_offset: None });
+    let command = cluster.apply_directive(
+        None,
+        DirectiveAction::SkipInput { expected_offset: None, expected_timer_index: None },
+    );
     assert_eq!(cluster.shard.get_verdict(&in_flight), StepVerdict::Superseded);
     let reason = cluster.shard.state.workloads[WORKLOAD].list_skips()[0].reason.clone();
     assert_eq!(reason, "skipped by an operator: gas limit exceeded: limit=5");

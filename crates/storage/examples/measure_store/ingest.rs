@@ -179,6 +179,7 @@ fn append_payment(
         },
     );
     let output = OutputRecord {
+        timer_id: None,
         offset: OutputOffset(payment.offset),
         input_offset,
         chain_check: Some((payment.key_hash as u32).to_le_bytes()),
@@ -194,7 +195,8 @@ fn append_payment(
     let next_input_offset = input_offset + 1;
     let output_tail = output.offset + 1;
     let deployment = DeploymentId(1);
-    let position = Position { next_input_offset, output_tail, chain_hash, deployment };
+    let position =
+        Position { next_input_offset, output_tail, chain_hash, deployment, timer_count: 0 };
     let manifest = SnapshotManifest {
         position,
         running_deployment: deployment,

@@ -118,7 +118,7 @@ impl GroupStore {
         sequence: OutputSequence,
         record: &OutputRecord<'_>,
     ) {
-        const MAX_HEADER_BYTES: usize = 16;
+        const MAX_HEADER_BYTES: usize = 26;
         assert_eq!(sequence.0, self.active.get_output_range().end, "output sequences are dense");
         let id =
             RecordId { workload: workload.0, key: record.offset.0, order: record.input_offset.0 };
@@ -130,6 +130,7 @@ impl GroupStore {
         let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, workload.0);
         self.active.append_record(Stream::Outputs, id, (capacity_bytes, 0), get_tails, |page| {
             encode_into(&(record.chain_check, record.body), page);
+            record.timer_id.iter().for_each(|timer_id| encode_into(timer_id, page));
         });
     }
 

@@ -56,6 +56,7 @@ impl Workload {
         OutputRecord {
             offset: OutputOffset(offset),
             input_offset: InputOffset(output.input_offset),
+            timer_id: None,
             chain_check: offset.is_multiple_of(3).then(|| (offset as u32).to_le_bytes()),
             body: if offset % 17 == 5 { rejection } else { OutputBody::Data(&output.data) },
         }
@@ -262,6 +263,7 @@ impl Model {
         }
         workload.usable_chunks.retain(|_| self.random.random_ratio(3, 4));
         let position = Position {
+            timer_count: 0,
             next_input_offset: InputOffset(
                 self.random.random_range(previous_offset..workload.processed_count) + 1,
             ),

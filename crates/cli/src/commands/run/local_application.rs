@@ -1,21 +1,22 @@
 //! One application's workloads, timers and messages in memory, on a simulated clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::ensure;
 use tailfold_protocol::{
-    InputOffset, Timestamp,
+    Timestamp,
     codec::{decode_sequence, encode_value},
-    effect::{Effect, EncodedCause, InputCause, TimerId},
+    effect::{Effect, EncodedCause, InputCause},
     records::InputRecord,
     step::Position,
+    timer::NextTimer,
 };
 use tailfold_runtime::{InputOutcome, Program, Workload};
 
-/// More timers and messages than this at one time are taken for an endless loop.
+/// More messages than this at one time are taken for an endless loop.
 const MAX_CAUSED_INPUT_COUNT: usize = 1_000_000;
 
-/// The result of one input.
+/// The result of one input or timer.
 pub struct FoldedInput<'a> {
     pub key: &'a str,
     pub workload: &'a Workload,
@@ -43,8 +44,8 @@ pub struct LocalApplication<O> {
     pub workloads: BTreeMap<String, Workload>,
     program: Program,
     time: Timestamp,
-    /// The input that set each timer. A cancelled or replaced timer stays until its deadline.
-    timers: BTreeMap<(Timestamp, String, TimerId), InputOffset>,
+    /// The deadline of each workload's next timer. An earlier value stays until its time.
+    deadlines: BTreeSet<(Timestamp, String)>,
     messages: VecDeque<QueuedMessage>,
     /// Since the last input from the file, or the last advance of `time`.
     caused_input_count: usize,
@@ -53,8 +54,17 @@ pub struct LocalApplication<O> {
 
 impl<O: FoldObserver> LocalApplication<O> {
     pub fn new(program: Program, time: Timestamp, observer: O) -> Self {
-        let (workloads, timers, messages, caused_input_count, outputs) = Default::default();
-        Self { observer, workloads, program, time, timers, messages, caused_input_count, outputs }
+        let (workloads, deadlines, messages, caused_input_count, outputs) = Default::default();
+        Self {
+            observer,
+            workloads,
+            program,
+            time,
+            deadlines,
+            messages,
+            caused_input_count,
+            outputs,
+        }
     }
 
     pub fn create_workload(&mut self, key: &str) -> anyhow::Result<()> {
@@ -79,19 +89,17 @@ impl<O: FoldObserver> LocalApplication<O> {
         loop {
             if let Some(QueuedMessage { key, cause, data }) = self.messages.pop_front() {
                 self.fold_input(&key, &cause, &data)?;
-            } else if let Some(timer) =
-                self.timers.first_entry().filter(|timer| timer.key().0 <= end)
-            {
-                let ((deadline, key, timer_id), set_by) = timer.remove_entry();
-                if deadline > self.time {
-                    (self.time, self.caused_input_count) = (deadline, 0);
+            } else if self.deadlines.first().is_some_and(|(deadline, _)| *deadline <= end) {
+                let (time, key) = self.deadlines.pop_first().expect("there is a first deadline");
+                if time > self.time {
+                    (self.time, self.caused_input_count) = (time, 0);
                 }
-                if self.workloads[&key].get_timers().get_deadline(timer_id) == Some(deadline) {
-                    self.fold_input(
-                        &key,
-                        &encode_value(&InputCause::Timer { timer_id, deadline, set_by }),
-                        &[],
-                    )?;
+                let next = self.workloads[&key].get_timers().build_summary().next;
+                if let Some(NextTimer { timer_id, deadline, set_by }) =
+                    next.filter(|next| next.deadline <= self.time)
+                {
+                    let cause = InputCause::Timer { timer_id, deadline, set_by };
+                    self.fold_input(&key, &encode_value(&cause), &[])?;
                 }
             } else {
                 self.time = end;
@@ -103,50 +111,53 @@ impl<O: FoldObserver> LocalApplication<O> {
     fn fold_input(&mut self, key: &str, cause: &[u8], data: &[u8]) -> anyhow::Result<()> {
         self.create_workload(key)?;
         let workload = self.workloads.get_mut(key).expect("the workload was created");
-        let (position, app) = (workload.get_position(), &self.program.get_deployment().app_name);
-        let offset = position.next_input_offset;
+        let (offset, app) =
+            (workload.get_position().next_input_offset, &self.program.get_deployment().app_name);
         let input = InputRecord { offset, timestamp: self.time, data, cause: EncodedCause(cause) };
-        self.outputs.clear();
-        let outcome = workload.apply_input(&input, 0, &mut self.outputs)?;
-        let (effects, mut message_index) = (workload.take_effects(), 0);
-        for effect in decode_sequence(&effects) {
-            match effect? {
-                Effect::SetTimer { timer_id, deadline } => {
-                    self.timers.insert((deadline, key.to_owned(), timer_id), offset);
-                    self.caused_input_count += usize::from(deadline <= self.time);
+        let mut message_index = 0;
+        while let position = workload.get_position()
+            && position.next_input_offset == offset
+        {
+            self.outputs.clear();
+            let outcome = workload.run_transaction(&input, 0, &mut self.outputs)?;
+            let effects = workload.take_effects();
+            for effect in decode_sequence(&effects) {
+                let Effect::Send { app: receiver_app, key: receiver_key, data } = effect? else {
+                    continue;
+                };
+                if receiver_app == app {
+                    let cause = encode_value(&InputCause::Message {
+                        app,
+                        key,
+                        sent_by: offset,
+                        message_index,
+                    });
+                    self.messages.push_back(QueuedMessage {
+                        key: receiver_key.into(),
+                        cause,
+                        data: data.into(),
+                    });
+                    self.caused_input_count += 1;
                 }
-                Effect::CancelTimer { .. } => {}
-                Effect::Send { app: receiver_app, key: receiver_key, data } => {
-                    if receiver_app == app {
-                        let cause = encode_value(&InputCause::Message {
-                            app,
-                            key,
-                            sent_by: offset,
-                            message_index,
-                        });
-                        self.messages.push_back(QueuedMessage {
-                            key: receiver_key.into(),
-                            cause,
-                            data: data.into(),
-                        });
-                        self.caused_input_count += 1;
-                    }
-                    message_index += 1;
-                }
+                message_index += 1;
             }
+            ensure!(
+                self.caused_input_count <= MAX_CAUSED_INPUT_COUNT,
+                "messages caused more than {MAX_CAUSED_INPUT_COUNT} inputs at {}; input {offset} of {key:?} seems to be part of an endless loop",
+                self.time
+            );
+            let (outputs, effects) = (&self.outputs[..], &effects[..]);
+            self.observer.handle_input(FoldedInput {
+                key,
+                workload,
+                position,
+                outcome,
+                outputs,
+                effects,
+            })?;
         }
-        ensure!(
-            self.caused_input_count <= MAX_CAUSED_INPUT_COUNT,
-            "messages and due timers caused more than {MAX_CAUSED_INPUT_COUNT} inputs at {}; input {offset} of {key:?} seems to be part of an endless loop",
-            self.time
-        );
-        self.observer.handle_input(FoldedInput {
-            key,
-            workload,
-            position,
-            outcome,
-            outputs: &self.outputs,
-            effects: &effects,
-        })
+        let next = workload.get_timers().build_summary().next;
+        self.deadlines.extend(next.map(|next| (next.deadline, key.to_owned())));
+        Ok(())
     }
 }

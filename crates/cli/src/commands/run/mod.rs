@@ -101,11 +101,13 @@ impl FoldObserver for Reporter {
         let (input_offset, has_default_key) =
             (position.next_input_offset, self.default_key.as_deref() == Some(key));
         for (index, output) in (0..).zip(decode_sequence::<StepOutput<'_>>(input.outputs)) {
-            let (offset, body) = (position.output_tail + index, output?.body);
+            let (offset, StepOutput { timer_id, body, .. }) =
+                (position.output_tail + index, output?);
             if has_default_key {
                 self.printer.write_output(&OutputRecord {
                     offset,
                     input_offset,
+                    timer_id,
                     chain_check: None,
                     body,
                 });
@@ -115,6 +117,7 @@ impl FoldObserver for Reporter {
                     key,
                     offset,
                     input_offset,
+                    timer_id,
                     body,
                 });
             }
@@ -131,7 +134,7 @@ impl FoldObserver for Reporter {
             let owner = if has_default_key { String::new() } else { format!(" of {key}") };
             eprintln!("{}", escape_controls(&format!("input {input_offset}{owner}: {note}")));
         }
-        self.input_count += 1;
+        self.input_count += u64::from(input.workload.get_position().timer_count == 0);
         self.rejection_count += u64::from(outcome.is_rejected);
         self.max_gas = outcome.gas_used.max(self.max_gas);
         self.unflushed_bytes += input.outputs.len();

@@ -88,8 +88,11 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
         json!({"was_paused": true})
     );
     wait_until("the restored timer fires", async || has_expired(&fixture).await).await.unwrap();
-    fixture.wait_for_offset("payments", "shop", 2).await;
+    // The latest state follows every saved input, which can include one for the cancelled timer.
+    fixture.run_checked("state payments shop").await;
     assert_eq!(read_outputs(&fixture, "shop").await, "captured\n");
+    let explanation = fixture.run_checked("explain payments shop --offset 1").await;
+    assert!(explanation.contains(&format!("restored to {time}")), "{explanation}");
     assert_eq!(fetch_pause_cause(&fixture, "held").await, "operator");
     fixture.run_checked("resume payments held").await;
     fixture.wait_until_healthy().await;

@@ -255,6 +255,7 @@ async fn check_backup(fixture: &Path) -> Result<()> {
     // The archive's client has a runtime of its own, which cannot run inside the test's.
     let restore = std::thread::spawn(move || prepare_restore(&request)).join().unwrap();
     (options.settings.restore, options.settings.shard_count) = (Some(restore?), SHARD_COUNT);
+    options.settings.skips_restore_pause = true;
     let cluster = LocalCluster::start(directory.path(), options)?;
     // A restore replaces the tokens and extends the administration log.
     expected.exchanges.retain(|exchange| exchange.request.target.contains(APP_PATH));

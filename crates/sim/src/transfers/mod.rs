@@ -1,25 +1,32 @@
-//! A second application that moves money with messages and timers, and the check that none is lost.
+//! A second application that moves money with messages and timers, and the checks that none is
+//! lost and that timers and inputs take effect in the order of their times.
+
+mod history;
+mod reference;
 
 use std::{sync::LazyLock, time::Duration};
 
 use rand::RngExt;
-use tailfold_client::core::ShardAppend;
+use tailfold_client::core::{Recipient, ShardAppend};
 use tailfold_protocol::{
-    AppId, GroupId,
+    AppId, Error, GroupId,
     deployment::GuestLimits,
+    fault::{FaultAction, FaultPolicy},
     live_query::QueryOutcome,
     message::{Request, Response},
     metadata::Change,
+    pause::{Directive, DirectiveAction},
     records::{AppendBatch, AppendRecord},
     relay::EffectStatus,
+    release::ReleaseOptions,
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
     version::FormatVersion,
 };
 use tailfold_runtime::PreparedModule;
-use tailfold_transfer_guest::{self as guest, APP_NAME, Totals, format_key};
+use tailfold_transfer_guest::{self as guest, APP_NAME, FAILING_TIMER_ID, Totals, format_key};
 
 use crate::{
-    check::{Violation, ensure},
+    check::{Violation, ensure, fail},
     guest::Guests,
     simulation::{MAX_STALL, Simulation},
     traffic::Traffic,
@@ -29,14 +36,64 @@ const APP: AppId = AppId(1);
 const ACCOUNT_COUNT: usize = 6;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-fn build_deployment(version: usize) -> Change {
+/// What the checks of the transfers found.
+#[derive(Default)]
+pub struct TransferResults {
+    pub totals: Totals,
+    pub order_counts: history::OrderCounts,
+}
+
+fn build_directive(key: Option<String>, action: DirectiveAction) -> Change {
+    Change::IssueDirective { app: APP_NAME.into(), directive: Directive { key, action } }
+}
+
+/// Returns an operator's action that loses no money: a skip rejects only what has trapped.
+fn draw_change(random: &mut impl RngExt) -> Change {
+    let key = random.random_bool(0.5).then(|| format_key(random.random_range(0..ACCOUNT_COUNT)));
+    let version = random.random_range(0..MODULES.len());
+    match random.random_range(0..10) {
+        0 => build_directive(key, DirectiveAction::Pause),
+        1..3 => build_directive(None, DirectiveAction::Resume),
+        3..6 => {
+            let (expected_offset, expected_timer_index) = (None, None);
+            build_directive(
+                None,
+                DirectiveAction::SkipInput { expected_offset, expected_timer_index },
+            )
+        }
+        6 => build_deployment(version, FaultAction::Pause),
+        _ => build_deployment(version, FaultAction::Reject),
+    }
+}
+
+/// Under the rules of version 2, each repetition of a timer takes a commit, so `max_repetition_count`
+/// must be small.
+fn draw_request(random: &mut impl RngExt, now_us: i64, max_repetition_count: i64) -> Vec<u8> {
+    match random.random_range(0..20) {
+        0 => {
+            let count = random.random_range(1..=max_repetition_count);
+            let period_us = random.random_range(0..3) * 500_000 / count;
+            guest::Request::RepeatTimer { count, period_us }.encode()
+        }
+        1 => {
+            let deadline_us = now_us + random.random_range(0..500_000);
+            guest::Request::SetTimers { first_id: FAILING_TIMER_ID, count: 1, deadline_us }.encode()
+        }
+        _ => {
+            guest::Request::encode_random(ACCOUNT_COUNT, now_us, |end| random.random_range(0..end))
+        }
+    }
+}
+
+fn build_deployment(version: usize, on_trap: FaultAction) -> Change {
+    let fault_policy = FaultPolicy { on_limit: None, on_trap: Some(on_trap) };
     let PreparedModule { bytes: module, source_hash, .. } = MODULES[version].clone();
     Change::Deploy {
         app: APP_NAME.into(),
         module,
         source_hash,
         limits: LIMITS,
-        options: Default::default(),
+        options: ReleaseOptions { fault_policy, ..ReleaseOptions::default() }.into(),
     }
 }
 
@@ -53,15 +110,15 @@ static MODULES: LazyLock<[PreparedModule; 2]> = LazyLock::new(|| {
 
 impl Simulation {
     pub fn deploy_transfers(&mut self) -> Result<(), Violation> {
-        let request = self.build_change_request(build_deployment(0));
+        let request = self.build_change_request(build_deployment(0, FaultAction::Reject));
         self.require_response(GroupId::METADATA, request).map(drop)
     }
 
-    /// Starts an append or, rarely, an upgrade. The guest's totals do not depend on their results.
+    /// Starts an append or, rarely, an operator's action. The guest's totals do not depend on their results.
     pub fn start_transfer_operation(&mut self) {
         let (now_us, scheduler) = (self.get_true_time().0, &mut self.world.scheduler);
-        if scheduler.random.random_bool(0.01) {
-            let change = build_deployment(scheduler.random.random_range(0..MODULES.len()));
+        if scheduler.random.random_bool(0.05) {
+            let change = draw_change(&mut scheduler.random);
             let request = self.build_change_request(change);
             return self.submit_change(request);
         }
@@ -70,9 +127,8 @@ impl Simulation {
             (format_key(random.random_range(0..ACCOUNT_COUNT)), random.random_range(1..4));
         let mut records = AppendBatch::default();
         for _ in 0..record_count {
-            let data = &guest::Request::encode_random(ACCOUNT_COUNT, now_us, |end| {
-                random.random_range(0..end)
-            });
+            let is_long = !self.profile.variant.has_version_2_timers() && random.random_bool(0.1);
+            let data = &draw_request(random, now_us, if is_long { 5000 } else { 20 });
             records.push(&AppendRecord { app: APP, key: &key, idempotency_key: &[], data });
         }
         let shard = self.world.config.initial_map.locate_shard(APP, &key);
@@ -101,12 +157,15 @@ impl Simulation {
             );
             let request =
                 ShardRequest::Read { workload: WorkloadRef::Key { app: APP, key }, query };
-            if let Response::Shard(ShardResponse::LiveState {
-                outcome: QueryOutcome::Emitted(state),
-                ..
-            }) = self.require_response(shard, Request::Shard(request))?
-            {
-                totals.add_account(&state);
+            match self.send_request(Recipient::Leader(shard), Request::Shard(request), MAX_STALL)? {
+                Ok(Response::Shard(ShardResponse::LiveState {
+                    outcome: QueryOutcome::Emitted(state),
+                    ..
+                })) => totals.add_account(&state),
+                Ok(_) => {}
+                // The end of the pause has not reached the shard yet.
+                Err(Error::WorkloadPaused { .. }) => totals.pending_timer_count += 1,
+                Err(error) => fail!(Liveness, "a query in shard {shard} failed: {error}"),
             }
         }
         for shard in map.list_shards() {
@@ -122,6 +181,13 @@ impl Simulation {
 
     /// Requires that every timer fires, that every message arrives, and that the shards then hold neither.
     pub fn verify_transfers(&mut self) -> Result<(), Violation> {
+        for change in [
+            build_deployment(0, FaultAction::Reject),
+            build_directive(None, DirectiveAction::Resume),
+        ] {
+            let request = self.build_change_request(change);
+            self.require_response(GroupId::METADATA, request)?;
+        }
         let (deadline, mut previous) = (self.world.scheduler.now + MAX_STALL, None);
         loop {
             let (totals, status) = self.fetch_totals()?;
@@ -135,8 +201,9 @@ impl Simulation {
                 && totals.is_settled()
                 && status == EffectStatus::default()
             {
-                self.transfer_totals = totals;
-                return Ok(());
+                self.transfers = TransferResults { totals, ..TransferResults::default() };
+                return (0..ACCOUNT_COUNT)
+                    .try_for_each(|index| self.verify_order(&format_key(index)));
             }
             ensure!(
                 self.world.scheduler.now < deadline,
