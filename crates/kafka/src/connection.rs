@@ -20,7 +20,7 @@ use crate::{
     frames::{MAX_FRAME_BYTES, Request, read_frame, write_frame},
     groups::{Coordinators, GroupApi, decode_commit},
     metadata::describe_cluster,
-    produce::{Appender, allocate_producer_id},
+    produce::{Appender, IdempotentProducers},
     sasl::authenticate_connection,
 };
 
@@ -147,7 +147,11 @@ impl Session<'_> {
         match envelope.api_key {
             ApiKey::ApiVersions => envelope.encode_versions(),
             ApiKey::Metadata => respond!(describe_cluster, caller, envelope.version),
-            ApiKey::InitProducerId => respond!(allocate_producer_id, caller),
+            ApiKey::InitProducerId => respond!(
+                IdempotentProducers::allocate_producer_id,
+                &mut self.appender.idempotent,
+                caller
+            ),
             ApiKey::Fetch => respond!(Fetcher::fetch_outputs, &mut self.fetcher, caller),
             ApiKey::ListOffsets => respond!(list_offsets, caller),
             ApiKey::FindCoordinator => respond!(GroupApi::find_coordinator, groups),

@@ -51,7 +51,7 @@ impl Simulation {
             crate::restore::create_archive(&mut config, &mut scheduler);
         }
         if profile.variant == crate::Variant::Kafka {
-            crate::kafka::register_gateways(std::sync::Arc::make_mut(&mut config.initial_map));
+            crate::kafka::adapt_config(&mut config, &mut scheduler);
         }
         let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
         let mut world = World::new(scheduler, config);

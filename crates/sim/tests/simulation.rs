@@ -55,7 +55,14 @@ fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
     for (seed, run) in runs.iter().enumerate() {
         assert_eq!(run.as_ref().err(), None, "seed={seed}");
     }
-    for name in ["Kafka consumed records", "Kafka long batches", "Kafka offsets out of range"] {
+    for name in [
+        "Kafka consumed records",
+        "Kafka long batches",
+        "Kafka offsets out of range",
+        "Kafka acknowledged batches",
+        "Kafka produce errors InvalidRecord",
+        "Kafka produce errors OutOfOrderSequenceNumber",
+    ] {
         assert!(runs.iter().flatten().any(|run| run.counts.contains_key(name)), "name={name}");
     }
     assert_eq!(std::thread::spawn(move || run_seeds(8)).join().unwrap(), runs[..8]);

@@ -36,33 +36,6 @@ use crate::{
 
 const MAX_RUN_COUNT: usize = 1024;
 
-pub(crate) async fn allocate_producer_id(
-    caller: &Caller,
-    request: InitProducerIdRequest,
-) -> InitProducerIdResponse {
-    let allocate = async {
-        if request.transactional_id.is_some_and(|id| !id.is_empty()) {
-            return Err(Refusal::for_transaction());
-        }
-        let shard =
-            GroupId(caller.broker.draw_random::<u32>() % caller.get_map().shards.len() as u32);
-        let result = match caller
-            .broker
-            .send_command(shard, KafkaCommand::AllocateProducerId { shard })
-            .await
-        {
-            Ok(KafkaResponse::ProducerId(id)) => Ok(id),
-            other => Err(other.map_or_else(|error| error, describe_wrong_response)),
-        };
-        result.map_err(Refusal::map_transient(ResponseError::CoordinatorLoadInProgress))
-    };
-    let response = InitProducerIdResponse::default();
-    match allocate.await {
-        Ok(id) => response.with_producer_id(ProducerId(id.0)).with_producer_epoch(0),
-        Err(refusal) => response.with_error_code(refusal.report_code()).with_producer_epoch(-1),
-    }
-}
-
 /// Returns whether every client retries `code` without renumbering its batches.
 fn is_retriable(code: ResponseError) -> bool {
     matches!(code, ResponseError::RequestTimedOut | ResponseError::UnknownTopicOrPartition)
@@ -145,17 +118,51 @@ impl BatchRun {
 
 /// The idempotent producers of one connection.
 #[derive(Default)]
-pub(super) struct IdempotentProducers {
+pub(crate) struct IdempotentProducers {
     /// The latest run, by producer id, topic and partition.
     runs: BTreeMap<(i64, String, i32), BatchRun>,
     /// The producer id and the epoch of the last definitive error. librdkafka will renumber the
     /// batches that follow it, so none is saved until a retry shows that the producer does not.
     refused_epoch: Option<(i64, i16)>,
+    /// A producer that holds no batch from an earlier connection for a partition without a run. It
+    /// received its id here, or has retried here, before which it resends those of all partitions.
+    caught_up_producer: Option<i64>,
 }
 
 impl IdempotentProducers {
+    pub async fn allocate_producer_id(
+        &mut self,
+        caller: &Caller,
+        request: InitProducerIdRequest,
+    ) -> InitProducerIdResponse {
+        let allocate = async {
+            if request.transactional_id.is_some_and(|id| !id.is_empty()) {
+                return Err(Refusal::for_transaction());
+            }
+            let shard =
+                GroupId(caller.broker.draw_random::<u32>() % caller.get_map().shards.len() as u32);
+            let result = match caller
+                .broker
+                .send_command(shard, KafkaCommand::AllocateProducerId { shard })
+                .await
+            {
+                Ok(KafkaResponse::ProducerId(id)) => Ok(id),
+                other => Err(other.map_or_else(|error| error, describe_wrong_response)),
+            };
+            result.map_err(Refusal::map_transient(ResponseError::CoordinatorLoadInProgress))
+        };
+        let response = InitProducerIdResponse::default();
+        match allocate.await {
+            Ok(id) => {
+                self.caught_up_producer = Some(id.0);
+                response.with_producer_id(ProducerId(id.0)).with_producer_epoch(0)
+            }
+            Err(refusal) => response.with_error_code(refusal.report_code()).with_producer_epoch(-1),
+        }
+    }
+
     /// `batch` is the result of decoding the batch that has `header` and `sequence`.
-    pub async fn start_append(
+    pub(super) async fn start_append(
         &mut self,
         caller: &Caller,
         (topic, partition): (&str, i32),
@@ -173,7 +180,10 @@ impl IdempotentProducers {
                     // Its batches would look like a gap. Their own responses report a failure.
                     let _ = previous.completion.await;
                 }
-                self.refused_epoch.take_if(|epoch| *epoch == producer_epoch && rewind.is_some());
+                if rewind.is_some() {
+                    self.refused_epoch.take_if(|epoch| *epoch == producer_epoch);
+                    self.caught_up_producer = Some(sequence.producer_id);
+                }
                 BatchRun::new(sequence, rewind.is_some())
             }
         };
@@ -230,6 +240,6 @@ impl IdempotentProducers {
                 return false;
             }
         }
-        true
+        self.caught_up_producer == Some(producer_epoch.0)
     }
 }

@@ -19,9 +19,8 @@ use kafka_protocol::{
     },
 };
 
-pub(crate) use self::idempotent::allocate_producer_id;
+pub(crate) use self::idempotent::IdempotentProducers;
 use self::{
-    idempotent::IdempotentProducers,
     non_idempotent::NonIdempotentProducers,
     validation::{InputBatch, check_partition_count},
 };
@@ -41,7 +40,7 @@ type PendingPartition = (i32, Result<PendingAppend, Refusal>);
 /// The producers of one connection.
 #[derive(Default)]
 pub(crate) struct Appender {
-    idempotent: IdempotentProducers,
+    pub idempotent: IdempotentProducers,
     non_idempotent: NonIdempotentProducers,
 }
 

@@ -10,16 +10,20 @@ mod consumers;
 mod context;
 mod outputs;
 mod process;
+mod producers;
 mod runtime;
 mod sockets;
 
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use rand::RngExt;
+use tailfold_flow_control::IsolationConfig;
 use tailfold_protocol::{
     AppId, GroupId, NodeId, Role, WorkloadIndex,
     access::{Grant, Token},
-    cluster::ClusterMap,
     deployment::GuestLimits,
     fault::{FaultAction, FaultPolicy},
     message::{Request, Response},
@@ -36,7 +40,7 @@ use crate::{
     guest::Guests,
     profile::{Profile, describe_node},
     simulation::Simulation,
-    world::{Machine, Scheduler},
+    world::{Machine, ProcessConfig, Scheduler},
 };
 
 /// A gateway's index is its Kafka broker id.
@@ -50,6 +54,8 @@ const PRODUCER_APPS: [(AppId, &str); 2] = [(AppId(1), "payments"), (AppId(2), "r
 /// The application that the consumers read, and that no Kafka producer appends to.
 const CONSUMER_APP: (AppId, &str) = (AppId(3), "statements");
 const APPS: [(AppId, &str); 3] = [PRODUCER_APPS[0], PRODUCER_APPS[1], CONSUMER_APP];
+/// The most workloads that a client other than the Kafka producers creates in one application.
+const MIN_SHARD_QUOTA: u64 = 6;
 
 const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(60 * 60);
@@ -97,9 +103,18 @@ pub fn adapt_profile(profile: &mut Profile, scheduler: &mut Scheduler) {
     profile.round_count = 3;
 }
 
-pub fn register_gateways(map: &mut ClusterMap) {
+/// Registers the gateways and their token, and draws limits that the producers can reach.
+pub fn adapt_config(config: &mut ProcessConfig, scheduler: &mut Scheduler) {
+    let map = Arc::make_mut(&mut config.initial_map);
     map.nodes.extend(GATEWAYS.map(|node| (node, describe_node(node))));
-    map.tokens.insert(Token(TOKEN.into()).compute_hash(), Grant::new_admin("kafka"));
+    let grant = Grant::new_admin("kafka").apply_defaults(map.active_version);
+    map.tokens.insert(Token(TOKEN.into()).compute_hash(), grant);
+    if scheduler.random.random_bool(0.4) {
+        config.isolation.max_workloads_per_application = MIN_SHARD_QUOTA * map.shards.len() as u64;
+    }
+    if scheduler.random.random_bool(0.3) {
+        config.isolation.max_kafka_producers_per_application = scheduler.draw_item(&[2, 4, 8]);
+    }
 }
 
 fn build_deployment(app: &str) -> Change {
@@ -125,8 +140,13 @@ impl Simulation {
         for (app, _) in APPS {
             context.spawn_task(outputs::observe_outputs(context.clone(), app));
         }
-        let models: Vec<Box<dyn ClientModel>> =
-            vec![Box::new(consumers::Consumers::start(&context))];
+        let can_fill_producer_table =
+            self.world.config.isolation.max_kafka_producers_per_application
+                < IsolationConfig::default().max_kafka_producers_per_application;
+        let models: Vec<Box<dyn ClientModel>> = vec![
+            Box::new(consumers::Consumers::start(&context)),
+            Box::new(producers::Producers::start(&context, can_fill_producer_table)),
+        ];
         self.kafka = Some(KafkaClients { context, models });
         Ok(())
     }

@@ -12,6 +12,7 @@ use std::{
 use tailfold_agent::{Agent, AgentConfig};
 use tailfold_client::core::{ClientCore, CoreConfig};
 use tailfold_dispatch::DispatchConfig;
+use tailfold_flow_control::{Isolation, IsolationConfig};
 use tailfold_log::{
     HostMonitor, Lane, LogConfig, NodeError, ReplicationConfig, Resources, open_lanes,
 };
@@ -19,6 +20,7 @@ use tailfold_protocol::{
     MonotonicTime, NodeId, Now, Role, Timestamp,
     cluster::ClusterMap,
     machine::{Executor, StateMachine},
+    memory::MemoryBudget,
 };
 use tailfold_runtime::Runtime;
 use tailfold_storage::{
@@ -43,6 +45,7 @@ pub struct ProcessConfig {
     pub agent: AgentConfig,
     pub client: CoreConfig,
     pub dispatch: DispatchConfig,
+    pub isolation: IsolationConfig,
     pub replication: ReplicationConfig,
     pub store: StoreConfig,
     pub wal: WalConfig,
@@ -152,7 +155,10 @@ impl Host {
                 let resources = Resources {
                     host: self.reboot.clone(),
                     file_system: Arc::new(self.disk.clone()),
-                    isolation: Default::default(),
+                    isolation: Arc::new(Isolation::new(
+                        config.isolation,
+                        MemoryBudget::new(usize::MAX),
+                    )),
                     mark_file_system: Arc::new(self.mark_disk.clone()),
                     storage,
                     executors: executors
