@@ -70,7 +70,7 @@ impl History {
                     return Ok(Some(InputOffset(u64::MAX)));
                 }
                 match source.without_archive_retries().count_inputs(None).await {
-                    Err(error) if error.is_archive_unavailable() => Ok(None),
+                    Err(Error::ArchiveUnavailable(_)) => Ok(None),
                     result => result.map(Some),
                 }
             },
@@ -360,7 +360,7 @@ async fn find_offset_inside_horizon(
     let Some(input) = inputs.iter().next().transpose()? else { return Ok(start) };
     match source.without_archive_retries().count_inputs(Some(input.timestamp)).await {
         Err(Error::BeforeHorizon { .. }) => source.count_inputs(None).await,
-        Err(error) if !error.is_archive_unavailable() => Err(error),
+        Err(error) if !matches!(error, Error::ArchiveUnavailable(_)) => Err(error),
         // The shard checks the time before it reads the archive.
         _ => Ok(start),
     }

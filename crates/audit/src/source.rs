@@ -112,7 +112,7 @@ impl WorkloadSource {
         let can_retry =
             || admission.upgrade().is_some_and(|admission| admission.try_start_archive_retries());
         match client.without_archive_retries().read_workload(*app, key, query.clone()).await {
-            Err(error) if error.is_archive_unavailable() && can_retry() => {
+            Err(Error::ArchiveUnavailable(_)) if can_retry() => {
                 client.read_workload(*app, key, query).await
             }
             result => result,

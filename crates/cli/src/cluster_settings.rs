@@ -79,6 +79,11 @@ impl SettingsArguments {
                 "--audit-horizon is shorter than the backup's {}, which would delete history; omit it",
                 format_duration(map.retention.audit_horizon)
             );
+            for cluster_id in &restore.skipped_cluster_ids {
+                print_note(&format!(
+                    "ignoring cluster {cluster_id}, which never completed a backup"
+                ));
+            }
             if settings.archive.is_none() {
                 print_note(
                     "without --archive-url, the new cluster has no backup and copies the whole history to its disks",

@@ -43,7 +43,7 @@ fn get_hint(error: &Error) -> Option<&'static str> {
             "an administrator can grant access with `tailfold token create`"
         }
         Error::UnknownApplication(_) => "`tailfold status` lists the applications",
-        _ if error.is_archive_unavailable() => "retry when the log nodes can read the archive",
+        Error::ArchiveUnavailable(_) => "retry when the log nodes can read the archive",
         Error::Unavailable(_) | Error::NotLeader { .. } => {
             "check that the log nodes run and are reachable; `tailfold dev` starts a local cluster"
         }

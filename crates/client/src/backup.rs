@@ -27,19 +27,34 @@ pub struct ClusterBackup {
 impl ClusterBackup {
     /// Returns the latest period in which the cluster can be restored to any time.
     pub fn get_restorable_period(&self) -> Option<Period> {
-        Period::intersect_all(self.groups.values().map(|status| status.restorable_period))
+        self.list_restorable_periods().pop()
     }
 
-    /// Returns the age of the oldest group's backup.
+    /// Returns every such period, oldest first. An outage of the archive lies between two.
+    pub fn list_restorable_periods(&self) -> Vec<Period> {
+        Period::intersect_lists(self.groups.values().map(|status| {
+            status.earlier_periods.iter().copied().chain(status.restorable_period).collect()
+        }))
+    }
+
+    /// Returns the length of the period that a restore would lose now.
     pub fn get_age(&self) -> Duration {
+        // After an outage, one group's latest period can start after another's has ended.
+        let ends = self.groups.values().filter_map(|status| Some(status.restorable_period?.end));
+        let gap = ends
+            .min()
+            .zip(self.get_restorable_period())
+            .map(|(end, common)| end.duration_since(common.end));
         self.groups.values().map(|status| status.age).max().unwrap_or_default()
+            + gap.unwrap_or_default()
     }
 
     pub fn find_error(&self) -> Option<&str> {
         self.groups.values().find_map(|status| status.error.as_deref())
     }
 
-    fn get_latest_time(&self) -> Timestamp {
+    /// Returns the latest time that any group has applied.
+    pub fn get_latest_time(&self) -> Timestamp {
         self.groups.values().map(|status| status.group_time).max().unwrap_or_default()
     }
 }
@@ -70,8 +85,9 @@ impl Client {
         .await
     }
 
-    /// Makes each group's leader read all of its objects, and waits for the results. Fails once the
-    /// archive has been unavailable for the client's timeout.
+    /// Makes each group's leader read all of its objects, and waits for the results. A restored
+    /// cluster first copies the objects of its source. Fails once an archive has been unavailable for
+    /// the client's timeout.
     pub async fn verify_backup(&self) -> Result<BTreeMap<GroupId, Verification>, Error> {
         let time = Timestamp(self.wait_for_backup().await?.get_latest_time().0 + 1);
         self.poll_backups(BackupRequest::Verify { time }, |backup| {

@@ -63,9 +63,12 @@ impl Client {
         async move {
             match response?.await {
                 Ok(ShardResponse::NotProcessed)
-                | Err(Error::Unavailable(_) | Error::Overloaded(_) | Error::NotLeader { .. }) => {
-                    Ok(None)
-                }
+                | Err(
+                    Error::Unavailable(_)
+                    | Error::ArchiveUnavailable(_)
+                    | Error::Overloaded(_)
+                    | Error::NotLeader { .. },
+                ) => Ok(None),
                 response => expect_variant!(response?, ShardResponse::Outputs).map(Some),
             }
         }

@@ -99,7 +99,7 @@ impl OutputFollower {
         match self.client.without_archive_retries().read_workload(self.app, &self.key, query).await
         {
             Err(Error::Trimmed { .. }) => Ok(None),
-            Err(error) if error.is_archive_unavailable() => Ok(None),
+            Err(Error::ArchiveUnavailable(_)) => Ok(None),
             response => {
                 let outputs = expect_variant!(response?, ShardResponse::Outputs)?;
                 Ok(Some(outputs.iter().next().transpose()?.map(Fingerprint::new)))

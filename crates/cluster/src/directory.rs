@@ -306,7 +306,7 @@ fn build_cluster_map(
     let lane_count = u32::from(lane_count).min(shard_count) as u16;
     let mut map = ClusterMap::new(lane_count, replica_count, retention);
     map.active_version = settings.format_version;
-    if let Some(PreparedRestore { source_map, config }) = &settings.restore {
+    if let Some(PreparedRestore { source_map, config, .. }) = &settings.restore {
         if source_map.shards.len() != shard_count as usize {
             return refuse_options(format!(
                 "shard_count={shard_count}, but the backup has {} shards",

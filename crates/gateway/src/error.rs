@@ -143,6 +143,7 @@ impl From<Error> for ApiError {
             Error::DiskFull { .. } => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
             Error::NotLeader { .. }
             | Error::Unavailable(_)
+            | Error::ArchiveUnavailable(_)
             | Error::ProducerExpired
             | Error::ProducerRewound
             | Error::SequenceGap { .. }

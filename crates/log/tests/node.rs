@@ -101,6 +101,7 @@ impl Node {
             host: Arc::new(StableHost),
             file_system: Arc::new(disk.clone()),
             isolation: Default::default(),
+            registration: None,
             mark_file_system: Arc::new(MemoryFileSystem::new()),
             storage: Storage::new(StoreConfig::default(), Arc::new(disk.clone())),
             executors: vec![executor.clone() as Arc<dyn Executor>; 2],

@@ -56,7 +56,7 @@ pub struct BackupStatus {
     pub group_time: Timestamp,
     /// The latest period in which the group can be restored to any time.
     pub restorable_period: Option<Period>,
-    /// The time since the end of that period or, without one, since this leader's election.
+    /// The elapsed time since the end of that period or, without one, since this leader's election.
     pub age: Duration,
     /// The error of a job that has not succeeded since.
     pub error: Option<String>,
@@ -66,6 +66,9 @@ pub struct BackupStatus {
     pub damaged_objects: Vec<DamagedObject>,
     /// This leader's latest complete verification.
     pub verification: Option<Verification>,
+    /// The restorable periods before `restorable_period`, oldest first. An outage follows each.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub earlier_periods: Vec<Period>,
 }
 
 /// The result of reading every object of a group's backup.
@@ -99,5 +102,16 @@ impl Period {
             Some(Self { start: left?.start.max(right?.start), end: left?.end.min(right?.end) })
         };
         periods.into_iter().reduce(intersect)?.filter(|period| period.start <= period.end)
+    }
+
+    /// Returns the times that every list contains. The periods of each list, and of the result, are
+    /// disjoint and ascend.
+    pub fn intersect_lists(lists: impl IntoIterator<Item = Vec<Self>>) -> Vec<Self> {
+        let intersect = |left: Vec<Self>, right: Vec<Self>| {
+            let pairs =
+                left.iter().flat_map(|left| right.iter().map(|right| [Some(*left), Some(*right)]));
+            pairs.filter_map(Self::intersect_all).collect()
+        };
+        lists.into_iter().reduce(intersect).unwrap_or_default()
     }
 }

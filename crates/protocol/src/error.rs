@@ -9,9 +9,9 @@ use crate::{
     version::FormatVersion,
 };
 
-/// Starts the cause of an [`Error::Unavailable`] that is due to the archive. Wire version 1 has no
-/// variant for that error.
-pub const ARCHIVE_UNAVAILABLE: &str = "the archive is unavailable";
+/// Starts the cause of the [`Error::Unavailable`] that stands for [`Error::ArchiveUnavailable`] in
+/// format version 2.
+const ARCHIVE_UNAVAILABLE_PREFIX: &str = "the archive is unavailable: ";
 
 /// The refusal of one request. An error other than `OutcomeUnknown` means that this transmission
 /// had no effect; an earlier transmission of the same request may have had one.
@@ -89,6 +89,9 @@ pub enum Error {
     /// The request needs inputs to be processed that wait in a paused workload.
     #[error("the workload is paused at input offset {offset}: {reason}")]
     WorkloadPaused { offset: InputOffset, reason: String },
+    /// Only the reads that need the archive fail, so a caller can do without them instead of waiting.
+    #[error("unavailable: {ARCHIVE_UNAVAILABLE_PREFIX}{0}")]
+    ArchiveUnavailable(String),
 }
 
 impl Serialize for Error {
@@ -108,7 +111,15 @@ impl Serialize for Error {
 
 impl<'a> Deserialize<'a> for Error {
     fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::deserialize(deserializer)
+        Ok(match Self::deserialize(deserializer)? {
+            Self::Unavailable(ref cause)
+                if Scope::get_current().version < FormatVersion::V3
+                    && let Some(reason) = cause.strip_prefix(ARCHIVE_UNAVAILABLE_PREFIX) =>
+            {
+                Self::ArchiveUnavailable(reason.to_owned())
+            }
+            error => error,
+        })
     }
 }
 
@@ -117,6 +128,9 @@ impl Error {
     /// `Unavailable` or `Overloaded` if a client retries the error and in `InvalidRequest` if not.
     fn find_v2_substitute(&self) -> Option<Self> {
         match self {
+            Self::ArchiveUnavailable(reason) => {
+                Some(Self::Unavailable(format!("{ARCHIVE_UNAVAILABLE_PREFIX}{reason}")))
+            }
             Self::VersionNotActive { required, .. } if *required > FormatVersion::V2 => {
                 Some(Self::InvalidRequest(self.to_string()))
             }
@@ -162,11 +176,6 @@ impl Error {
         }
     }
 
-    /// Returns whether a shard refused a read only because it needs the archive.
-    pub fn is_archive_unavailable(&self) -> bool {
-        matches!(self, Self::Unavailable(cause) if cause.starts_with(ARCHIVE_UNAVAILABLE))
-    }
-
     /// Returns `TooLarge` if `size_bytes` exceeds `limit_bytes`.
     #[inline]
     pub fn check_size(name: &str, size_bytes: usize, limit_bytes: usize) -> Result<(), Self> {
@@ -181,5 +190,24 @@ impl Error {
 impl From<DecodeError> for Error {
     fn from(error: DecodeError) -> Self {
         Self::InvalidRequest(error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode_value_in, encode_into_in};
+
+    #[test]
+    fn an_archive_error_keeps_its_type_through_every_version() {
+        let expected = Error::ArchiveUnavailable("object=a: refused".into());
+        for version in FormatVersion::SUPPORTED {
+            let mut bytes = Vec::new();
+            encode_into_in(version, &expected, &mut bytes).unwrap();
+            assert_eq!(decode_value_in(version, &bytes), Ok(expected.clone()));
+            let is_substituted =
+                matches!(decode_value_in(FormatVersion::V3, &bytes), Ok(Error::Unavailable(_)));
+            assert_eq!(is_substituted, version < FormatVersion::V3);
+        }
     }
 }

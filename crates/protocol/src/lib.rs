@@ -41,6 +41,6 @@ pub mod timer;
 pub mod version;
 pub mod wait;
 
-pub use error::{ARCHIVE_UNAVAILABLE, Error};
+pub use error::Error;
 pub use ids::*;
 pub use time::{MonotonicTime, Now, Timestamp};

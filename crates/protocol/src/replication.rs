@@ -110,6 +110,9 @@ pub struct NodeHealth {
     /// The peers whose round trips take much longer than `network_delay`.
     #[serde(default, with = "since_v2")]
     pub slow_peers: NodeMask,
+    /// The latest time that any group has committed, continued at half speed.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub time_floor: Timestamp,
 }
 
 /// A set of log nodes, in which indexes that are equal modulo 64 are indistinguishable.

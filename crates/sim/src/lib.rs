@@ -95,6 +95,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
     simulation.set_kafka_traffic(true);
     simulation.start_faults();
+    simulation.set_clocks_back();
     simulation.run_upgrade(simulation.profile.fault_duration)?;
     simulation.traffic.next_operation_at = None;
     simulation.set_kafka_traffic(false);
@@ -123,7 +124,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
 }
 
 fn summarize_run(
-    Simulation { world, history, faults, kafka, transfers, .. }: &Simulation,
+    Simulation { world, history, faults, kafka, restores, transfers, .. }: &Simulation,
 ) -> RunSummary {
     let acknowledged =
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
@@ -131,7 +132,7 @@ fn summarize_run(
         ("acknowledged inputs", acknowledged.count() as u64),
         (
             "archived objects",
-            world.config.archive.iter().map(|archive| archive.objects.lock().len() as u64).sum(),
+            world.config.archive.iter().map(|archive| archive.copy_objects().len() as u64).sum(),
         ),
         ("backup states restored", history.restored_backup_count),
         ("divergences", history.divergence_counts.values().sum()),
@@ -163,6 +164,7 @@ fn summarize_run(
             history.pause_counts.iter().map(|(cause, count)| (format!("pause by {cause}"), *count)),
         )
         .chain(kafka.iter().flat_map(kafka::KafkaClients::list_counts))
+        .chain(restores.counts.iter().map(|(name, count)| ((*name).to_owned(), *count)))
         .chain(fault_counts)
         .chain(trigger_counts);
     RunSummary { trace_hash: world.network.trace_hash, counts: counts.collect() }

@@ -138,9 +138,8 @@ impl Profile {
         ProcessConfig {
             initial_map: Arc::new(self.create_cluster_map()),
             runtime: Guests::get_shared().runtime.clone(),
-            archive: scheduler.random.random_bool(0.3).then(Arc::default),
-            recorder: None,
-            sources: None,
+            archive: scheduler.random.random_bool(0.3).then(Default::default),
+            restore: None,
             isolation: Default::default(),
             agent: AgentConfig {
                 idle_timeout_ms: scheduler.draw_item(&[500, 600_000]),

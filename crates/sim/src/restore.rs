@@ -1,224 +1,160 @@
 //! The loss of a whole cluster, and its restore from the backup.
 //!
-//! A round records every change of its archive. Afterward, when its whole history is known, the
-//! backup is restored as it was after each of those changes. One of them starts the next cluster.
+//! A round records every change of its bucket. Afterward, when its whole history is known, the backup
+//! is restored as it was after some of those changes. One of them starts the next cluster, with the
+//! production code of `init` and of a node's start. Meanwhile nodes crash, the source fails, and the
+//! operator can abandon the cluster and restore again, or delete the source when the manual permits it.
 
-use std::{sync::Arc, time::Duration};
+mod points;
+mod status;
+
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
-use tailfold_log::{read_source_map, read_source_shard};
-use tailfold_protocol::{
-    GroupId, InputOffset, Role, Timestamp,
-    backup::{BackupRequest, BackupStatus, Period},
-    cluster::ClusterMap,
-    message::{Request, Response},
-};
-use tailfold_storage::{
-    Archive, MemoryArchive, Query, ReadResult, RestoreError, RestorePlan, Storage, StorageError,
-    fs::MemoryFileSystem,
-};
+use tailfold_protocol::{NodeId, Role, Timestamp, backup::BackupRequest, cluster::ClusterMap};
 
+use self::{
+    points::{RestorePoint, convert_error, prepare_restore},
+    status::POLL_INTERVAL,
+};
 use crate::{
-    check::{CLOCK_TOLERANCE, Check, Tails, Violation, ensure, fail},
+    check::{Violation, ensure},
     simulation::{MAX_STALL, OBSERVER, Simulation},
-    traffic::{APP, Traffic},
-    world::{ProcessConfig, RecordingArchive, Scheduler, World},
+    traffic::Traffic,
+    world::{Bucket, Objects, ProcessConfig, Scheduler, World},
 };
 
-const EARLIER_TIME_PROBABILITY: f64 = 0.25;
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A node's restore makes fewer changes to its disk, and fewer reads of the source.
+const MAX_RESTORE_OPERATION_COUNT: u64 = 512;
 
-/// Gives a cluster an archive of its own.
-pub fn create_archive(config: &mut ProcessConfig, scheduler: &mut Scheduler) {
-    let archive = config.archive.insert(Arc::default()).clone();
-    let failure_probability = scheduler.draw_item(&[0.0, 0.01, 0.05]);
-    let recorder = RecordingArchive::new(archive, failure_probability, scheduler.random.random());
-    config.recorder = Some(recorder.into());
+#[derive(Default)]
+pub struct Restores {
+    /// The bucket at the start of the current cluster.
+    initial_objects: Objects,
+    /// When the clocks of the current cluster were set back, and by how much.
+    clock_correction: Option<(Timestamp, Duration)>,
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+impl Restores {
+    fn count_event(&mut self, name: &'static str) {
+        *self.counts.entry(name).or_default() += 1;
+    }
+}
+
+pub fn configure_backup(config: &mut ProcessConfig, bucket: Bucket, scheduler: &mut Scheduler) {
+    bucket.fail_changes(scheduler.draw_item(&[0.0, 0.01, 0.05]), scheduler.random.random());
+    config.archive = Some(bucket);
     config.store.backup_buffer_bytes = scheduler.draw_item(&[8 << 10, 1 << 20]);
     config.store.restore_window = Duration::from_secs(scheduler.draw_item(&[1, 4, 1_000]));
     config.store.archive_deletion_delay = Duration::from_secs(scheduler.draw_item(&[10, 1_000]));
 }
 
-/// A backup as it was after one change, and what a restore to one time holds.
-#[derive(Clone)]
-struct RestorePoint {
-    time: Timestamp,
-    archives: Vec<Arc<dyn Archive>>,
-    map: Arc<ClusterMap>,
-    /// By workload.
-    tails: Vec<Tails>,
-}
-
-fn convert_error(error: RestoreError) -> Violation {
-    Violation { check: Check::Durability, detail: format!("a restore failed: {error}") }
-}
-
 impl Simulation {
+    fn get_bucket(&self) -> &Bucket {
+        self.world.config.archive.as_ref().expect("the variant has an archive")
+    }
+
+    fn draw_event(&mut self, name: &'static str, probability: f64) -> bool {
+        let is_drawn = self.world.scheduler.random.random_bool(probability);
+        if is_drawn {
+            tracing::info!(time = self.world.scheduler.now.0, name, "injecting");
+            self.restores.count_event(name);
+        }
+        is_drawn
+    }
+
+    /// Sometimes sets the clocks of all hosts back, for the rest of this cluster's life.
+    pub(crate) fn set_clocks_back(&mut self) {
+        if self.profile.variant.has_restores() && self.draw_event("clock corrections", 0.25) {
+            let step = Duration::from_secs(self.world.scheduler.draw_item(&[3, 600]));
+            self.history.max_time_lag += step;
+            self.restores.clock_correction = Some((self.get_true_time(), step));
+            self.world
+                .hosts
+                .values_mut()
+                .for_each(|host| host.clock_offset_us -= step.as_micros() as i64);
+        }
+    }
+
+    /// Returns the time that the shards must have about reached: after a correction of the clocks,
+    /// it runs at half speed.
+    pub(crate) fn estimate_shard_time(&self) -> Timestamp {
+        let now = self.get_true_time();
+        let lag = self
+            .restores
+            .clock_correction
+            .map(|(time, step)| step.min(now.duration_since(time) / 2));
+        now.saturating_sub(lag.unwrap_or_default())
+    }
+
     /// Replaces the cluster, whose history must be completely known, with a restored one.
     pub(crate) fn restore_cluster(&mut self) -> Result<(), Violation> {
         self.stop_faults()?;
-        let complete_time = self.wait_for_backup()?;
-        let points = self.restore_every_step()?;
-        let last =
-            points.iter().max_by_key(|point| point.time).filter(|last| last.time >= complete_time);
-        let is_complete = last.is_some_and(|last| {
+        self.get_bucket().lock_faults().blocks_copies = false;
+        if self.world.config.restore.is_some()
+            && self.draw_event("late deletions of the source", 0.7)
+        {
+            self.delete_source()?;
+        }
+        let outage_duration = Duration::from_secs(self.world.scheduler.draw_item(&[0, 0, 3]));
+        self.set_archive_outage(!outage_duration.is_zero());
+        self.require_progress()?;
+        self.require_true_age(outage_duration)?;
+        self.verify_histories()?;
+
+        let (complete_time, backup) = self.verify_backup()?;
+        let periods = backup.list_restorable_periods();
+        if periods.len() > 1 {
+            self.restores.count_event("backups with several periods");
+        }
+        self.restore_reported_periods(&periods, self.get_true_time())?;
+        let points = self.restore_after_changes()?;
+        let is_complete = points.last().is_some_and(|last| {
             let mut pairs = last.tails.iter().zip(&self.history.workloads);
-            pairs.all(|(tails, history)| tails.output == history.tails.output)
+            last.restore.config.time >= complete_time
+                && pairs.all(|(tails, history)| tails.output == history.tails.output)
         });
         ensure!(is_complete, Durability, "the backup lacks what was committed at {complete_time}");
+
         let point = self.world.scheduler.draw_item(&points);
-        self.start_restored_cluster(point)
-    }
-
-    /// Requires the backup to pass everything that is committed, and to be intact. Returns that time.
-    fn wait_for_backup(&mut self) -> Result<Timestamp, Violation> {
-        let time = self.get_true_time().saturating_add(CLOCK_TOLERANCE);
-        let deadline = self.world.scheduler.now + 2 * MAX_STALL;
-        loop {
-            let mut statuses: Vec<BackupStatus> = Vec::new();
-            for group in self.list_groups() {
-                match self
-                    .require_response(group, Request::Backup(BackupRequest::Verify { time }))?
-                {
-                    Response::Backup(Some(status)) => statuses.push(*status),
-                    other => fail!(Liveness, "group {group} has no backup: {other:?}"),
-                }
-            }
-            let results = statuses.iter().filter_map(|status| status.verification.as_ref());
-            let damage: Vec<_> =
-                results.clone().flat_map(|result| &result.damaged_objects).collect();
-            ensure!(damage.is_empty(), Durability, "the backup is damaged: {damage:?}");
-            let period =
-                Period::intersect_all(statuses.iter().map(|status| status.restorable_period));
-            if period.is_some_and(|period| period.end >= time)
-                && results.filter(|result| result.started_at >= time).count() == statuses.len()
-            {
-                return Ok(time);
-            }
-            let now = self.world.scheduler.now;
-            ensure!(now < deadline, Liveness, "the backup does not reach {time}: {statuses:?}");
-            self.run_for(POLL_INTERVAL)?;
+        self.create_restored_cluster(point)?;
+        while self.draw_event("repeated restores", 0.25) {
+            self.repeat_restore()?;
         }
+        self.start_restored_service()
     }
 
-    /// Once a backup is restorable, no change may move its latest time back.
-    fn restore_every_step(&mut self) -> Result<Vec<RestorePoint>, Violation> {
-        let recorder = self.world.config.recorder.as_ref().expect("the variant has a recorder");
-        let (mut archive, mut points) = (Arc::<MemoryArchive>::default(), Vec::new());
-        let (mut latest_time, shard_count) = (None, self.profile.shard_count);
-        for (name, content) in recorder.take_changes() {
-            let mut objects = archive.objects.lock().clone();
-            objects.remove(&name);
-            objects.extend(content.map(|content| (name.clone(), content)));
-            archive = Arc::new(MemoryArchive { objects: objects.into(), ..Default::default() });
-            let plan = match RestorePlan::plan_restore(&*archive, shard_count, None) {
-                Err(RestoreError::Incomplete { .. } | RestoreError::NoCommonTime { .. })
-                    if latest_time.is_none() =>
-                {
-                    continue;
-                }
-                Ok(plan) if Some(plan.time) >= latest_time => plan,
-                other => {
-                    fail!(Durability, "{name} changed the plan from {latest_time:?} to {other:?}")
-                }
-            };
-            latest_time = Some(plan.time);
-            points.push(self.check_restore(&archive, plan)?);
-            if !self.world.scheduler.random.random_bool(EARLIER_TIME_PROBABILITY) {
-                continue;
-            }
-            let age = self.world.scheduler.draw_duration(Duration::from_millis(10), MAX_STALL);
-            match RestorePlan::plan_restore(
-                &*archive,
-                shard_count,
-                Some(plan.time.saturating_sub(age)),
-            ) {
-                Err(RestoreError::TooEarly { requested, period }) if requested < period.start => {}
-                Err(RestoreError::NotCovered { .. } | RestoreError::NoCommonTime { .. }) => {}
-                earlier_plan => {
-                    points.push(self.check_restore(&archive, earlier_plan.map_err(convert_error)?)?)
-                }
-            }
+    /// Destroys the new cluster at about the time of its first backup, and restores from the same URL.
+    fn repeat_restore(&mut self) -> Result<(), Violation> {
+        let duration =
+            self.world.scheduler.draw_duration(Duration::from_millis(200), Duration::from_secs(3));
+        self.run_for(duration)?;
+        let bucket = Bucket::new(self.get_bucket().copy_objects(), self.get_bucket().cluster_index);
+        let first = self.world.config.restore.clone().expect("the cluster is restored");
+        let mut restore = prepare_restore(&bucket, None).map_err(convert_error)?;
+        if !restore.skipped_cluster_ids.is_empty() {
+            self.restores.count_event("restores that skipped a failed one");
         }
-        self.history.restored_backup_count += points.len() as u64;
-        Ok(points)
-    }
-
-    fn check_restore(
-        &self,
-        archive: &Arc<MemoryArchive>,
-        plan: RestorePlan,
-    ) -> Result<RestorePoint, Violation> {
-        let (config, time) = (&self.world.config, plan.time);
-        let ancestors = config.sources.iter().filter(|_| plan.needs_ancestors);
-        let mut archives: Vec<Arc<dyn Archive>> = vec![archive.clone()];
-        archives.extend(ancestors.flat_map(|(_, archives)| archives).cloned());
-        let storage = Storage::new(config.store.clone(), Arc::new(MemoryFileSystem::new()))
-            .with_sources(time, archives.clone());
-        let (map, tails) = (
-            read_source_map(&storage).map_err(convert_error)?,
-            vec![Tails::default(); self.traffic.keys.len()],
-        );
-        let mut point = RestorePoint { time, archives, map: map.clone(), tails };
-        map.list_shards().try_for_each(|shard| self.check_shard(&storage, shard, &mut point))?;
-        Ok(point)
-    }
-
-    /// Requires exactly the inputs up to the restored time, and no deployment without its cause.
-    fn check_shard(
-        &self,
-        storage: &Storage,
-        shard: GroupId,
-        point: &mut RestorePoint,
-    ) -> Result<(), Violation> {
-        let ((state, store), time) =
-            (read_source_shard(storage, shard).map_err(convert_error)?, point.time);
-        let latest = point.map.applications.first().map(|app| app.latest_deployment);
-        let is_consistent = state.get_latest_deployment(APP) <= latest.unwrap_or_default();
-        ensure!(
-            is_consistent,
-            Durability,
-            "shard {shard} is ahead of the metadata group at {time}"
-        );
-        let keys = self.traffic.keys.iter().enumerate();
-        for (workload, key) in keys.filter(|(workload, _)| self.locate_shard(*workload) == shard) {
-            let (mut first, mut actual) = (InputOffset(0), Vec::new());
-            if let Some(index) = state.find_workload(APP, key) {
-                let read_inputs = |from| {
-                    store
-                        .plan_read(Query::Inputs { workload: index, from, limit: u32::MAX })
-                        .execute()
-                };
-                if let Err(StorageError::Trimmed { first: retained, .. }) = read_inputs(first) {
-                    first = InputOffset(retained);
-                }
-                let Ok(ReadResult::Inputs(inputs)) = read_inputs(first) else {
-                    fail!(Durability, "{key} is unreadable at {time}: {:?}", read_inputs(first));
-                };
-                for input in inputs.iter().flatten() {
-                    let id = input.data.first_chunk().map(|bytes| u64::from_le_bytes(*bytes));
-                    actual.push((id.unwrap_or(u64::MAX), input.timestamp));
-                }
-                let stored = &state.workloads[index];
-                point.tails[workload] =
-                    Tails { input: stored.input_tail, output: stored.position.output_tail };
-            }
-            let known =
-                self.history.workloads[workload].inputs.range(first..).map(|(_, input)| *input);
-            let expected: Vec<_> = known.filter(|(_, timestamp)| *timestamp <= time).collect();
+        if restore.config.sources[0].cluster_id != bucket.get_cluster_id() {
             ensure!(
-                actual == expected,
+                restore.config.sources[0] == first.sources[0],
                 Durability,
-                "{key} has {actual:?} at {time}, expected {expected:?}"
+                "{restore:?} is not from {first:?}"
             );
+            // The history after the first attempt's time is forgotten.
+            restore = points::prepare_restore_again(&bucket, &first).map_err(convert_error)?;
         }
-        Ok(())
+        let point = self.check_restore(&bucket, restore)?;
+        self.create_restored_cluster(point)
     }
 
-    fn start_restored_cluster(&mut self, point: RestorePoint) -> Result<(), Violation> {
-        tracing::info!(time = %point.time, "restoring the cluster");
-        self.history.rewind_inputs(point.time);
-        for (workload, tails) in point.tails.into_iter().enumerate() {
+    /// Starts the log nodes of a new cluster.
+    fn create_restored_cluster(&mut self, point: RestorePoint) -> Result<(), Violation> {
+        let RestorePoint { objects, restore, tails } = point;
+        tracing::info!(time = %restore.config.time, "restoring the cluster");
+        self.history.rewind_inputs(restore.config.time);
+        for (workload, tails) in tails.into_iter().enumerate() {
             let history = &mut self.history.workloads[workload];
             history.outputs.split_off(&tails.output);
             history.tails = tails;
@@ -227,24 +163,112 @@ impl Simulation {
         let mut scheduler = Scheduler::new(self.world.scheduler.random.random());
         scheduler.now = self.world.scheduler.now;
         let mut config = self.profile.draw_process_config(&mut scheduler);
-        create_archive(&mut config, &mut scheduler);
-        config.initial_map = ClusterMap::clone(&config.initial_map).succeed_map(&point.map).into();
-        config.sources = Some((point.time, point.archives));
-        let map = config.initial_map.clone();
+        let bucket = Bucket::new(objects.clone(), self.get_bucket().cluster_index + 1);
+        configure_backup(&mut config, bucket, &mut scheduler);
+        config.initial_map =
+            ClusterMap::clone(&config.initial_map).succeed_map(&restore.source_map).into();
+        (config.restore, self.restores.initial_objects) = (Some(restore.config), objects);
         let max_latency = self.world.network.max_latency;
         self.world = World::new(scheduler, config);
         self.world.network.max_latency = max_latency;
         self.faults.forget_hosts();
-        let nodes = [Role::Log, Role::Agent].map(|role| map.list_nodes(role).map(|(node, _)| node));
-        let mut nodes = nodes.into_iter().flatten().chain(Traffic::CLIENTS);
+        self.restores.clock_correction = None;
+        let blocks_copies = self.draw_event("slow copies from the source", 0.3);
+        self.get_bucket().lock_faults().blocks_copies = blocks_copies;
+        self.world.list_nodes(Role::Log).into_iter().try_for_each(|node| self.restore_node(node))
+    }
+
+    /// Starts a log node, after some starts that a crash or an outage of the source can interrupt.
+    fn restore_node(&mut self, node: NodeId) -> Result<(), Violation> {
+        while self.world.scheduler.random.random_bool(0.4) {
+            let random = &mut self.world.scheduler.random;
+            let max_count = MAX_RESTORE_OPERATION_COUNT >> random.random_range(0..4);
+            let (operation_count, [is_outage, is_power_loss]) =
+                (random.random_range(0..max_count), random.random());
+            let host = self.world.get_host(node);
+            (host.may_fail, host.is_power_failing) = (true, is_power_loss);
+            match is_outage {
+                true => {
+                    self.get_bucket().lock_faults().failing_source_reads = operation_count..u64::MAX
+                }
+                false => host.disk.halt_after(operation_count),
+            }
+            self.world.start_process(node)?;
+            if self.world.get_host(node).process.is_none() {
+                self.restores.count_event("interrupted restores of a node");
+            }
+            self.world.kill_process(node);
+        }
+        // A start outlasts a short outage.
+        let first_read = self.world.scheduler.random.random_range(0..MAX_RESTORE_OPERATION_COUNT);
+        self.get_bucket().lock_faults().failing_source_reads = first_read..first_read + 8;
+        self.world.start_process(node)?;
+        self.get_bucket().lock_faults().failing_source_reads = 0..0;
+        Ok(())
+    }
+
+    fn start_restored_service(&mut self) -> Result<(), Violation> {
+        let map = self.world.config.initial_map.clone();
+        let agents = map.list_nodes(Role::Agent).map(|(node, _)| node);
         self.world.start_process(OBSERVER)?;
-        nodes.try_for_each(|node| self.start_node(node))?;
+        agents.chain(Traffic::CLIENTS).try_for_each(|node| self.start_node(node))?;
+        // This node has not copied its files when the operator deletes the source.
+        let mut absent_node = None;
+        if self.draw_event("early deletions of the source", 0.3) {
+            self.get_bucket().lock_faults().failing_source_reads = 0..u64::MAX;
+            self.require_convergence()?;
+            let node = self.world.scheduler.draw_item(&self.world.list_nodes(Role::Log));
+            self.world.kill_process(*absent_node.insert(node));
+            self.get_bucket().lock_faults().failing_source_reads = 0..0;
+        }
         self.require_progress()?;
         if self.profile.variant.has_transfers() {
             // The restored time can precede the first deployment.
             self.deploy_transfers()?;
         }
+        if let Some(node) = absent_node {
+            self.traffic.next_operation_at = Some(self.world.scheduler.now);
+            self.get_bucket().lock_faults().blocks_copies = false;
+            self.delete_source()?;
+            let duration = self.world.scheduler.draw_duration(POLL_INTERVAL, MAX_STALL);
+            self.run_for(duration)?;
+            self.start_node(node)?;
+        }
         self.require_convergence()
+    }
+
+    /// Follows the manual: nothing is left to copy, and `backup verify` succeeds.
+    fn delete_source(&mut self) -> Result<(), Violation> {
+        let deadline = self.world.scheduler.now + 2 * MAX_STALL;
+        while let backup = self.request_backup(BackupRequest::GetStatus)?
+            && let inherited_bytes =
+                backup.groups.values().map(|status| status.inherited_bytes).sum::<u64>()
+            && let file_count = self.count_remote_files()?
+            && inherited_bytes + file_count > 0
+        {
+            let is_in_time = self.world.scheduler.now < deadline;
+            ensure!(
+                is_in_time,
+                Liveness,
+                "inherited_bytes={inherited_bytes}, remote_file_count={file_count}"
+            );
+            self.run_for(POLL_INTERVAL)?;
+        }
+        self.verify_backup()?;
+        self.get_bucket().delete_sources();
+        Ok(())
+    }
+
+    /// Of the replicas that answer.
+    fn count_remote_files(&mut self) -> Result<u64, Violation> {
+        let mut file_count = 0;
+        for group in self.list_groups() {
+            for node in self.world.list_nodes(Role::Log) {
+                let status = self.fetch_replica_status(group, node)?;
+                file_count += status.map_or(0, |status| status.remote_file_count);
+            }
+        }
+        Ok(file_count)
     }
 }
 
@@ -266,7 +290,7 @@ mod tests {
         let mut simulation = Simulation::start(profile, scheduler).unwrap();
         simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
         simulation.run_for(MAX_STALL).unwrap();
-        let changes = simulation.world.config.recorder.as_ref().unwrap().take_changes();
+        let changes = simulation.get_bucket().take_changes();
         let uploads: Vec<_> = changes
             .iter()
             .map(|(name, _)| name)

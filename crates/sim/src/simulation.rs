@@ -35,6 +35,7 @@ pub struct Simulation {
     pub traffic: Traffic,
     pub faults: FaultSchedule,
     pub kafka: Option<KafkaClients>,
+    pub restores: crate::restore::Restores,
     pub transfers: crate::transfers::TransferResults,
 }
 
@@ -48,7 +49,7 @@ impl Simulation {
             std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V2;
         }
         if profile.variant.has_restores() {
-            crate::restore::create_archive(&mut config, &mut scheduler);
+            crate::restore::configure_backup(&mut config, Default::default(), &mut scheduler);
         }
         if profile.variant == crate::Variant::Kafka {
             crate::kafka::adapt_config(&mut config, &mut scheduler);
@@ -69,6 +70,7 @@ impl Simulation {
             traffic,
             faults: FaultSchedule::default(),
             kafka: None,
+            restores: Default::default(),
             transfers: Default::default(),
         };
         let request = simulation.build_deploy_request();

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tailfold_client::{ClusterBackup, ClusterStatus};
-use tailfold_protocol::{Error, backup::DamagedObject};
+use tailfold_protocol::{
+    Error,
+    backup::{DamagedObject, Period},
+};
 use utoipa::ToSchema;
 
 use super::{Problem, diagnosis::list_replicas, format_list};
@@ -23,11 +26,20 @@ pub struct BackupReport {
     /// until the first backup is complete.
     pub earliest_time: Option<String>,
     pub latest_time: Option<String>,
+    /// The earlier periods that can be restored too, oldest first. An outage follows each.
+    pub earlier_periods: Vec<PeriodReport>,
     /// The error of an upload, a deletion or a scrub that has not succeeded since.
     pub error: Option<String>,
     /// After a restore, the size of the objects that only the source's archive holds.
     pub inherited_bytes: u64,
     pub damaged_objects: Vec<DamagedObjectReport>,
+}
+
+/// The cluster can be restored to every time from `earliest_time` to `latest_time`.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct PeriodReport {
+    pub earliest_time: String,
+    pub latest_time: String,
 }
 
 /// An object of the backup that is missing or differs from its checksum.
@@ -48,11 +60,17 @@ impl From<DamagedObject> for DamagedObjectReport {
 
 impl From<ClusterBackup> for BackupReport {
     fn from(backup: ClusterBackup) -> Self {
-        let period = backup.get_restorable_period();
+        let mut periods = backup.list_restorable_periods();
+        let period = periods.pop();
+        let describe_period = |Period { start, end }| PeriodReport {
+            earliest_time: start.to_string(),
+            latest_time: end.to_string(),
+        };
         Self {
             age_ms: backup.get_age().as_millis() as u64,
             earliest_time: period.map(|period| period.start.to_string()),
             latest_time: period.map(|period| period.end.to_string()),
+            earlier_periods: periods.into_iter().map(describe_period).collect(),
             error: backup.find_error().map(str::to_owned),
             inherited_bytes: backup.groups.values().map(|status| status.inherited_bytes).sum(),
             damaged_objects: (backup.groups.into_values())

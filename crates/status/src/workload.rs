@@ -115,7 +115,10 @@ pub async fn fetch_workload_report(
             })
         }
         Err(
-            error @ (Error::Unavailable(_) | Error::NotLeader { .. } | Error::OutcomeUnknown(_)),
+            error @ (Error::Unavailable(_)
+            | Error::ArchiveUnavailable(_)
+            | Error::NotLeader { .. }
+            | Error::OutcomeUnknown(_)),
         ) => {
             let status = client.fetch_cluster_status().await;
             status.check_authorization().map_err(|_| error)?;

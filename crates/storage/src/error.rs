@@ -5,8 +5,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tailfold_protocol::ARCHIVE_UNAVAILABLE;
-
 /// Why an operation of a group store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -33,7 +31,7 @@ pub enum StorageError {
     #[error("the caller cancelled the read")]
     Cancelled,
     /// Retry later.
-    #[error("{ARCHIVE_UNAVAILABLE}: object={object}: {reason}")]
+    #[error("the archive is unavailable: object={object}: {reason}")]
     ArchiveUnavailable { object: String, reason: String },
     /// The archive answered, and a retry does not help.
     #[error("the backup's object {object} is damaged: {reason}")]
@@ -44,6 +42,24 @@ impl StorageError {
     /// Returns whether the node must stop.
     pub fn is_fatal(&self) -> bool {
         matches!(self, Self::SyncFailed { .. })
+    }
+
+    pub fn new_unavailable(object: &str, reason: impl ToString) -> Self {
+        metrics::counter!("tailfold_archive_errors_total").increment(1);
+        Self::ArchiveUnavailable { object: object.to_owned(), reason: reason.to_string() }
+    }
+
+    pub fn new_damaged(object: &str, reason: impl ToString) -> Self {
+        Self::DamagedObject { object: object.to_owned(), reason: reason.to_string() }
+    }
+
+    /// Classifies a failed read of an object that must exist.
+    pub(crate) fn from_object_read(object: &str, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::new_damaged(object, "it is missing"),
+            io::ErrorKind::UnexpectedEof => Self::new_damaged(object, "it is truncated"),
+            _ => Self::new_unavailable(object, error),
+        }
     }
 
     pub(crate) fn new_corrupt(path: &Path, reason: impl ToString) -> Self {
@@ -80,6 +96,9 @@ impl From<StorageError> for tailfold_protocol::Error {
     fn from(error: StorageError) -> Self {
         match error {
             StorageError::Trimmed { requested, first } => Self::Trimmed { requested, first },
+            StorageError::ArchiveUnavailable { object, reason } => {
+                Self::ArchiveUnavailable(format!("object={object}: {reason}"))
+            }
             other => Self::Unavailable(other.to_string()),
         }
     }

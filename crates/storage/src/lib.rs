@@ -2,7 +2,6 @@
 //! replicated group. All I/O goes through [`fs::FileSystem`] and [`Archive`].
 
 mod archive;
-mod backup;
 mod cache;
 mod config;
 mod error;
@@ -26,17 +25,16 @@ mod tail_table;
 pub mod wal;
 mod workloads;
 
-pub use archive::{Archive, MemoryArchive, ObjectUpdate};
-pub use backup::{
-    BackupActions, BackupTick, GroupBackup, GroupRestore, RestoreError, RestorePlan, StampedEntry,
-    open_source_archives, select_source,
+pub use archive::{
+    Archive, ArchiveOpener, BackupContents, MemoryArchive, OBJECT_PIECE_BYTES, ObjectStores,
+    ObjectUpdate, SourceArchive, Sources,
 };
 pub use config::StoreConfig;
 pub use error::StorageError;
 pub use file::STORE_FORMAT_VERSION;
 pub use inspect::{FileReport, StoreReport, inspect_store};
 pub use keys::KeyRecord;
-pub use manifest::Checkpoint;
+pub use manifest::{Checkpoint, ExpiredObject};
 pub use manual_executor::ManualExecutor;
 pub use node::Storage;
 pub use query::{
@@ -44,7 +42,7 @@ pub use query::{
     SequencedOutputBatch,
 };
 pub use store::{
-    CheckpointExport, CheckpointImport, GroupStore, KeyFiles, KeySearch, LoadedImport, PieceId,
-    ReadPlan,
+    CheckpointExport, CheckpointFile, CheckpointImport, DurableCheckpoint, GroupStore, KeyFiles,
+    KeySearch, LoadedImport, PieceId, ReadPlan, SegmentObject,
 };
 pub use workloads::{FIRST_AUXILIARY_ROW, WorkloadVisitor};

@@ -5,8 +5,18 @@
 //! ```
 //!
 //! It is replaced by a rename, after every file that it references is durable.
+//!
+//! # Invariants
+//!
+//! - The files of each kind cover disjoint, ascending ranges of log indexes up to the checkpoint.
+//! - The segments hold consecutive output sequences, and only the first one can be a base.
+//! - No file id occurs twice.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,7 +33,7 @@ use crate::{
     fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode},
     keys::KeyRun,
     record::Tails,
-    segment::Segment,
+    segment::{Segment, Stage},
     tail_table::TailTable,
     workloads::{WorkloadRun, WorkloadVisitor},
 };
@@ -60,7 +70,7 @@ pub(crate) struct Blob {
 
 /// An object in the archive whose segment was trimmed.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ExpiredObject {
+pub struct ExpiredObject {
     pub name: String,
     /// In shard time.
     pub delete_at: Timestamp,
@@ -201,8 +211,51 @@ impl Manifest {
         Self::decode(&read_bytes().map_err(StorageError::wrap_read(&path))?, &path)
     }
 
+    /// A manifest that violates one would lose or repeat records, so it must not become durable.
+    fn assert_invariants(&self, directory: &Path) {
+        let index = self.get_index();
+        let assert_ranges = |kind: &str, ranges: &mut dyn Iterator<Item = (LogIndex, LogIndex)>| {
+            let mut previous_index = LogIndex(0);
+            for (first_index, last_index) in ranges {
+                assert!(
+                    previous_index < first_index && last_index <= index,
+                    "{kind} out of order: directory={directory:?}, first_index={first_index}, \
+                     last_index={last_index}, previous_index={previous_index}, index={index}"
+                );
+                previous_index = last_index;
+            }
+        };
+        let extents = self.segments.iter().map(|segment| segment.extent);
+        assert_ranges(
+            "segment",
+            &mut extents.map(|extent| (extent.first_index, extent.last_index)),
+        );
+        let extents = self.key_runs.iter().map(|run| &run.extent);
+        assert_ranges(
+            "key run",
+            &mut extents.map(|extent| (extent.first_index, extent.last_index)),
+        );
+        let runs = self.workload_runs.iter();
+        assert_ranges("workload run", &mut runs.map(|run| (run.first_index, run.last_index)));
+        for [previous, next] in self.segments.array_windows() {
+            assert!(
+                previous.extent.sequence_end == next.extent.first_sequence
+                    && next.stage != Stage::Base,
+                "segments are not consecutive: directory={directory:?}, previous={:?}, next={:?}, stage={:?}",
+                previous.extent,
+                next.extent,
+                next.stage
+            );
+        }
+        let mut file_ids = BTreeSet::new();
+        for StoredFile { id, .. } in self.list_files().map(Arc::as_ref) {
+            assert!(file_ids.insert(id), "repeated file: directory={directory:?}, id={id}");
+        }
+    }
+
     /// Durably replaces the manifest. After a non-fatal error the previous manifest is in effect.
     pub fn write(&self, directory: &Directory) -> Result<(), StorageError> {
+        self.assert_invariants(&directory.path);
         let path = directory.path.join(MANIFEST_NAME);
         let temporary_path = directory.path.join(TEMPORARY_MANIFEST_NAME);
         let mut writer = FileWriter::create(directory, temporary_path.clone())?;

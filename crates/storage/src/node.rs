@@ -6,8 +6,7 @@ use tailfold_protocol::archive::ArchiveConfig;
 
 use crate::{
     StorageError, StoreConfig,
-    archive::{Archive, ArchiveIdentity, ObjectStoreArchive},
-    backup::{Registration, Sources},
+    archive::{Archive, ArchiveIdentity, ArchiveOpener, BackupContents, Sources},
     cache::Cache,
     fs::FileSystem,
     memtable::MemtablePools,
@@ -25,9 +24,8 @@ pub struct Storage {
     pub(crate) archive: Option<Arc<dyn Archive>>,
     /// `None` for an archive that was passed in, which no URL can misdirect.
     pub(crate) archive_identity: Option<Arc<ArchiveIdentity>>,
-    pub(crate) sources: Arc<Sources>,
-    /// `None` for an archive that has no URL.
-    pub(crate) registration: Option<Arc<Registration>>,
+    pub(crate) sources: Option<Arc<Sources>>,
+    pub(crate) backup: Option<Arc<dyn BackupContents>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) memtable_pools: Arc<MemtablePools>,
     pub(crate) key_filter_quota: Arc<Quota>,
@@ -41,8 +39,8 @@ impl Storage {
             file_system,
             archive: None,
             archive_identity: None,
-            sources: Arc::default(),
-            registration: None,
+            sources: None,
+            backup: None,
             cache: Arc::new(Cache::new(config.cache_size_bytes)),
             memtable_pools: Arc::new(MemtablePools::new(config.seal_size_bytes)),
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
@@ -65,16 +63,17 @@ impl Storage {
         Self { archive: Some(archive), ..self }
     }
 
-    /// Like [`Self::new`], with an object store as the archive. Sends no request. `cluster_id`
-    /// becomes part of the object names, so that clusters can share a bucket. `data_directory`
-    /// records that the node has seen the archive.
-    pub fn with_archive_config(
-        mut config: StoreConfig,
-        file_system: Arc<dyn FileSystem>,
+    /// Like [`Self::with_archive`], with the archive at the URL of `archive`. Sends no request.
+    /// `cluster_id` becomes part of the object names, so that clusters can share a bucket.
+    /// `data_directory` records that the node has seen the archive.
+    pub fn open_archive(
+        mut self,
+        opener: &dyn ArchiveOpener,
         archive: &ArchiveConfig,
         cluster_id: &str,
         data_directory: &Path,
     ) -> Result<Self, StorageError> {
+        let config = Arc::make_mut(&mut self.config);
         if let Some(seconds) = archive.after_seconds {
             config.archive_after = std::time::Duration::from_secs(seconds);
         }
@@ -82,8 +81,20 @@ impl Storage {
             config.restore_window = std::time::Duration::from_secs(seconds);
         }
         let identity = ArchiveIdentity::new(&archive.url, cluster_id, data_directory.into());
-        let archive = ObjectStoreArchive::new(archive, cluster_id)?;
-        let storage = Self::new(config, file_system).with_archive(Arc::new(archive));
-        Ok(Self { archive_identity: Some(Arc::new(identity)), ..storage })
+        self.archive_identity = Some(Arc::new(identity));
+        Ok(self.with_archive(opener.open_archive(archive, cluster_id)?))
+    }
+
+    /// Makes the stores keep the objects that `backup` needs.
+    pub fn with_backup(self, backup: Arc<dyn BackupContents>) -> Self {
+        Self { backup: Some(backup), ..self }
+    }
+
+    pub fn get_archive(&self) -> Option<&dyn Archive> {
+        self.archive.as_deref()
+    }
+
+    pub fn get_config(&self) -> &StoreConfig {
+        &self.config
     }
 }

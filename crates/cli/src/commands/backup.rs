@@ -92,6 +92,9 @@ pub fn format_summary(report: &BackupReport) -> String {
 fn format_report(report: &BackupReport) -> String {
     let mut text = format_problems(&report.diagnose_problems(), "").trim_start().to_owned();
     text += &format!("Backup: {}\n", format_summary(report));
+    for period in report.earlier_periods.iter().rev() {
+        text += &format!("Before an outage: {} to {}\n", period.earliest_time, period.latest_time);
+    }
     if let Some(error) = &report.error {
         text += &format!("Last error: {error}\n");
     }

@@ -239,6 +239,7 @@ fn is_transient(error: &Error, failure_count: u32) -> bool {
         Error::NotLeader { .. }
         | Error::OutcomeUnknown(_)
         | Error::Unavailable(_)
+        | Error::ArchiveUnavailable(_)
         | Error::Overloaded(_) => true,
         // A node learns a new token shortly after its creator does. Eight attempts take 0.2 s.
         Error::Unauthenticated => failure_count < 8,

@@ -195,7 +195,8 @@ impl Requests {
             Err(error)
                 if matches!(request.recipient, Recipient::Leader(_))
                     && (is_reordered || is_transient(&error, request.failure_count))
-                    && (request.retries_archive_errors || !error.is_archive_unavailable()) =>
+                    && (request.retries_archive_errors
+                        || !matches!(error, Error::ArchiveUnavailable(_))) =>
             {
                 request.report_failure(context, Some(&error));
                 request.may_have_taken_effect |= matches!(error, Error::OutcomeUnknown(_));

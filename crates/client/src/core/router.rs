@@ -230,7 +230,7 @@ impl Router {
     pub(super) fn describe_timeout(&self, group: GroupId, last_error: Option<Error>) -> Error {
         let mut causes = match last_error {
             Some(Error::NotLeader { .. }) => vec!["no replica reports a reachable leader".into()],
-            Some(error) if error.is_archive_unavailable() => return error,
+            Some(error @ Error::ArchiveUnavailable(_)) => return error,
             Some(Error::Unavailable(cause) | Error::OutcomeUnknown(cause)) => vec![cause],
             Some(error) => return error,
             None => Vec::new(),

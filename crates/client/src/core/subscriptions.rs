@@ -200,7 +200,8 @@ impl Subscriptions {
         if let Some((destination, _)) = stream.request.take() {
             context.router.report_failure(shard, destination, Some(&error));
         }
-        let is_read_error = stream.deadline.is_none() && matches!(error, Error::Unavailable(_));
+        let is_read_error = stream.deadline.is_none()
+            && matches!(error, Error::Unavailable(_) | Error::ArchiveUnavailable(_));
         let has_timed_out = is_read_error
             && context.now >= *stream.read_deadline.get_or_insert(context.now + self.timeout);
         if is_transient(&error, stream.failure_count) && !has_timed_out {

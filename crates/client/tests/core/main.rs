@@ -14,7 +14,7 @@ use tailfold_client::{
     core::{FailureFlag, Recipient, ShardAppend, ShardSubscription, SubscriptionId},
 };
 use tailfold_protocol::{
-    ARCHIVE_UNAVAILABLE, AppId, Error, NodeId, Role,
+    AppId, Error, NodeId, Role,
     message::Request,
     records::{AppendBatch, AppendRecord},
     shard::{AppendResult, ShardRequest, SubscriptionStart},
@@ -177,7 +177,7 @@ fn a_subscription_pauses_without_credit_and_fails_without_a_leader() {
 #[test]
 fn a_subscription_backs_off_and_fails_while_its_outputs_stay_unreadable() {
     let mut model = start_model();
-    let error = Error::Unavailable(format!("{ARCHIVE_UNAVAILABLE}: model"));
+    let error = Error::ArchiveUnavailable("model".into());
     let chunks = subscribe(&mut model, 1000);
     // Each advance restarts the timeout.
     for expected_sequence in 1..=2 {

@@ -49,7 +49,7 @@ pub struct Lane {
     state: LaneState,
     replicas: BTreeMap<GroupId, Replica>,
     marks: MarkFile,
-    time_references: time_references::TimeReferenceFile,
+    time_references: time_references::TimeReferences,
     hosting: Hosting,
     fetcher: Fetcher,
     exports: Exports,
@@ -144,6 +144,7 @@ impl Lane {
             peak_write_latency: lane.writes.get_peak_latency(),
             network_delay: lane.peers.monitor.get_network_delay(),
             slow_peers: lane.peers.monitor.get_slow_peers(),
+            time_floor: lane.info.get_time_floor(),
         };
         lane.peers.set_own_health(lane.info.now.monotonic, health);
     }

@@ -45,6 +45,9 @@ impl Lane {
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND) {
             metrics::gauge!("tailfold_clock_skew_seconds")
                 .set(lane.peers.measure_clock_skew(lane.info.now));
+            let time_floor = lane.info.get_time_floor();
+            metrics::gauge!("tailfold_time_lead_seconds")
+                .set(time_floor.duration_since(lane.info.now.wall));
         }
         for (subject, report) in lane.info.node.take_reports() {
             for node in &metadata_nodes {

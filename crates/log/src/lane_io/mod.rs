@@ -34,6 +34,10 @@ pub struct LaneInfo {
 }
 
 impl LaneInfo {
+    pub fn get_time_floor(&self) -> tailfold_protocol::Timestamp {
+        self.node.time_floor.get_time(self.now.monotonic)
+    }
+
     pub fn get_node_id(&self) -> NodeId {
         self.node.config.node
     }

@@ -95,6 +95,11 @@ impl Peers {
         (age < HEALTH_LIFETIME).then(|| health.wall_time.saturating_add(age))
     }
 
+    /// Returns the latest time floor that a peer has reported.
+    pub fn find_time_floor(&self) -> Option<Timestamp> {
+        self.peers.values().filter_map(|peer| Some(peer.health?.0.time_floor)).max()
+    }
+
     /// Returns the largest difference between this node's clock and a peer's.
     pub fn measure_clock_skew(&self, now: Now) -> Duration {
         let times = self.peers.keys().filter_map(|node| self.estimate_wall_time(*node, now));

@@ -117,6 +117,8 @@ pub struct Resources {
     pub mark_file_system: Arc<dyn FileSystem>,
     pub host: Arc<dyn HostMonitor>,
     pub storage: Storage,
+    /// `None` without an archive.
+    pub registration: Option<Arc<tailfold_backup::Registration>>,
     /// One for each lane, the metadata lane last.
     pub executors: Vec<Arc<dyn Executor>>,
     pub isolation: Arc<Isolation>,

@@ -5,8 +5,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use tailfold_backup::RestoreError;
 use tailfold_protocol::{GroupId, NodeId, codec::DecodeError};
-use tailfold_storage::{RestoreError, StorageError, wal::WalError};
+use tailfold_storage::{StorageError, wal::WalError};
 use tailfold_transport::TransportError;
 
 /// Why a log node stops or cannot start.

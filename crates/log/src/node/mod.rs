@@ -5,6 +5,7 @@ mod data_directory;
 mod encoding;
 mod error;
 mod state;
+mod time_floor;
 
 pub use self::{
     config::{HostMonitor, LogConfig, ReplicationConfig, Resources},

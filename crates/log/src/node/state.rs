@@ -13,7 +13,10 @@ use parking_lot::Mutex;
 use tailfold_protocol::{GroupId, cluster::ClusterMap, replication::GroupReport};
 use tailfold_storage::{Storage, fs::FileSystem, wal::Wal};
 
-use super::{HostMonitor, LogConfig, NodeError, Resources, data_directory::DataDirectory};
+use super::{
+    HostMonitor, LogConfig, NodeError, Resources, data_directory::DataDirectory,
+    time_floor::TimeFloor,
+};
 
 pub struct NodeState {
     pub config: LogConfig,
@@ -21,8 +24,10 @@ pub struct NodeState {
     pub mark_file_system: Arc<dyn FileSystem>,
     pub host: Arc<dyn HostMonitor>,
     pub storage: Storage,
+    pub registration: Option<Arc<tailfold_backup::Registration>>,
     pub isolation: Arc<tailfold_flow_control::Isolation>,
     pub wal: Wal,
+    pub time_floor: TimeFloor,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
     stored_application_count: AtomicUsize,
@@ -44,8 +49,10 @@ impl NodeState {
             mark_file_system: resources.mark_file_system.clone(),
             host: resources.host.clone(),
             storage: resources.storage.clone(),
+            registration: resources.registration.clone(),
             isolation: resources.isolation.clone(),
             wal,
+            time_floor: TimeFloor::default(),
             map: Mutex::new(config.initial_map.clone()),
             map_version: AtomicU64::new(config.initial_map.version),
             stored_application_count: AtomicUsize::new(0),

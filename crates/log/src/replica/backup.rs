@@ -1,5 +1,6 @@
-//! Connects a replica to its [`tailfold_storage::GroupBackup`].
+//! Connects a replica to its [`tailfold_backup::GroupBackup`].
 
+use tailfold_backup::{BackupTick, GroupBackup, StampedEntry};
 use tailfold_consensus::RaftNode;
 use tailfold_protocol::{
     Error, GroupId, LogIndex, MonotonicTime,
@@ -7,7 +8,6 @@ use tailfold_protocol::{
     replication::LogEntry,
 };
 use tailfold_service::Service;
-use tailfold_storage::{BackupTick, GroupBackup, StampedEntry};
 
 use crate::lane_io::LaneInfo;
 
@@ -54,9 +54,12 @@ impl ReplicaBackup {
         let share_bytes =
             lane.node.isolation.memory.get_limit_bytes() / 100 * BUFFER_MEMORY_PERCENT;
         let tick = BackupTick {
-            now: lane.now.monotonic,
+            now: lane.now,
             leading_term: raft.get_leading_term(),
+            cluster_time: lane.get_time_floor(),
+            override_count: raft.get_membership().version.override_count,
             shard_count: shard_count as u32,
+            registration: lane.node.registration.as_ref(),
             audit_horizon: lane.map.retention.audit_horizon,
             max_buffered_bytes: (share_bytes / shard_count) as u64,
         };

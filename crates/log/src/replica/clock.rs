@@ -19,10 +19,28 @@ pub struct TimeReference(i64);
 pub(super) struct GroupClock {
     /// The highest one that was observed.
     reference: Option<TimeReference>,
+    committed_time: Timestamp,
+    /// The node's time floor at the last tick.
+    floor: Timestamp,
 }
 
 impl GroupClock {
-    pub fn record_time(&mut self, now: MonotonicTime, time: Timestamp) {
+    pub fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
+        self.committed_time = time;
+        self.raise_reference(now, time);
+    }
+
+    /// Records a time on which the clocks agree. After they were set back, the reference stays ahead
+    /// until they have caught up with the floor.
+    fn record_certain_time(&mut self, now: MonotonicTime, time: Timestamp) {
+        let lead = self.extrapolate_time(now).unwrap_or_default().duration_since(time);
+        if lead > MAX_UNCERTAINTY && self.floor.max(self.committed_time) <= time {
+            self.reference = None;
+        }
+        self.raise_reference(now, time);
+    }
+
+    fn raise_reference(&mut self, now: MonotonicTime, time: Timestamp) {
         if time != Timestamp::default() {
             let reference = TimeReference(time.0.saturating_sub_unsigned(now.0));
             self.reference = self.reference.max(Some(reference));
@@ -41,6 +59,9 @@ impl GroupClock {
     /// stop the time while another node is down. A known majority bounds the result on both sides.
     /// A group without a reference waits until the known clocks agree, because the correction
     /// of a time that is far behind would expire its idempotency keys and trim its inputs.
+    ///
+    /// The result is at least the floor, but never jumps to it: the floor can come from another
+    /// group, a majority of whose clocks are wrong.
     pub fn compute_majority_time(
         &self,
         now: MonotonicTime,
@@ -51,7 +72,9 @@ impl GroupClock {
             return None;
         }
         match self.extrapolate_time(now) {
-            Some(time) => compute_with_substitute(node_times, time),
+            Some(time) => {
+                Some(compute_with_substitute(node_times, time)?.max(self.floor.min(time)))
+            }
             None => compute_certain_time(node_times),
         }
     }
@@ -94,17 +117,21 @@ pub(super) fn list_node_times(
 }
 
 impl GroupClock {
+    pub fn get_committed_time(&self) -> Timestamp {
+        self.committed_time
+    }
+
     /// Advances the reference to `stored` and to the time on which the clocks agree, and returns it.
     pub fn update_reference(
         &mut self,
         now: MonotonicTime,
         node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
         stored: Option<TimeReference>,
+        floor: Timestamp,
     ) -> Option<TimeReference> {
-        self.reference = self.reference.max(stored);
-
+        (self.reference, self.floor) = (self.reference.max(stored), floor);
         if let Some(time) = compute_certain_time(node_times) {
-            self.record_time(now, time);
+            self.record_certain_time(now, time);
         }
         self.reference
     }
@@ -126,9 +153,26 @@ mod tests {
         assert_eq!(compute_hour(&clock, [Some(1), Some(9), Some(9)]), Some(9));
         assert_eq!(compute_hour(&clock, [None, Some(9), Some(9)]), Some(9));
         assert_eq!(compute_hour(&clock, [Some(1), Some(9), None]), None);
-        clock.record_time(MonotonicTime(0), Timestamp(8 * HOUR_US));
+        clock.record_committed_time(MonotonicTime(0), Timestamp(8 * HOUR_US));
         assert_eq!(compute_hour(&clock, [Some(1), Some(9), None]), Some(9));
         assert_eq!(compute_hour(&clock, [Some(20), Some(9), None]), Some(9));
         assert_eq!(compute_hour(&clock, [None, Some(9), None]), None);
+    }
+
+    #[test]
+    fn follows_the_floor_without_a_jump_and_forgets_a_lead_that_has_ended() {
+        let (now, [first, second, third]) =
+            (MonotonicTime(0), [1, 2, 3].map(|hour| Timestamp(hour * HOUR_US)));
+        let compute_time = |clock: &GroupClock, times: [Option<Timestamp>; 3]| {
+            clock.compute_majority_time(now, times.into_iter(), 2).unwrap()
+        };
+        let mut clock = GroupClock { floor: second, ..GroupClock::default() };
+        clock.record_certain_time(now, first);
+        assert_eq!(compute_time(&clock, [Some(first); 3]), first);
+        clock.record_certain_time(now, third);
+        clock.record_certain_time(now, first);
+        assert_eq!(compute_time(&clock, [Some(first); 3]), second);
+        clock.record_certain_time(now, second);
+        assert_eq!(compute_time(&clock, [Some(second), Some(third), None]), second);
     }
 }

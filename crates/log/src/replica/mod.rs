@@ -526,7 +526,16 @@ impl Replica {
             peers,
             lane.now,
         );
-        self.host.clock.update_reference(lane.now.monotonic, node_times, stored)
+        self.host.clock.update_reference(
+            lane.now.monotonic,
+            node_times,
+            stored,
+            lane.get_time_floor(),
+        )
+    }
+
+    pub fn get_committed_time(&self) -> tailfold_protocol::Timestamp {
+        self.host.clock.get_committed_time()
     }
 
     pub fn build_status(&mut self, lane: &LaneInfo, peers: &Peers) -> ReplicaStatus {

@@ -85,7 +85,7 @@ impl Consensus for ConsensusView<'_> {
     }
 
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {
-        self.clock.record_time(now, time);
+        self.clock.record_committed_time(now, time);
     }
 
     fn has_stable_majority(&self) -> bool {

@@ -9,9 +9,10 @@ mod vm_generation;
 
 pub use self::{
     host::lock_directory,
-    open::open_lanes,
+    open::{open_lanes, open_node},
     restore::{
-        PreparedRestore, RestoreRequest, prepare_restore, read_source_map, read_source_shard,
+        PreparedRestore, RestoreRequest, prepare_restore, prepare_restore_with, read_source_map,
+        read_source_shard,
     },
     run::{prepare_data_directory, run_node},
 };

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_consensus::HardState;
 use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
-use tailfold_storage::wal::{Recovery, Wal, WalError};
+use tailfold_storage::{
+    Storage,
+    wal::{Recovery, Wal, WalError},
+};
 
 use super::restore::restore_groups;
 use crate::{
@@ -41,6 +44,15 @@ fn open_wal(
     }
 }
 
+/// Returns whether a node without WAL records creates its replicas. Otherwise it joins its peers.
+fn is_initial_node(directory: &DataDirectory, storage: &Storage) -> Result<bool, NodeError> {
+    if directory.has_bootstrap_marker()? && storage.has_retired_source()? {
+        tracing::warn!("the source of the restore is deleted; the replicas join their peers");
+        directory.remove_bootstrap_marker()?;
+    }
+    directory.has_bootstrap_marker()
+}
+
 /// Returns the replicas that a new cluster places on this node.
 fn list_initial_groups(config: &LogConfig) -> Vec<(GroupId, StoredGroup)> {
     let map = &config.initial_map;
@@ -59,7 +71,7 @@ pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, 
 
 /// Recovers what the lanes share, and returns a function for each lane that recovers its replicas.
 /// They can run in parallel, and all must return before any lane is polled.
-pub(super) fn open_node(
+pub fn open_node(
     config: LogConfig,
     resources: Resources,
 ) -> Result<Vec<impl FnOnce() -> Result<Lane, NodeError> + Send>, NodeError> {
@@ -77,7 +89,7 @@ pub(super) fn open_node(
     let mut groups: BTreeMap<_, _> =
         directory.list_groups()?.into_iter().map(|group| (group, None)).collect();
     let (mut initial_records, mut initial_groups) = (Vec::new(), Vec::new());
-    if recovery.groups.is_empty() && directory.has_bootstrap_marker()? {
+    if recovery.groups.is_empty() && is_initial_node(&directory, &resources.storage)? {
         for (group, stored) in list_initial_groups(&config) {
             initial_records.push(stored.build_record(group));
             initial_groups.push(group);

@@ -5,6 +5,9 @@
 
 use std::{path::Path, sync::Arc};
 
+use tailfold_backup::{
+    GroupRestore, RestoreError, RestorePlan, SelectedSource, open_sources, select_source,
+};
 use tailfold_metadata::ReplicatedState;
 use tailfold_protocol::{
     GroupId, Timestamp,
@@ -15,8 +18,8 @@ use tailfold_protocol::{
 };
 use tailfold_shard_state::{ShardState, WorkloadTable};
 use tailfold_storage::{
-    Checkpoint, GroupRestore, GroupStore, RestoreError, RestorePlan, Storage, StorageError,
-    StoreConfig, fs::MemoryFileSystem, open_source_archives, select_source,
+    ArchiveOpener, Checkpoint, GroupStore, ObjectStores, Storage, StorageError, StoreConfig,
+    fs::MemoryFileSystem,
 };
 
 use crate::{
@@ -41,21 +44,31 @@ pub struct PreparedRestore {
     pub config: RestoreConfig,
     /// The source's map at the restored time.
     pub source_map: Arc<ClusterMap>,
+    /// The other clusters at the URL that never completed a backup, such as those of failed restores.
+    pub skipped_cluster_ids: Vec<String>,
 }
 
 /// Reads the source's backup, and changes nothing. Blocks.
 pub fn prepare_restore(request: &RestoreRequest) -> Result<PreparedRestore, RestoreError> {
-    let (shard_count, mut sources) =
-        select_source(&request.archive, request.cluster_id.as_deref(), request.time)?;
-    let archives = open_source_archives(&sources[..1])?;
+    prepare_restore_with(&ObjectStores, request)
+}
+
+/// Like [`prepare_restore`], for the archives of `opener`.
+pub fn prepare_restore_with(
+    opener: &dyn ArchiveOpener,
+    request: &RestoreRequest,
+) -> Result<PreparedRestore, RestoreError> {
+    let SelectedSource { archive, shard_count, mut sources, skipped_cluster_ids } =
+        select_source(opener, &request.archive, request.cluster_id.as_deref(), request.time)?;
     let RestorePlan { time, source_time, needs_ancestors } =
-        RestorePlan::plan_restore(&*archives[0], shard_count, request.time)?;
+        RestorePlan::plan_restore(&archive, shard_count, request.time)?;
     if !needs_ancestors {
         sources.truncate(1);
     }
-    let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
-    let source_map = read_source_map(&storage.with_sources(time, open_source_archives(&sources)?))?;
-    Ok(PreparedRestore { config: RestoreConfig { time, source_time, sources }, source_map })
+    let config = RestoreConfig { time, source_time, sources };
+    let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()))
+        .with_sources(open_sources(opener, &config)?.with_retries());
+    Ok(PreparedRestore { config, source_map: read_source_map(&storage)?, skipped_cluster_ids })
 }
 
 /// Returns the map of the source of `storage` at the restored time. Writes to the file system of
@@ -81,7 +94,7 @@ pub fn read_source_shard(
 /// Replaces the stores of `groups` with their restored states, if the node has a source. Blocks.
 pub(super) fn restore_groups(node: &NodeState, groups: &[GroupId]) -> Result<(), NodeError> {
     let thread_count = usize::from(node.config.initial_map.lane_count) + 1;
-    node.storage.restore_groups(groups, thread_count, |storage, group| {
+    tailfold_backup::restore_groups(&node.storage, groups, thread_count, |storage, group| {
         let result = match group {
             GroupId::METADATA => restore_store::<ReplicatedState>(node, storage, group),
             _ => restore_store::<ShardState>(node, storage, group),
@@ -121,7 +134,7 @@ impl<S: ReplayedState> Replay<S> {
             let mut workloads = WorkloadTable::default();
             let visit = &mut |index, state: &[u8]| workloads.load_workload(index, state);
             let (store, Checkpoint { index, term, service_state, .. }) =
-                GroupStore::open_backup(storage, path, group, &restore, visit)?;
+                restore.open_store(storage, path, visit)?;
             let state =
                 S::decode_state(&service_state, workloads).map_err(StorageError::Malformed)?;
             let mut replay = Self { state, store, position: LogPosition { term, index } };

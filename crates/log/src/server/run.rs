@@ -4,17 +4,16 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tailfold_backup::{NodeArchives, Registration};
 use tailfold_flow_control::Isolation;
 use tailfold_protocol::{
     Role,
-    backup::RestoreSource,
     machine::{JobClass, StateMachine},
     memory::MemoryBudget,
 };
 use tailfold_storage::{
-    Storage, StoreConfig,
+    ObjectStores, Storage, StoreConfig,
     fs::{OsFileSystem, open_data_file_system},
-    open_source_archives,
     wal::WalConfig,
 };
 use tailfold_transport::{
@@ -44,7 +43,10 @@ pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
     write_bootstrap_marker(&OsFileSystem, &config.data_dir)
 }
 
-fn create_storage(config: &NodeConfig, memory: &MemoryBudget) -> Result<Storage, NodeError> {
+fn create_storage(
+    config: &NodeConfig,
+    memory: &MemoryBudget,
+) -> Result<(Storage, Option<Arc<Registration>>), NodeError> {
     let mut store_config: StoreConfig = config.get_tuning("store")?;
     for (size_bytes, percent) in [
         (&mut store_config.cache_size_bytes, CACHE_MEMORY_PERCENT),
@@ -52,27 +54,14 @@ fn create_storage(config: &NodeConfig, memory: &MemoryBudget) -> Result<Storage,
     ] {
         *size_bytes = u64::min(*size_bytes, memory.create_share(percent).get_limit_bytes() as u64);
     }
-    let file_system = open_data_file_system();
-    let storage = match &config.archive {
-        Some(archive) => Storage::with_archive_config(
-            store_config,
-            file_system,
-            archive,
-            &config.cluster_id,
-            &config.data_dir,
-        )?
-        .with_registration(
-            RestoreSource { cluster_id: config.cluster_id.clone(), archive: archive.clone() },
-            config.restore.clone(),
-        ),
-        None => Storage::new(store_config, file_system),
+    let archives = NodeArchives {
+        opener: Arc::new(ObjectStores),
+        cluster_id: &config.cluster_id,
+        data_directory: &config.data_dir,
+        archive: config.archive.as_ref(),
+        restore: config.restore.as_ref(),
     };
-    Ok(match &config.restore {
-        Some(restore) => {
-            storage.with_sources(restore.time, open_source_archives(&restore.sources)?)
-        }
-        None => storage,
-    })
+    Ok(archives.create_storage(store_config, open_data_file_system())?)
 }
 
 /// Runs a log node until SIGINT or SIGTERM, or until a lane fails.
@@ -107,11 +96,13 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         .iter_mut()
         .for_each(|event_loop| event_loop.set_memory_budget(connection_memory.clone()));
     let pools = JobPools::new();
+    let (storage, registration) = create_storage(&config, &memory)?;
     let resources = Resources {
         file_system: open_data_file_system(),
         mark_file_system: Arc::new(OsFileSystem),
         host: Arc::new(host),
-        storage: create_storage(&config, &memory)?,
+        storage,
+        registration,
         executors: event_loops
             .iter()
             .map(|event_loop| pools.create_executor(event_loop.get_waker()))

@@ -6,7 +6,7 @@
 mod injection;
 mod targeting;
 
-use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, seq::SliceRandom};
 use tailfold_protocol::{MonotonicTime, NodeId, Role};
@@ -292,7 +292,7 @@ impl Simulation {
 
     pub fn set_archive_outage(&self, is_down: bool) {
         if let Some(archive) = &self.world.config.archive {
-            archive.is_down.store(is_down, Ordering::Relaxed);
+            archive.lock_faults().is_down = is_down;
         }
     }
 

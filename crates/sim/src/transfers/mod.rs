@@ -116,7 +116,7 @@ impl Simulation {
 
     /// Starts an append or, rarely, an operator's action. The guest's totals do not depend on their results.
     pub fn start_transfer_operation(&mut self) {
-        let (now_us, scheduler) = (self.get_true_time().0, &mut self.world.scheduler);
+        let (now_us, scheduler) = (self.estimate_shard_time().0, &mut self.world.scheduler);
         if scheduler.random.random_bool(0.05) {
             let change = draw_change(&mut scheduler.random);
             let request = self.build_change_request(change);

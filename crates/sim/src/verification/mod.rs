@@ -100,7 +100,7 @@ impl Simulation {
     }
 
     /// Returns `None` if the node has no replica of `group` or does not answer.
-    fn fetch_replica_status(
+    pub fn fetch_replica_status(
         &mut self,
         group: GroupId,
         node: NodeId,

@@ -1,73 +1,216 @@
-//! An archive that records every change, and fails requests before or after their effect.
+//! A bucket that all clusters of a run share. It records every change, and fails requests before or
+//! after their effect.
 
 use std::{
+    collections::BTreeMap,
     io,
     ops::Range,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_storage::{Archive, MemoryArchive, ObjectUpdate};
+use tailfold_backup::{NodeArchives, Registration};
+use tailfold_protocol::archive::ArchiveConfig;
+use tailfold_storage::{
+    Archive, ArchiveOpener, MemoryArchive, ObjectUpdate, Storage, StorageError,
+    fs::MemoryFileSystem,
+};
 
+use super::{DATA_DIRECTORY, ProcessConfig};
+
+const CLUSTER_ID_PREFIX: &str = "cluster-";
+
+pub type Objects = BTreeMap<String, Bytes>;
 /// An object's name, and its new content unless it was deleted.
 pub type ObjectChange = (String, Option<Bytes>);
 
-pub struct RecordingArchive {
-    archive: Arc<MemoryArchive>,
-    changes: Mutex<Vec<ObjectChange>>,
-    failure_probability: f64,
-    random: Mutex<Xoshiro256PlusPlus>,
+pub fn get_archive_config() -> ArchiveConfig {
+    ArchiveConfig { url: "s3://simulation".into(), ..ArchiveConfig::default() }
 }
 
-impl RecordingArchive {
-    pub fn new(archive: Arc<MemoryArchive>, failure_probability: f64, seed: u64) -> Self {
-        let random = Xoshiro256PlusPlus::seed_from_u64(seed).into();
-        Self { archive, changes: Mutex::default(), failure_probability, random }
+#[derive(Default)]
+pub struct BucketFaults {
+    /// Fails every request except those for the source of a restore.
+    pub is_down: bool,
+    /// Fails each upload of an object that another cluster has, as if the copy took very long.
+    pub blocks_copies: bool,
+    /// The numbers of the reads of a source that fail, counted from the next one.
+    pub failing_source_reads: Range<u64>,
+    /// With the probability of a failure before, and again after, the effect of a change.
+    pub failed_changes: Option<(Xoshiro256PlusPlus, f64)>,
+}
+
+#[derive(Default)]
+struct BucketState {
+    store: MemoryArchive,
+    faults: Mutex<BucketFaults>,
+    changes: Mutex<Vec<ObjectChange>>,
+}
+
+/// The bucket, as one cluster uses it. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Bucket {
+    state: Arc<BucketState>,
+    /// The number of clusters that used the bucket before.
+    pub cluster_index: u32,
+}
+
+impl Bucket {
+    pub fn new(objects: Objects, cluster_index: u32) -> Self {
+        let store = MemoryArchive { objects: objects.into(), ..MemoryArchive::default() };
+        Self { state: Arc::new(BucketState { store, ..BucketState::default() }), cluster_index }
+    }
+
+    pub fn get_cluster_id(&self) -> String {
+        format!("{CLUSTER_ID_PREFIX}{}", self.cluster_index)
+    }
+
+    pub fn lock_faults(&self) -> MutexGuard<'_, BucketFaults> {
+        self.state.faults.lock().expect("no holder panics")
+    }
+
+    pub fn fail_changes(&self, probability: f64, seed: u64) {
+        self.lock_faults().failed_changes =
+            Some((Xoshiro256PlusPlus::seed_from_u64(seed), probability));
+    }
+
+    pub fn copy_objects(&self) -> Objects {
+        self.state.store.objects.lock().clone()
     }
 
     pub fn take_changes(&self) -> Vec<ObjectChange> {
-        std::mem::take(&mut self.changes.lock().expect("no holder panics"))
+        std::mem::take(&mut self.state.changes.lock().expect("no holder panics"))
     }
 
-    fn inject_failure(&self) -> io::Result<()> {
-        match self.random.lock().expect("no holder panics").random_bool(self.failure_probability) {
-            true => Err(io::ErrorKind::TimedOut.into()),
-            false => Ok(()),
+    pub fn apply_change(&self, (name, content): ObjectChange) {
+        let mut objects = self.state.store.objects.lock();
+        objects.remove(&name);
+        objects.extend(content.map(|content| (name, content)));
+    }
+
+    /// Deletes the objects of all earlier clusters.
+    pub fn delete_sources(&self) {
+        let is_source = |name: &String| name.split('/').next().is_some_and(|id| self.is_source(id));
+        for name in self.copy_objects().into_keys().filter(is_source) {
+            self.apply_change((name.clone(), None));
+            self.record_change(name);
         }
     }
 
-    fn change_object(&self, name: &str, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        self.inject_failure()?;
-        change()?;
-        let content = self.archive.objects.lock().get(name).cloned();
-        self.changes.lock().expect("no holder panics").push((name.to_owned(), content));
-        self.inject_failure()
+    fn is_source(&self, prefix: &str) -> bool {
+        prefix.starts_with(CLUSTER_ID_PREFIX) && prefix != self.get_cluster_id()
+    }
+
+    fn record_change(&self, name: String) {
+        let content = self.state.store.objects.lock().get(&name).cloned();
+        self.state.changes.lock().expect("no holder panics").push((name, content));
     }
 }
 
-impl Archive for RecordingArchive {
+impl ArchiveOpener for Bucket {
+    fn open_archive(
+        &self,
+        _: &ArchiveConfig,
+        prefix: &str,
+    ) -> Result<Arc<dyn Archive>, StorageError> {
+        let (bucket, is_source) = (self.clone(), self.is_source(prefix));
+        Ok(Arc::new(PrefixArchive { bucket, prefix: prefix.to_owned(), is_source }))
+    }
+}
+
+impl ProcessConfig {
+    pub fn create_storage(
+        &self,
+        disk: &MemoryFileSystem,
+    ) -> Result<(Storage, Option<Arc<Registration>>), StorageError> {
+        let bucket = self.archive.clone().unwrap_or_default();
+        let config = self.archive.is_some().then(get_archive_config);
+        let archives = NodeArchives {
+            cluster_id: &bucket.get_cluster_id(),
+            opener: Arc::new(bucket),
+            data_directory: DATA_DIRECTORY.as_ref(),
+            archive: config.as_ref(),
+            restore: self.restore.as_ref(),
+        };
+        archives.create_storage(self.store.clone(), Arc::new(disk.clone()))
+    }
+}
+
+struct PrefixArchive {
+    bucket: Bucket,
+    prefix: String,
+    is_source: bool,
+}
+
+fn fail_if(is_failing: bool) -> io::Result<()> {
+    if is_failing { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+}
+
+impl PrefixArchive {
+    fn change_object(
+        &self,
+        name: &str,
+        change: impl FnOnce(&MemoryArchive, &str) -> io::Result<()>,
+    ) -> io::Result<()> {
+        assert!(!self.is_source, "a change of the source's object {name}");
+        let inject_failure = || {
+            let BucketFaults { is_down, failed_changes, .. } = &mut *self.bucket.lock_faults();
+            let draw = |(random, probability): &mut (Xoshiro256PlusPlus, f64)| {
+                random.random_bool(*probability)
+            };
+            fail_if(*is_down || failed_changes.as_mut().is_some_and(draw))
+        };
+        let name = format!("{}/{name}", self.prefix);
+        inject_failure()?;
+        change(&self.bucket.state.store, &name)?;
+        self.bucket.record_change(name);
+        inject_failure()
+    }
+
+    /// Returns whether an earlier cluster has a file or a segment with this name.
+    fn is_copy(&self, name: &str) -> bool {
+        let objects = self.bucket.state.store.objects.lock();
+        (name.contains("/files/") || name.ends_with(".segment"))
+            && (0..self.bucket.cluster_index)
+                .any(|index| objects.contains_key(&format!("{CLUSTER_ID_PREFIX}{index}/{name}")))
+    }
+}
+
+impl Archive for PrefixArchive {
     fn put_object(
         &self,
         name: &str,
         pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
-        self.change_object(name, || self.archive.put_object(name, pieces))
+        fail_if(self.bucket.lock_faults().blocks_copies && self.is_copy(name))?;
+        self.change_object(name, |store, name| store.put_object(name, pieces))
     }
 
     fn create_object(&self, name: &str, content: Bytes) -> io::Result<()> {
-        self.change_object(name, || self.archive.create_object(name, content))
+        self.change_object(name, |store, name| store.create_object(name, content))
     }
 
     fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
-        self.change_object(name, || self.archive.update_object(name, update))
+        self.change_object(name, |store, name| store.update_object(name, update))
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.archive.read_range(name, range)
+        let BucketFaults { is_down, failing_source_reads: reads, .. } =
+            &mut *self.bucket.lock_faults();
+        let is_failing = if self.is_source { reads.contains(&0) } else { *is_down };
+        if self.is_source {
+            *reads = reads.start.saturating_sub(1)..reads.end.saturating_sub(1);
+        }
+        fail_if(is_failing)?;
+        self.bucket.state.store.read_range(&format!("{}/{name}", self.prefix), range)
     }
 
     fn delete_object(&self, name: &str) -> io::Result<()> {
-        self.change_object(name, || self.archive.delete_object(name))
+        self.change_object(name, |store, name| store.delete_object(name))
+    }
+
+    fn has_request_latency(&self) -> bool {
+        false
     }
 }

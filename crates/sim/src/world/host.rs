@@ -13,9 +13,7 @@ use tailfold_agent::{Agent, AgentConfig};
 use tailfold_client::core::{ClientCore, CoreConfig};
 use tailfold_dispatch::DispatchConfig;
 use tailfold_flow_control::{Isolation, IsolationConfig};
-use tailfold_log::{
-    HostMonitor, Lane, LogConfig, NodeError, ReplicationConfig, Resources, open_lanes,
-};
+use tailfold_log::{HostMonitor, Lane, LogConfig, NodeError, ReplicationConfig, Resources};
 use tailfold_protocol::{
     MonotonicTime, NodeId, Now, Role, Timestamp,
     cluster::ClusterMap,
@@ -23,10 +21,7 @@ use tailfold_protocol::{
     memory::MemoryBudget,
 };
 use tailfold_runtime::Runtime;
-use tailfold_storage::{
-    Archive, ManualExecutor, MemoryArchive, Storage, StoreConfig, fs::MemoryFileSystem,
-    wal::WalConfig,
-};
+use tailfold_storage::{ManualExecutor, StoreConfig, fs::MemoryFileSystem, wal::WalConfig};
 
 use super::scheduler::{LoopId, Scheduler, Task};
 use crate::kafka::{self, KafkaProcess};
@@ -37,11 +32,8 @@ pub const DATA_DIRECTORY: &str = "/data";
 pub struct ProcessConfig {
     pub initial_map: Arc<ClusterMap>,
     pub runtime: Runtime,
-    pub archive: Option<Arc<MemoryArchive>>,
-    /// Wraps `archive`.
-    pub recorder: Option<Arc<super::RecordingArchive>>,
-    /// The time and the archives from which the cluster is restored.
-    pub sources: Option<(Timestamp, Vec<Arc<dyn Archive>>)>,
+    pub archive: Option<super::Bucket>,
+    pub restore: Option<tailfold_protocol::backup::RestoreConfig>,
     pub agent: AgentConfig,
     pub client: CoreConfig,
     pub dispatch: DispatchConfig,
@@ -143,15 +135,7 @@ impl Host {
                     dispatch: config.dispatch,
                     replication: config.replication.clone(),
                 };
-                let mut storage = Storage::new(config.store.clone(), Arc::new(self.disk.clone()));
-                if let Some(recorder) = config.recorder.clone() {
-                    storage = storage.with_archive(recorder);
-                } else if let Some(archive) = config.archive.clone() {
-                    storage = storage.with_archive(archive);
-                }
-                if let Some((time, archives)) = config.sources.clone() {
-                    storage = storage.with_sources(time, archives);
-                }
+                let (storage, registration) = config.create_storage(&self.disk)?;
                 let resources = Resources {
                     host: self.reboot.clone(),
                     file_system: Arc::new(self.disk.clone()),
@@ -161,13 +145,14 @@ impl Host {
                     )),
                     mark_file_system: Arc::new(self.mark_disk.clone()),
                     storage,
+                    registration,
                     executors: executors
                         .iter()
                         .map(|executor| executor.clone() as Arc<dyn Executor>)
                         .collect(),
                     seed,
                 };
-                open_lanes(log_config, resources)?
+                super::startup::open_lanes(log_config, resources, &executors)?
                     .into_iter()
                     .map(|lane| Machine::Lane(lane.into()))
                     .collect()

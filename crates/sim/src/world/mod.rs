@@ -5,6 +5,7 @@ mod events;
 mod host;
 mod network;
 mod scheduler;
+mod startup;
 
 use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
@@ -17,7 +18,7 @@ use tailfold_protocol::{
 use tailfold_storage::fs::MemoryFileSystem;
 
 pub use self::{
-    archive::RecordingArchive,
+    archive::{Bucket, Objects, get_archive_config},
     events::{EventKind, ProtocolEvent},
     host::{DATA_DIRECTORY, Host, Machine, ProcessConfig},
     scheduler::Scheduler,

@@ -18,7 +18,9 @@ use anyhow::ensure;
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use tailfold_protocol::{GroupId, archive::ArchiveConfig};
-use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::OsFileSystem};
+use tailfold_storage::{
+    GroupStore, ManualExecutor, ObjectStores, Storage, StoreConfig, fs::OsFileSystem,
+};
 
 /// The defaults are one of 24 shards at 250,000 inputs/s over 40,000 workloads.
 #[derive(Parser)]
@@ -90,9 +92,8 @@ impl Arguments {
             after_seconds: Some(120),
             ..ArchiveConfig::default()
         };
-        Ok(Storage::with_archive_config(
-            config,
-            file_system,
+        Ok(Storage::new(config, file_system).open_archive(
+            &ObjectStores,
             &archive,
             "measurement",
             &self.directory,

@@ -1,6 +1,6 @@
 //! An [`Archive`] on S3 or in a directory, through `object_store`.
 
-use std::{io, ops::Range, path::PathBuf, time::Duration};
+use std::{io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use object_store::{
@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use url::Url;
 
 use super::{
-    Archive, ObjectUpdate,
+    Archive, ArchiveOpener, ObjectUpdate,
     directory::ArchiveDirectory,
     identity::{MARKER_NAME, PROBE_NAME},
     s3::configure_s3,
@@ -27,7 +27,22 @@ const PART_SIZE_BYTES: usize = 8 << 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_READ_BYTES_PER_SECOND: u64 = 512 << 10;
 
-pub(crate) struct ObjectStoreArchive {
+/// Opens `s3:` and `file:` URLs.
+pub struct ObjectStores;
+
+impl ArchiveOpener for ObjectStores {
+    fn open_archive(
+        &self,
+        config: &ArchiveConfig,
+        prefix: &str,
+    ) -> Result<Arc<dyn Archive>, StorageError> {
+        let archive = ObjectStoreArchive::new(config, prefix)
+            .map_err(|error| StorageError::InvalidArchiveConfig(error.to_string()))?;
+        Ok(Arc::new(archive))
+    }
+}
+
+struct ObjectStoreArchive {
     store: Box<dyn ObjectStore>,
     prefix: Path,
     /// Writes the objects of a `file:` URL, because `store` cannot set their permissions.
@@ -41,12 +56,7 @@ pub(crate) struct ObjectStoreArchive {
 }
 
 impl ObjectStoreArchive {
-    pub fn new(config: &ArchiveConfig, cluster_id: &str) -> Result<Self, StorageError> {
-        Self::build(config, cluster_id)
-            .map_err(|error| StorageError::InvalidArchiveConfig(error.to_string()))
-    }
-
-    fn build(config: &ArchiveConfig, cluster_id: &str) -> Result<Self, Box<dyn std::error::Error>> {
+    fn new(config: &ArchiveConfig, prefix: &str) -> Result<Self, Box<dyn std::error::Error>> {
         const URL_ERROR: &str =
             "url must be s3://BUCKET/PREFIX or file:///DIRECTORY, without credentials";
         let url = Url::parse(&config.url)
@@ -64,7 +74,7 @@ impl ObjectStoreArchive {
             }
             _ => return Err(URL_ERROR.into()),
         };
-        let prefix = Path::from_url_path(url.path())?.join(cluster_id);
+        let prefix = Path::from_url_path(url.path())?.join(prefix);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .thread_name("archive")
@@ -82,11 +92,19 @@ impl ObjectStoreArchive {
     /// Without `s3:ListBucket`, S3 refuses the read of a missing object. An object is missing if a
     /// known one is readable and its own metadata is not; that of an object in cold storage is.
     fn classify_refusal(&self, path: &Path) -> io::Result<io::ErrorKind> {
-        let read_metadata = |path: &Path| self.wait_for(async { Ok(self.store.head(path).await) });
-        let has_access = read_metadata(&self.get_path(MARKER_NAME)?)?.is_ok()
-            || read_metadata(&self.get_path(PROBE_NAME)?)?.is_ok();
-        let is_missing = has_access
-            && matches!(read_metadata(path)?, Err(object_store::Error::PermissionDenied { .. }));
+        use object_store::Error::{NotFound, PermissionDenied};
+        // Any other failure, such as an outage, says nothing about the object.
+        let is_readable = |path: &Path| {
+            self.wait_for(async {
+                match self.store.head(path).await {
+                    Err(PermissionDenied { .. } | NotFound { .. }) => Ok(false),
+                    result => result.map(|_| true),
+                }
+            })
+        };
+        let has_access =
+            is_readable(&self.get_path(MARKER_NAME)?)? || is_readable(&self.get_path(PROBE_NAME)?)?;
+        let is_missing = has_access && !is_readable(path)?;
         Ok(if is_missing { io::ErrorKind::NotFound } else { io::ErrorKind::PermissionDenied })
     }
 

@@ -11,14 +11,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Archive, create_archive_error};
+use super::Archive;
 use crate::{
     Storage, StorageError,
     fs::{FileSystem, WriteMode},
     manifest::Manifest,
 };
 
-pub(crate) const MARKER_NAME: &str = "identity";
+pub(super) const MARKER_NAME: &str = "identity";
 /// An empty object that proves read access before the marker exists.
 pub(super) const PROBE_NAME: &str = "access-probe";
 const MAX_MARKER_BYTES: u64 = 4096;
@@ -107,7 +107,19 @@ impl ArchiveIdentity {
     }
 }
 
+impl dyn Archive + '_ {
+    /// Fails with `NotFound` if no cluster has used this prefix, or if it was deleted. Blocks.
+    pub fn require_marker(&self) -> io::Result<()> {
+        self.read_range(MARKER_NAME, 0..1).map(drop)
+    }
+}
+
 impl Storage {
+    /// Returns whether the archive is a directory, which one node can lose while the others have it.
+    pub fn has_mounted_archive(&self) -> bool {
+        self.archive_identity.as_ref().is_some_and(|identity| identity.url.starts_with("file:"))
+    }
+
     /// Fails unless the archive, if there is one, is this cluster's. Marks a new one as such. Call
     /// it after the stores are opened. Blocks.
     pub fn verify_archive(&self) -> Result<(), StorageError> {
@@ -121,7 +133,7 @@ impl Storage {
         };
         identity
             .verify_archive(&**archive, &*self.file_system, &list_latest_objects(manifest))
-            .map_err(|error| create_archive_error(MARKER_NAME, error))
+            .map_err(|error| StorageError::new_unavailable(MARKER_NAME, error))
     }
 }
 

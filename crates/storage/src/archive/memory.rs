@@ -38,7 +38,9 @@ impl Archive for MemoryArchive {
     ) -> io::Result<()> {
         self.check_availability()?;
         let mut content = pieces.collect::<io::Result<Vec<_>>>()?.concat();
-        content[20] ^= u8::from(self.is_corrupting.load(Ordering::Relaxed));
+        if self.is_corrupting.load(Ordering::Relaxed) {
+            content[20] ^= 1;
+        }
         self.objects.lock().insert(name.to_owned(), content.into());
         Ok(())
     }

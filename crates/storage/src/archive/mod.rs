@@ -14,23 +14,28 @@ mod directory;
 mod identity;
 mod memory;
 mod s3;
+mod sources;
 
-use std::io;
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-pub(crate) use client::ObjectStoreArchive;
-pub(crate) use identity::{ArchiveIdentity, MARKER_NAME};
+use tailfold_protocol::{GroupId, archive::ArchiveConfig};
 use xxhash_rust::xxh3::Xxh3;
 
-pub use self::memory::MemoryArchive;
+pub use self::{
+    client::ObjectStores,
+    memory::MemoryArchive,
+    sources::{SourceArchive, Sources},
+};
+pub(crate) use self::{identity::ArchiveIdentity, sources::SearchOrder};
 use crate::{
     StorageError,
-    backup::SearchOrder,
     file::{
-        BlockHandle, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow, StoredFile,
+        BlockHandle, Directory, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow,
+        StoredFile,
     },
     history::History,
-    manifest::Manifest,
+    manifest::{ExpiredObject, Manifest},
     record::{Bound, Stream, Tails, get_tail},
     segment::{
         Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage,
@@ -38,7 +43,8 @@ use crate::{
     },
 };
 
-const VERIFICATION_READ_BYTES: u64 = 8 << 20;
+/// The size of one request for a large object.
+pub const OBJECT_PIECE_BYTES: u64 = 8 << 20;
 
 /// Returns the new content of an object, given its current content unless it is missing.
 pub type ObjectUpdate<'a> = dyn FnMut(Option<Bytes>) -> io::Result<Bytes> + 'a;
@@ -62,7 +68,7 @@ pub trait Archive: Send + Sync {
 
     /// Returns `range` of an object, or its existing part. Fails with `NotFound` if the object does
     /// not exist.
-    fn read_range(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<Bytes>;
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
@@ -73,17 +79,52 @@ pub trait Archive: Send + Sync {
     }
 }
 
+impl dyn Archive + '_ {
+    /// Like [`Archive::read_range`], for an object that must exist.
+    pub fn fetch_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StorageError> {
+        self.read_range(name, range).map_err(|error| StorageError::from_object_read(name, error))
+    }
+
+    pub fn has_object(&self, name: &str) -> Result<bool, StorageError> {
+        let result = skip_missing(self.read_range(name, 0..1));
+        Ok(result.map_err(|error| StorageError::new_unavailable(name, error))?.is_some())
+    }
+
+    pub fn remove_object(&self, name: &str) -> Result<(), StorageError> {
+        self.delete_object(name).map_err(|error| StorageError::new_unavailable(name, error))
+    }
+}
+
+/// Resolves the URL of an archive.
+pub trait ArchiveOpener: Send + Sync {
+    /// Returns the objects under `prefix` at the URL of `config`. Sends no request.
+    fn open_archive(
+        &self,
+        config: &ArchiveConfig,
+        prefix: &str,
+    ) -> Result<Arc<dyn Archive>, StorageError>;
+}
+
+/// What a store must know about the backup that shares its archive. Every method blocks.
+pub trait BackupContents: Send + Sync {
+    /// Removes from `objects` those that the backup of `group` can still need.
+    fn retain_deletable_objects(
+        &self,
+        archive: &dyn Archive,
+        group: GroupId,
+        objects: &mut Vec<ExpiredObject>,
+    ) -> Result<(), StorageError>;
+
+    /// Returns whether the backup of `group` exists and needs nothing from the source of a restore.
+    fn is_independent(&self, archive: &dyn Archive, group: GroupId) -> Result<bool, StorageError>;
+}
+
 /// Returns `None` for `NotFound`.
 fn skip_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
-}
-
-pub(crate) fn create_archive_error(object: &str, reason: impl ToString) -> StorageError {
-    metrics::counter!("tailfold_archive_errors_total").increment(1);
-    StorageError::ArchiveUnavailable { object: object.to_owned(), reason: reason.to_string() }
 }
 
 /// Returns the verified stored bytes of a block that only the archive holds.
@@ -101,40 +142,42 @@ pub(crate) fn read_archived_block<'a>(
             reason: "not requested".to_owned(),
         });
     }
-    let storage = &segment.file.get_directory().storage;
+    let Directory { storage, group, .. } = &**segment.file.get_directory();
     let Some(archive) = &storage.archive else {
-        return Err(create_archive_error(&object, "this node's configuration has no archive"));
+        return Err(StorageError::new_unavailable(
+            &object,
+            "this node's configuration has no archive",
+        ));
     };
     let range = handle.offset..handle.get_end();
     let fetched_range =
         range.start..readahead_end.min(range.start + PIECE_SIZE_BYTES).max(range.end);
     let stored = window.get_or_read(range, fetched_range.clone(), |buffer, _| {
         let result = match segment.is_inherited() {
-            true => {
-                storage.read_inherited_range(&object, fetched_range, SearchOrder::OwnArchiveFirst)
-            }
+            true => storage.read_inherited_range(
+                *group,
+                &object,
+                fetched_range,
+                SearchOrder::OwnArchiveFirst,
+            ),
             false => archive.read_range(&object, fetched_range),
         };
         match result {
             Ok(bytes) if bytes.len() == buffer.len() => buffer.copy_from_slice(&bytes),
-            Ok(_) => return Err(create_archive_error(&object, "the object is truncated")),
+            Ok(_) => return Err(StorageError::new_unavailable(&object, "the object is truncated")),
             // A peer trimmed the segment long ago, and its base segment replaces this trim.
             Err(error) if error.kind() == io::ErrorKind::NotFound && access == Access::Bulk => {
                 storage.verify_archive()?;
-                return Err(segment.file.report_damage(format!("the object {object} is missing")));
+                return Err(segment.file.report_missing_object(&object));
             }
-            Err(error) => return Err(create_archive_error(&object, error)),
+            Err(error) => return Err(StorageError::new_unavailable(&object, error)),
         }
         Ok(())
     })?;
-    handle.verify_checksum(stored).map_err(|reason| create_archive_error(&object, reason))?;
+    handle
+        .verify_checksum(stored)
+        .map_err(|reason| StorageError::new_unavailable(&object, reason))?;
     Ok(stored)
-}
-
-pub(crate) fn delete_objects(archive: &dyn Archive, names: &[String]) -> Result<(), StorageError> {
-    names.iter().try_for_each(|name| {
-        archive.delete_object(name).map_err(|error| create_archive_error(name, error))
-    })
 }
 
 /// Uploads `manifest.segments[index]` unless the archive holds it, and returns its replacement.
@@ -159,7 +202,7 @@ pub(crate) fn archive_segment(
     };
     let storage = &file.get_directory().storage;
     storage.verify_archive_of(manifest)?;
-    store_object().map_err(|error| create_archive_error(&name, error))?;
+    store_object().map_err(|error| StorageError::new_unavailable(&name, error))?;
     storage.verify_archive_of(manifest)?;
 
     let mut reader = SegmentReader::new(segment, Access::Bulk);
@@ -179,8 +222,8 @@ pub(crate) fn archive_segment(
 
 fn is_object_intact(archive: &dyn Archive, name: &str, file: &StoredFile) -> io::Result<bool> {
     let mut hasher = Xxh3::new();
-    for start in (0..file.size_bytes).step_by(VERIFICATION_READ_BYTES as usize) {
-        let end = file.size_bytes.min(start + VERIFICATION_READ_BYTES);
+    for start in (0..file.size_bytes).step_by(OBJECT_PIECE_BYTES as usize) {
+        let end = file.size_bytes.min(start + OBJECT_PIECE_BYTES);
         match archive.read_range(name, start..end) {
             Ok(bytes) if bytes.len() as u64 == end - start => hasher.update(&bytes),
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),

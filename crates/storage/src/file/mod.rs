@@ -149,6 +149,9 @@ pub(crate) struct StoredFile {
     directory: OnceLock<Arc<Directory>>,
     #[serde(skip)]
     damage: OnceLock<String>,
+    /// Whether the damage is the loss of the archived segment to which this stub belongs.
+    #[serde(skip)]
+    is_object_missing: AtomicBool,
     /// The object from which the file is read until `is_fetched`.
     #[serde(skip)]
     remote_name: OnceLock<String>,
@@ -159,8 +162,18 @@ pub(crate) struct StoredFile {
 impl StoredFile {
     /// Returns a file that is not attached to a directory.
     pub fn new(id: u64, kind: FileKind, (size_bytes, hash): (u64, u128)) -> Self {
-        let (directory, damage, remote_name, is_fetched) = Default::default();
-        Self { id, kind, size_bytes, hash, directory, damage, remote_name, is_fetched }
+        let (directory, damage, is_object_missing, remote_name, is_fetched) = Default::default();
+        Self {
+            id,
+            kind,
+            size_bytes,
+            hash,
+            directory,
+            damage,
+            is_object_missing,
+            remote_name,
+            is_fetched,
+        }
     }
 
     /// Makes reads use the inherited object `name`, until [`Self::mark_fetched`].
@@ -208,6 +221,16 @@ impl StoredFile {
             self.get_directory().has_changed.store(true, Ordering::Release);
         }
         error
+    }
+
+    /// Like [`Self::report_damage`], for a stub whose segment the archive lacks.
+    pub fn report_missing_object(&self, name: &str) -> StorageError {
+        self.is_object_missing.store(true, Ordering::Release);
+        self.report_damage(format!("the object {name} is missing"))
+    }
+
+    pub fn is_object_missing(&self) -> bool {
+        self.is_object_missing.load(Ordering::Acquire)
     }
 
     /// Converts a failed read, and marks the file for repair unless the failure is transient.

@@ -10,11 +10,10 @@ use serde::de::DeserializeOwned;
 use tailfold_protocol::codec::decode_value;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{BlockHandle, StoredFile, block::MAX_BLOCK_SIZE_BYTES, decode_block};
+use super::{BlockHandle, Directory, StoredFile, block::MAX_BLOCK_SIZE_BYTES, decode_block};
 use crate::{
     StorageError,
-    archive::create_archive_error,
-    backup::SearchOrder,
+    archive::SearchOrder,
     fs::{AlignedBuffer, BLOCK_SIZE_BYTES, File, WriteMode},
 };
 
@@ -121,11 +120,10 @@ fn read_remote_range(
     offset: u64,
 ) -> Result<(), StorageError> {
     let range = offset..offset + buffer.len() as u64;
-    let bytes =
-        file.get_directory().storage.read_inherited_range(name, range, SearchOrder::SourcesFirst);
-    bytes
+    let Directory { storage, group, .. } = &**file.get_directory();
+    (storage.read_inherited_range(*group, name, range, SearchOrder::SourcesFirst))
         .map(|bytes| buffer.copy_from_slice(&bytes))
-        .map_err(|error| create_archive_error(name, error))
+        .map_err(|error| StorageError::new_unavailable(name, error))
 }
 
 /// Compares a file with its hash, piece by piece, bypassing the page cache.

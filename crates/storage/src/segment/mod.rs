@@ -96,7 +96,7 @@ impl Segment {
 
     /// Returns whether the segment precedes a restore, so that only the source may have its object.
     pub fn is_inherited(&self) -> bool {
-        Some(self.extent.sealed_at) <= self.file.get_directory().storage.sources.time
+        Some(self.extent.sealed_at) <= self.file.get_directory().storage.get_restore_time()
     }
 
     /// Returns the segment's name in the archive, which is equal on all replicas.

@@ -75,6 +75,15 @@ impl SegmentWriter<'_> {
     pub fn finish_table(&mut self, stream: Stream) -> Result<(), StorageError> {
         self.finish_block()?;
         let entries = std::mem::take(&mut self.entries);
+        for [previous, next] in entries.array_windows() {
+            let get_position = |id: RecordId| (id.workload, id.key);
+            assert!(
+                get_position(previous.last) < get_position(next.first),
+                "blocks out of order: stream={stream:?}, previous={:?}, next={:?}",
+                previous.last,
+                next.first
+            );
+        }
         if !entries.is_empty() {
             self.root.tables.push(Table {
                 stream,

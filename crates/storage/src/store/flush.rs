@@ -106,6 +106,9 @@ impl SealedMemtable {
 
     /// Advances `manifest` to this checkpoint.
     pub fn extend_manifest(&self, manifest: &mut Manifest, files: FlushedFiles) {
+        assert_eq!(self.first_index, manifest.get_index() + 1, "checkpoints are flushed in order");
+        let first_sequence = self.memtable.get_output_range().start;
+        assert_eq!(first_sequence, manifest.get_output_tail(), "output sequences are dense");
         manifest.checkpoint = Some(self.checkpoint.clone());
         manifest.times = self.times;
         manifest.version = self.version;

@@ -134,7 +134,7 @@ impl GroupStore {
         Ok(self.scheduler.deadline)
     }
 
-    pub(crate) fn get_executor(&self) -> &dyn Executor {
+    pub fn get_executor(&self) -> &dyn Executor {
         &*self.scheduler.executor
     }
 

@@ -13,8 +13,7 @@ use super::{
 };
 use crate::{
     StorageError,
-    archive::{archive_segment, delete_objects},
-    backup::Chain,
+    archive::archive_segment,
     file::{Directory, StoredFile},
     keys::KeyRun,
     manifest::{ExpiredObject, Manifest},
@@ -175,7 +174,9 @@ impl GroupStore {
         let (storage, group) = (self.directory.storage.clone(), self.directory.group);
         self.spawn_archive_job(Task::DeleteObjects, move || {
             storage.verify_archive()?;
-            Chain { archive: &*archive, group }.retain_deletable_objects(&mut objects)?;
+            if let Some(backup) = &storage.backup {
+                backup.retain_deletable_objects(&*archive, group, &mut objects)?;
+            }
             if objects.is_empty() {
                 let delay = storage.config.scrub_interval;
                 return Ok(Box::new(move |store| {
@@ -183,7 +184,7 @@ impl GroupStore {
                 }));
             }
             let names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
-            delete_objects(&*archive, &names)?;
+            names.iter().try_for_each(|name| archive.remove_object(name))?;
             Ok(Box::new(move |store| {
                 store.edit_manifest(|manifest| {
                     manifest.expired_objects.retain(|object| !names.contains(&object.name))
@@ -219,6 +220,13 @@ impl GroupStore {
     ) {
         if let Some(range) = find_files(&self.manifest.segments, inputs, |segment| segment.file.id)
         {
+            let get_end =
+                |Segment { extent, .. }: &Segment| (extent.last_index, extent.sequence_end);
+            assert_eq!(
+                Some(get_end(&output)),
+                inputs.last().map(get_end),
+                "a replacement keeps the end"
+            );
             self.edit_manifest(|manifest| {
                 manifest.segments.splice(range, [output]);
                 edit(manifest);

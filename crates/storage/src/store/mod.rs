@@ -13,6 +13,7 @@
 //!   for what thinning and trimming removed. Replaying the log from that checkpoint restores the rest.
 //! - Seals and merges are functions of the log, so all replicas write the same segments.
 
+mod durable;
 mod flush;
 mod jobs;
 mod key_search;
@@ -29,6 +30,7 @@ mod transfer;
 use std::{collections::VecDeque, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use durable::{CheckpointFile, DurableCheckpoint, SegmentObject};
 pub use key_search::{KeyFiles, KeySearch};
 pub use plan::ReadPlan;
 use tailfold_protocol::{
@@ -264,16 +266,12 @@ impl GroupStore {
         self.is_uploader = is_uploader;
     }
 
-    pub(crate) fn get_storage(&self) -> &crate::Storage {
+    pub fn get_storage(&self) -> &crate::Storage {
         &self.directory.storage
     }
 
-    pub(crate) fn get_group(&self) -> tailfold_protocol::GroupId {
+    pub fn get_group(&self) -> tailfold_protocol::GroupId {
         self.directory.group
-    }
-
-    pub(crate) fn get_durable_manifest(&self) -> Arc<Manifest> {
-        self.durable_manifest.clone()
     }
 
     /// Returns the index of the latest durable checkpoint, or 0.

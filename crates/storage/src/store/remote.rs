@@ -2,7 +2,7 @@
 //!
 //! Until a file is copied it is *remote*, and each read fetches its range from the archive.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use tailfold_protocol::{GroupId, LogIndex};
 
@@ -12,22 +12,34 @@ use super::{
     maintenance::check_free_space,
 };
 use crate::{
-    Checkpoint, GroupRestore, ManualExecutor, Storage, StorageError, WorkloadVisitor,
+    Checkpoint, ManualExecutor, Storage, StorageError, WorkloadVisitor,
     file::{Directory, FileKind, FileWriter, StoredFile},
     manifest::Manifest,
+    segment::Stage,
 };
 
 impl GroupStore {
-    /// Replaces the content of `path` with the checkpoint of `restore`, and opens it for the replay
-    /// of its entries. The store must not be polled; use [`Self::flush_checkpoints`]. Blocks.
+    /// Replaces the content of `path` with a checkpoint, and opens it for the replay of its entries.
+    /// `manifest` is from [`super::DurableCheckpoint::encode_manifest`], and `object_names` has the
+    /// inherited object of each file by its hash. The store must not be polled; use
+    /// [`Self::flush_checkpoints`]. Blocks.
     pub fn open_backup(
         storage: &Storage,
         path: &Path,
         group: GroupId,
-        restore: &GroupRestore<'_>,
+        (manifest, object_names): (&[u8], BTreeMap<u128, String>),
         visit_workload: &mut WorkloadVisitor<'_>,
     ) -> Result<(Self, Checkpoint), StorageError> {
-        let manifest = restore.read_manifest(storage)?;
+        let mut manifest = Manifest::decode(manifest, Path::new("the backup's checkpoint"))?;
+        manifest.remote_files = Some(Arc::new(object_names));
+        manifest.expired_objects.clear();
+        for segment in manifest.segments.iter_mut().filter(|_| storage.archive.is_none()) {
+            if let Stage::Archived(object) = segment.stage {
+                let content = (object.size_bytes, object.hash);
+                segment.file = StoredFile::new(segment.file.id, FileKind::Segment, content).into();
+                segment.stage = Stage::Final;
+            }
+        }
         Self::remove_files(storage, path)?;
         storage
             .file_system
@@ -107,7 +119,9 @@ fn fetch_file(file: &StoredFile) -> Result<(), StorageError> {
     let temporary_file = directory.allocate_file(file.kind);
     let temporary_path = temporary_file.get_path();
     let mut writer = FileWriter::create(directory, temporary_path.clone())?;
-    for piece in directory.storage.read_inherited_object(name, file.size_bytes, file.hash) {
+    for piece in
+        directory.storage.read_inherited_object(directory.group, name, file.size_bytes, file.hash)
+    {
         writer.write_bytes(&piece?)?;
     }
     writer.finish()?;

@@ -72,7 +72,7 @@ impl GroupStore {
         }
         // The files are replaced even then, so that the next trim finds an object that has returned.
         let has_missing_object = self.manifest.segments.iter().any(|local| {
-            local.file.get_damage().is_some_and(|damage| damage.contains(&local.get_object_name()))
+            local.file.is_object_missing()
                 && (peer.segments.iter())
                     .any(|segment| segment.is_archived() && segment.get_hash() == local.get_hash())
         });

@@ -16,7 +16,7 @@ use tailfold_protocol::{
     records::InputRecord,
 };
 use tailfold_storage::{
-    Query, ReadResult, Storage, StorageError, StoreConfig,
+    ObjectStores, Query, ReadResult, Storage, StorageError, StoreConfig,
     fs::{FileSystem, MemoryFileSystem},
 };
 
@@ -224,7 +224,8 @@ fn exercise_object_store(config: ArchiveConfig) {
         Replica::with_storage(move |disk| {
             let StoreConfig { removal_step_bytes, .. } = StoreConfig::default();
             let store_config = StoreConfig { removal_step_bytes, ..create_config() };
-            Storage::with_archive_config(store_config, disk, &config, &cluster_id, "/".as_ref())
+            Storage::new(store_config, disk)
+                .open_archive(&ObjectStores, &config, &cluster_id, "/".as_ref())
                 .unwrap()
         })
     };
@@ -284,7 +285,9 @@ fn exercise_emptied_store(config: ArchiveConfig) {
     let selects_empty_prefix = is_emptied.clone();
     let replica = Replica::with_storage(move |disk| {
         let prefix = format!("emptied-{}-{}", selects_empty_prefix.get(), std::process::id());
-        Storage::with_archive_config(create_config(), disk, &config, &prefix, "/".as_ref()).unwrap()
+        Storage::new(create_config(), disk)
+            .open_archive(&ObjectStores, &config, &prefix, "/".as_ref())
+            .unwrap()
     });
     let (mut model, mut replica) = create_history(LONG_HORIZON, 500, replica);
     let stub_count = replica.list_files("stub").len();
@@ -314,7 +317,9 @@ fn writes_nothing_to_an_empty_mount_point_and_adopts_an_archive_without_a_marker
     let mount = || fs::rename(&volume, &mount_point);
     let config = create_archive_config(format!("file://{}", mount_point.display()), None);
     let create_storage = move |disk: Arc<MemoryFileSystem>| {
-        Storage::with_archive_config(create_config(), disk, &config, "id", "/".as_ref()).unwrap()
+        Storage::new(create_config(), disk)
+            .open_archive(&ObjectStores, &config, "id", "/".as_ref())
+            .unwrap()
     };
     let mut replica = Replica::with_storage(create_storage.clone());
     let mut model = Model::new(1, 8, LONG_HORIZON);
@@ -356,10 +361,10 @@ fn refuses_an_invalid_url() {
     for url in ["", "bucket", "ftp://host/path", "file://host/path", "s3://key:secret@bucket"] {
         let config = create_archive_config(url.to_owned(), None);
         let disk = Arc::new(MemoryFileSystem::new());
-        let error =
-            Storage::with_archive_config(create_config(), disk, &config, "cluster", "/".as_ref())
-                .err()
-                .unwrap();
+        let error = Storage::new(create_config(), disk)
+            .open_archive(&ObjectStores, &config, "cluster", "/".as_ref())
+            .err()
+            .unwrap();
         assert!(error.to_string().contains("url must be") && !error.to_string().contains("secret"));
     }
 }

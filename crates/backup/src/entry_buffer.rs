@@ -2,25 +2,33 @@
 
 use std::collections::VecDeque;
 
-use tailfold_protocol::Timestamp;
+use tailfold_protocol::{MonotonicTime, Timestamp};
 
-use super::batch::{BatchHeader, StampedEntry};
+use crate::batch::{BatchHeader, StampedEntry};
 
 /// Consecutive entries, up to the last applied one.
 #[derive(Default)]
-pub(super) struct EntryBuffer {
+pub(crate) struct EntryBuffer {
     entries: VecDeque<StampedEntry>,
+    /// Of each entry.
+    apply_times: VecDeque<MonotonicTime>,
     size_bytes: u64,
 }
 
 impl EntryBuffer {
-    pub fn push_entry(&mut self, entry: StampedEntry) {
+    pub fn push_entry(&mut self, now: MonotonicTime, entry: StampedEntry) {
         // A peer's checkpoint has replaced the entries in between.
         if self.get_last_entry().is_some_and(|last| last.index + 1 != entry.index) {
             *self = Self::default();
         }
         self.size_bytes += entry.get_size_bytes();
         self.entries.push_back(entry);
+        self.apply_times.push_back(now);
+    }
+
+    /// Returns when this replica applied the first buffered entry that is not before `time`.
+    pub fn find_apply_time(&self, time: Timestamp) -> Option<MonotonicTime> {
+        self.apply_times.get(self.entries.partition_point(|entry| entry.time < time)).copied()
     }
 
     pub fn get_last_entry(&self) -> Option<&StampedEntry> {
@@ -38,6 +46,7 @@ impl EntryBuffer {
                 self.entries.pop_front_if(|first| should_drop(first, self.size_bytes))
         {
             self.size_bytes -= entry.get_size_bytes();
+            self.apply_times.pop_front();
         }
     }
 

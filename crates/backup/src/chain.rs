@@ -2,18 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{GroupId, Timestamp, backup::Period};
+use tailfold_storage::{Archive, StorageError};
 
-use super::{
+use crate::{
     batch::{BatchHeader, CheckpointRef},
-    object::{create_damage_error, skip_damage, take_frame},
+    object::{ObjectRequests, skip_damage, take_frame},
 };
-use crate::{Archive, StorageError};
 
 /// A search continues across fewer than this many consecutive lost objects.
-pub(super) const LOOKAHEAD_COUNT: u64 = 4;
+pub(crate) const LOOKAHEAD_COUNT: u64 = 4;
 /// `recent_batch` can be deleted after its index was read. The search for a retained batch then makes
 /// this many requests.
 const MAX_PROBE_COUNT: u64 = 64;
+/// Each period costs a request, and space in every status.
+const MAX_PERIOD_COUNT: usize = 64;
 const MAX_HEADER_BYTES: u64 = 256;
 
 /// No write moves it back, not even that of a deposed leader.
@@ -58,10 +60,16 @@ impl Index {
     pub fn get_start_time(&self) -> Timestamp {
         self.oldest_checkpoint.map(|checkpoint| checkpoint.time).unwrap_or_default()
     }
+
+    /// Returns the part of `period` that has not expired.
+    pub fn clip_period(&self, Period { start, end }: Period) -> Option<Period> {
+        let start = start.max(self.get_start_time());
+        (start <= end).then_some(Period { start, end })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct ChainEnd {
+pub(crate) struct ChainEnd {
     pub batch_count: u64,
     /// The latest batch whose header is intact.
     pub header: Option<BatchHeader>,
@@ -75,23 +83,23 @@ pub(crate) struct Chain<'a> {
 }
 
 impl Chain<'_> {
-    pub(super) fn get_name(&self, suffix: std::fmt::Arguments<'_>) -> String {
+    pub(crate) fn get_name(&self, suffix: std::fmt::Arguments<'_>) -> String {
         match self.group {
             GroupId::METADATA => format!("backup/metadata/{suffix}"),
             shard => format!("backup/shard-{shard}/{suffix}"),
         }
     }
 
-    pub(super) fn get_batch_name(&self, number: u64) -> String {
+    pub(crate) fn get_batch_name(&self, number: u64) -> String {
         self.get_name(format_args!("batches/{number:012}"))
     }
 
-    pub(super) fn get_checkpoint_name(&self, number: u64) -> String {
+    pub(crate) fn get_checkpoint_name(&self, number: u64) -> String {
         self.get_name(format_args!("checkpoints/{number:012}"))
     }
 
     /// There are two copies, because no batch can be found without the index.
-    pub(super) fn list_index_names(&self) -> [String; 2] {
+    pub(crate) fn list_index_names(&self) -> [String; 2] {
         [0, 1].map(|copy| self.get_name(format_args!("index-{copy}")))
     }
 
@@ -102,14 +110,14 @@ impl Chain<'_> {
             if let Some(index) = skip_damage(self.archive.fetch_value(&name))? {
                 return Ok(Some(index));
             } else if self.archive.has_object(&name)? {
-                result = Err(create_damage_error(&name, "no copy of the index is intact"));
+                result = Err(StorageError::new_damaged(&name, "no copy of the index is intact"));
             }
         }
         result
     }
 
     /// Advances each copy to `index`, and returns the index as written.
-    pub(super) fn write_index(&self, index: &Index) -> Result<Index, StorageError> {
+    pub(crate) fn write_index(&self, index: &Index) -> Result<Index, StorageError> {
         let mut index = *index;
         for name in self.list_index_names() {
             self.archive.update_value(&name, |stored| {
@@ -125,7 +133,7 @@ impl Chain<'_> {
     }
 
     /// Returns the header of the first intact batch among a few of `numbers`.
-    pub(super) fn find_header(
+    pub(crate) fn find_header(
         &self,
         numbers: impl Iterator<Item = u64>,
     ) -> Result<Option<BatchHeader>, StorageError> {
@@ -137,7 +145,7 @@ impl Chain<'_> {
         numbers.find_map(|number| skip_damage(read_header(number)).transpose()).transpose()
     }
 
-    pub(super) fn find_end(&self, index: Option<Index>) -> Result<ChainEnd, StorageError> {
+    pub(crate) fn find_end(&self, index: Option<Index>) -> Result<ChainEnd, StorageError> {
         let has_batch = |number| self.archive.has_object(&self.get_batch_name(number));
         let mut min_count = 0;
         if let Some(Index { recent_batch, .. }) = index {
@@ -148,8 +156,28 @@ impl Chain<'_> {
         Ok(ChainEnd { batch_count, header: self.find_header((0..batch_count).rev())? })
     }
 
+    /// Returns the latest periods that are restorable up to the batch `last`, oldest first.
+    pub(crate) fn list_periods(
+        &self,
+        index: &Index,
+        last: BatchHeader,
+    ) -> Result<Vec<Period>, StorageError> {
+        let (mut periods, mut next) = (Vec::<Period>::new(), Some(last));
+        while periods.len() < MAX_PERIOD_COUNT
+            && let Some(header) = next
+            && let Some(period) = header.restorable_period
+        {
+            // A run without a checkpoint repeats the period of an earlier one.
+            if periods.last().is_none_or(|later| period.end < later.start) {
+                periods.push(period);
+            }
+            next = self.find_header((index.get_first_batch()..header.run_start).rev())?;
+        }
+        Ok(periods.into_iter().rev().filter_map(|period| index.clip_period(period)).collect())
+    }
+
     /// Returns the first retained batch that ends at or after `time`, or else `last`.
-    pub(super) fn find_batch_at(
+    pub(crate) fn find_batch_at(
         &self,
         index: &Index,
         last: BatchHeader,
@@ -160,7 +188,7 @@ impl Chain<'_> {
 
     /// Returns the first batch from the number `start` that `is_reached` accepts, or else `last`.
     /// `is_reached` must accept every later one too.
-    pub(super) fn find_first_batch(
+    pub(crate) fn find_first_batch(
         &self,
         start: u64,
         last: BatchHeader,
@@ -182,7 +210,7 @@ impl Chain<'_> {
 }
 
 /// Returns 1 plus the highest number of an object, given that the result is at least `min_count`.
-pub(super) fn count_objects(
+pub(crate) fn count_objects(
     min_count: u64,
     has_object: impl Fn(u64) -> Result<bool, StorageError>,
 ) -> Result<u64, StorageError> {
@@ -215,7 +243,7 @@ mod tests {
 
     #[test]
     fn an_outdated_index_moves_neither_the_expiry_nor_the_recent_batch_back() {
-        let archive = crate::MemoryArchive::default();
+        let archive = tailfold_storage::MemoryArchive::default();
         let chain = Chain { archive: &archive, group: GroupId(0) };
         for (number, expected_number) in [(5, 5), (4, 5), (6, 6)] {
             let oldest_checkpoint =
@@ -230,7 +258,7 @@ mod tests {
 
     #[test]
     fn an_outdated_index_replaces_a_lost_copy_with_the_other_copy() {
-        let archive = crate::MemoryArchive::default();
+        let archive = tailfold_storage::MemoryArchive::default();
         let chain = Chain { archive: &archive, group: GroupId(0) };
         let expected = Index { recent_batch: 5, deleted_batch_count: 2, ..Index::default() };
         chain.write_index(&expected).unwrap();

@@ -5,14 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{
-    chain::{Chain, count_objects},
-    object::skip_damage,
-};
+use tailfold_storage::{DurableCheckpoint, ExpiredObject, StorageError};
+
 use crate::{
-    StorageError,
-    manifest::{ExpiredObject, Manifest},
-    segment::Stage,
+    chain::{Chain, count_objects},
+    object::{ObjectRequests, skip_damage},
 };
 
 /// The number of the last checkpoint that names each expired segment, by object name.
@@ -24,24 +21,22 @@ impl Chain<'_> {
     }
 
     /// Pins the expired segments of checkpoint `number`, and drops the pins before `first_number`.
-    pub(super) fn pin_expired_segments(
+    pub(crate) fn pin_expired_segments(
         &self,
-        manifest: &Manifest,
+        checkpoint: &DurableCheckpoint,
         number: u64,
         first_number: u64,
     ) -> Result<(), StorageError> {
-        let expired = manifest.segments.iter().filter(|segment| {
-            matches!(segment.stage, Stage::Final | Stage::Archived(_))
-                && segment.extent.sealed_at < manifest.times.horizon_start
-        });
-        if expired.clone().next().is_none() {
+        let expired: Vec<_> =
+            checkpoint.list_segment_objects().filter(|segment| segment.is_expired).collect();
+        if expired.is_empty() {
             return Ok(());
         }
         self.archive.update_value(&self.get_pins_name(), |stored: Option<Pins>| {
             let mut pins = stored.unwrap_or_default();
             pins.retain(|_, last_number| *last_number >= first_number);
-            for segment in expired.clone() {
-                let last_number = pins.entry(segment.get_object_name()).or_default();
+            for segment in &expired {
+                let last_number = pins.entry(segment.name.clone()).or_default();
                 *last_number = number.max(*last_number);
             }
             Ok(pins)
@@ -76,36 +71,43 @@ mod tests {
         GroupId, InputOffset, LogIndex, Timestamp, WorkloadIndex, records::InputRecord,
     };
 
-    use super::*;
-    use crate::{
+    use tailfold_storage::{
         Checkpoint, GroupStore, ManualExecutor, MemoryArchive, Storage, StoreConfig,
-        backup::{batch::CheckpointRef, chain::Index, checkpoint::CheckpointUpload},
         fs::MemoryFileSystem,
     };
 
-    fn create_manifest_with_expired_segment(storage: &Storage) -> Manifest {
+    use super::*;
+    use crate::{batch::CheckpointRef, chain::Index, checkpoint::CheckpointUpload};
+
+    /// Returns an empty checkpoint, and one with a final segment that has expired.
+    fn create_checkpoints() -> (DurableCheckpoint, DurableCheckpoint) {
+        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
         let (path, executor) = ("/shard".as_ref(), ManualExecutor::new());
         let (mut store, _) =
-            GroupStore::open(storage, path, GroupId(0), executor, 0, &mut |_, _| Ok(())).unwrap();
+            GroupStore::open(&storage, path, GroupId(0), executor.clone(), 0, &mut |_, _| Ok(()))
+                .unwrap();
+        let empty = store.get_durable_checkpoint();
         let (offset, timestamp, cause) = (InputOffset(0), Timestamp(0), Default::default());
         store.append_input(WorkloadIndex(0), &InputRecord { offset, timestamp, data: b"", cause });
         store.seal(Checkpoint { index: LogIndex(1), ..Checkpoint::default() });
+        store.set_times(Timestamp(1 << 60), Timestamp(0), Timestamp(0));
+        while store.poll(Default::default()).is_ok()
+            && let Some((_, job)) = executor.take_job()
+        {
+            job();
+        }
+        store.set_times(Timestamp(1 << 60), Timestamp(1), Timestamp(0));
+        store.seal(Checkpoint { index: LogIndex(2), ..Checkpoint::default() });
         store.flush_checkpoints().unwrap();
-        let mut manifest = Manifest::clone(&store.get_durable_manifest());
-        manifest.segments[0].stage = Stage::Final;
-        (manifest.times.horizon_start, manifest.times.shard_time) =
-            (Timestamp(1), Timestamp(1 << 50));
-        manifest
+        (empty, store.get_durable_checkpoint())
     }
 
     #[test]
     fn keeps_an_expired_segment_until_the_last_checkpoint_that_names_it_expires() {
-        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
-        let (lagging, trimmed) =
-            (create_manifest_with_expired_segment(&storage), Manifest::default());
+        let (trimmed, lagging) = create_checkpoints();
         let (archive, guard) = (MemoryArchive::default(), Arc::new(()));
         let chain = Chain { archive: &archive, group: GroupId(0) };
-        let name = lagging.segments[0].get_object_name();
+        let name = lagging.list_segment_objects().next().unwrap().name;
         let is_deletable = || {
             let mut objects = vec![ExpiredObject { name: name.clone(), delete_at: Timestamp(2) }];
             chain.retain_deletable_objects(&mut objects).unwrap();
@@ -114,9 +116,8 @@ mod tests {
         assert!(is_deletable());
         for number in 0..30 {
             let upload = CheckpointUpload {
-                storage: &storage,
                 chain,
-                manifest: if number == 10 { &lagging } else { &trimmed },
+                checkpoint: if number == 10 { &lagging } else { &trimmed },
                 published: None,
                 first_retained_number: 0,
                 copied_names: &Default::default(),

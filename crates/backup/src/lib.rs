@@ -10,6 +10,9 @@
 //! CLUSTER_ID/backup/GROUP/pins                 the expired segments that checkpoints name
 //! ```
 //!
+//! It reads a store only through [`tailfold_storage::DurableCheckpoint`], and creates one only through
+//! `GroupStore::open_backup`. A store consults it through [`tailfold_storage::BackupContents`].
+//!
 //! # Invariants
 //!
 //! - Batches and checkpoints are numbered densely and are created only if absent. Two leaders
@@ -17,6 +20,8 @@
 //! - A checkpoint is written before its files, so every file has a checkpoint that deletes it. A
 //!   batch names a checkpoint only after all its files exist.
 //! - The checkpoints that name an object under `files/` are consecutive.
+//! - A checkpoint lists every inherited object of its predecessor until that object is copied. The
+//!   latest one therefore shows whether any needs the source of a restore.
 //! - A final segment has its name in the archive, and the store deletes it after a trim.
 
 mod batch;
@@ -29,21 +34,16 @@ mod maintainer;
 mod object;
 mod pins;
 mod restore;
-mod sources;
+mod setup;
 mod uploader;
 mod verifier;
 
 pub use self::{
     batch::StampedEntry,
-    catalog::select_source,
-    restore::{GroupRestore, RestoreError, RestorePlan},
-    sources::open_source_archives,
+    catalog::{Registration, SelectedSource, select_source},
+    restore::{GroupRestore, RestoreError, RestorePlan, restore_groups},
+    setup::{NodeArchives, open_sources},
     uploader::{BackupActions, BackupTick, GroupBackup},
-};
-pub(crate) use self::{
-    catalog::Registration,
-    chain::Chain,
-    sources::{SearchOrder, Sources},
 };
 
 #[cfg(test)]

@@ -1,38 +1,39 @@
 //! One pass over every object of a group's backup, including its archived segments.
 //!
 //! It reads the batches newest first, and the objects of each checkpoint that they name. A damaged
-//! object whose file the leader still has is uploaded again.
+//! object is uploaded again if the leader or the source of a restore still has it. A pass runs only
+//! once the inherited objects are copied, so it requires them in this cluster's own archive too.
 
 use std::collections::BTreeSet;
 
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
-use tailfold_protocol::{
-    GroupId,
-    backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Verification},
-};
+use tailfold_protocol::backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Verification};
+use tailfold_storage::{DurableCheckpoint, OBJECT_PIECE_BYTES, StorageError};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{
+use crate::{
     batch::{BatchHeader, split_batch},
+    catalog::Registration,
     chain::{Chain, Index},
     checkpoint::FileObject,
-    object::{READ_SIZE_BYTES, WHOLE_OBJECT, create_damage_error},
+    object::{ObjectRequests, WHOLE_OBJECT},
 };
-use crate::{Storage, StorageError, file::FileVerifier, manifest::Manifest};
 
-/// A request counts as at least this many bytes, which limits the rate of requests too.
-const MIN_REQUEST_BYTES: u64 = 256 << 10;
+/// A request counts as at least this many bytes. At the default rates, the scrub of an idle group
+/// then reads batches as often as the group writes them.
+const MIN_REQUEST_BYTES: u64 = 1 << 20;
 
 /// What one step of a pass reads and repairs with.
-pub(super) struct VerificationContext<'a> {
-    pub storage: &'a Storage,
+pub(crate) struct VerificationContext<'a> {
     pub chain: Chain<'a>,
     pub index: &'a Index,
-    pub manifest: &'a Manifest,
+    pub checkpoint: &'a DurableCheckpoint,
+    /// Only the metadata group has one.
+    pub registration: Option<&'a Registration>,
     pub shard_count: u32,
 }
 
-pub(super) struct Verifier {
+pub(crate) struct Verifier {
     pub result: Verification,
     /// Whether a restore to the latest time needs a batch or a checkpoint that is damaged.
     pub needs_checkpoint: bool,
@@ -101,10 +102,11 @@ impl Verifier {
         for result in chain.list_index_names().map(read_copy) {
             self.record_result(context, result, || chain.write_index(context.index).map(|_| true))?;
         }
-        if chain.group == GroupId::METADATA {
-            let (storage, shard_count) = (context.storage, context.shard_count);
-            for result in storage.check_registration() {
-                let repair = || storage.register_cluster(shard_count).map(|()| true);
+        if let Some(registration) = context.registration {
+            for result in registration.check_objects(chain.archive) {
+                let repair = || {
+                    registration.write_objects(chain.archive, context.shard_count).map(|()| true)
+                };
                 self.record_result(context, result, repair)?;
             }
         }
@@ -157,8 +159,7 @@ impl Verifier {
             let names = stored.objects.iter().map(|object| object.name.clone()).collect();
             let verified_names = std::mem::replace(&mut self.names, names);
             self.objects = stored.objects;
-            self.objects
-                .retain(|object| !object.is_inherited && !verified_names.contains(&object.name));
+            self.objects.retain(|object| !verified_names.contains(&object.name));
             // Elections restart the pass, and must starve no object.
             self.objects
                 .shuffle(&mut SmallRng::seed_from_u64(self.last.time.get_unsigned_micros()));
@@ -175,7 +176,7 @@ impl Verifier {
         object: &FileObject,
     ) -> Result<u64, StorageError> {
         let (archive, name) = (context.chain.archive, &object.name);
-        let size_bytes = READ_SIZE_BYTES.min(object.size_bytes - self.offset);
+        let size_bytes = OBJECT_PIECE_BYTES.min(object.size_bytes - self.offset);
         let range = self.offset..self.offset + size_bytes;
         let result = match archive.fetch_range(name, range.clone()) {
             Ok(piece) if piece.len() as u64 == size_bytes => {
@@ -187,19 +188,12 @@ impl Verifier {
                 let is_intact = self.hasher.digest128() == object.hash;
                 is_intact
                     .then_some(())
-                    .ok_or_else(|| create_damage_error(name, "its checksum differs"))
+                    .ok_or_else(|| StorageError::new_damaged(name, "its checksum differs"))
             }
-            result => result.and(Err(create_damage_error(name, "it is truncated"))),
+            result => result.and(Err(StorageError::new_damaged(name, "it is truncated"))),
         };
         self.restart_object();
-        self.record_result(context, result, || {
-            let file = context.manifest.list_files().find(|file| file.hash == object.hash);
-            let Some(file) = file else { return Ok(false) };
-            match archive.upload_object(name, FileVerifier::read_pieces(file)) {
-                Err(StorageError::Corrupt { .. }) => Ok(false),
-                result => result.map(|()| true),
-            }
-        })?;
+        self.record_result(context, result, || object.upload_copy(archive, context.checkpoint))?;
         self.finish_object();
         Ok(size_bytes)
     }
@@ -225,7 +219,7 @@ impl Verifier {
             Ok(value) => Some(value),
             Err(StorageError::DamagedObject { object: name, reason }) => {
                 // Every object is missing from an archive that is not mounted.
-                context.storage.verify_archive()?;
+                context.checkpoint.get_storage().verify_archive()?;
                 let is_repaired = repair()?;
                 tracing::error!(name, reason, is_repaired, "an object of the backup is damaged");
                 metrics::counter!("tailfold_corrupt_files_total").increment(is_repaired.into());

@@ -5,7 +5,7 @@ use serde::{Serialize, Serializer, de::DeserializeOwned, ser::SerializeTuple};
 use tailfold_fuzz::fuzz_parser;
 use tailfold_protocol::codec::{decode_prefix, encode_value};
 
-use super::{
+use crate::{
     StampedEntry,
     batch::{BatchHeader, decode_entries},
     chain::Index,

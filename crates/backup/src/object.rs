@@ -14,20 +14,17 @@ use tailfold_protocol::{
     codec::{decode_value_in, encode_oldest_into},
     version::FormatVersion,
 };
+use tailfold_storage::{Archive, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::{Archive, StorageError, archive::create_archive_error};
 
 const MAGIC: &[u8; 4] = b"TFBK";
 const CHECKSUM_RANGE: Range<usize> = 4..12;
 const LENGTH_RANGE: Range<usize> = 12..16;
 const HEADER_BYTES: usize = LENGTH_RANGE.end + 1;
 /// Covers any batch, checkpoint or index.
-pub(super) const WHOLE_OBJECT: Range<u64> = 0..1 << 30;
-/// The size of one request for a file's content.
-pub(super) const READ_SIZE_BYTES: u64 = 8 << 20;
+pub(crate) const WHOLE_OBJECT: Range<u64> = 0..1 << 30;
 
-pub(super) fn append_frame(value: &impl Serialize, object: &mut Vec<u8>) {
+pub(crate) fn append_frame(value: &impl Serialize, object: &mut Vec<u8>) {
     let start = object.len();
     object.extend_from_slice(MAGIC);
     object.resize(start + HEADER_BYTES, 0);
@@ -39,14 +36,14 @@ pub(super) fn append_frame(value: &impl Serialize, object: &mut Vec<u8>) {
     frame[CHECKSUM_RANGE].copy_from_slice(&checksum.to_le_bytes());
 }
 
-pub(super) fn encode_frame(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode_frame(value: &impl Serialize) -> Bytes {
     let mut object = Vec::new();
     append_frame(value, &mut object);
     object.into()
 }
 
 /// Decodes and removes the first frame of `bytes`, which are from the object `name`.
-pub(super) fn take_frame<T: DeserializeOwned>(
+pub(crate) fn take_frame<T: DeserializeOwned>(
     name: &str,
     bytes: &mut Bytes,
 ) -> Result<T, StorageError> {
@@ -56,7 +53,8 @@ pub(super) fn take_frame<T: DeserializeOwned>(
         let checksum = xxh3_64(&frame[CHECKSUM_RANGE.end..]).to_le_bytes();
         (frame.starts_with(MAGIC) && frame[CHECKSUM_RANGE] == checksum).then_some(frame)
     };
-    let frame = find_frame().ok_or_else(|| create_damage_error(name, "its checksum differs"))?;
+    let frame =
+        find_frame().ok_or_else(|| StorageError::new_damaged(name, "its checksum differs"))?;
     let number = frame[LENGTH_RANGE.end];
     let version = number.try_into().map_err(|_| StorageError::UnsupportedVersion {
         path: name.into(),
@@ -69,71 +67,70 @@ pub(super) fn take_frame<T: DeserializeOwned>(
 }
 
 /// Like [`take_frame`], for the frame that ends the object.
-pub(super) fn take_last_frame<T: DeserializeOwned>(
+pub(crate) fn take_last_frame<T: DeserializeOwned>(
     name: &str,
     mut bytes: Bytes,
 ) -> Result<T, StorageError> {
     let value = take_frame(name, &mut bytes)?;
-    bytes.is_empty().then_some(value).ok_or_else(|| create_damage_error(name, "it is too long"))
-}
-
-pub(super) fn create_damage_error(name: &str, reason: &str) -> StorageError {
-    StorageError::DamagedObject { object: name.to_owned(), reason: reason.to_owned() }
-}
-
-pub(super) fn convert_read_error(name: &str, error: io::Error) -> StorageError {
-    match error.kind() {
-        io::ErrorKind::NotFound => create_damage_error(name, "it is missing"),
-        io::ErrorKind::UnexpectedEof => create_damage_error(name, "it is truncated"),
-        _ => create_archive_error(name, error),
-    }
+    bytes
+        .is_empty()
+        .then_some(value)
+        .ok_or_else(|| StorageError::new_damaged(name, "it is too long"))
 }
 
 /// Returns a wrapped `StorageError` unchanged.
 fn convert_write_error(name: &str, error: io::Error) -> StorageError {
-    error.downcast().unwrap_or_else(|error| create_archive_error(name, error))
+    error.downcast().unwrap_or_else(|error| StorageError::new_unavailable(name, error))
 }
 
 /// Returns `None` for a missing or damaged object.
-pub(super) fn skip_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+pub(crate) fn skip_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
     match result {
         Err(StorageError::DamagedObject { .. }) => Ok(None),
         result => result.map(Some),
     }
 }
 
-impl dyn Archive + '_ {
-    pub(super) fn fetch_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StorageError> {
-        self.read_range(name, range).map_err(|error| convert_read_error(name, error))
-    }
-
+/// Requests for the backup's objects. Every method blocks.
+pub(crate) trait ObjectRequests {
     /// Returns the value of an object that has one frame.
-    pub(super) fn fetch_value<T: DeserializeOwned>(&self, name: &str) -> Result<T, StorageError> {
+    fn fetch_value<T: DeserializeOwned>(&self, name: &str) -> Result<T, StorageError>;
+
+    /// Returns false, and changes nothing, if the object exists.
+    fn insert_object(&self, name: &str, content: Bytes) -> Result<bool, StorageError>;
+
+    /// Replaces the value of an object that has one frame, or fails if another writer does so
+    /// meanwhile. `update` receives `None` for a missing or damaged object.
+    fn update_value<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        update: impl FnMut(Option<T>) -> Result<T, StorageError>,
+    ) -> Result<(), StorageError>;
+
+    /// Creates or replaces an object. An error of `pieces` is returned unchanged.
+    fn upload_object(
+        &self,
+        name: &str,
+        pieces: impl IntoIterator<Item = Result<Bytes, StorageError>>,
+    ) -> Result<(), StorageError>;
+}
+
+impl ObjectRequests for dyn Archive + '_ {
+    fn fetch_value<T: DeserializeOwned>(&self, name: &str) -> Result<T, StorageError> {
         take_last_frame(name, self.fetch_range(name, WHOLE_OBJECT)?)
     }
 
-    pub(crate) fn has_object(&self, name: &str) -> Result<bool, StorageError> {
-        match self.read_range(name, 0..1) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            Err(error) => Err(create_archive_error(name, error)),
-            Ok(_) => Ok(true),
-        }
-    }
-
-    /// Returns false, and changes nothing, if the object exists.
-    pub(super) fn insert_object(&self, name: &str, content: Bytes) -> Result<bool, StorageError> {
+    fn insert_object(&self, name: &str, content: Bytes) -> Result<bool, StorageError> {
         let size_bytes = content.len();
         match self.create_object(name, content) {
             Ok(()) => record_upload(size_bytes as u64),
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(false),
-            Err(error) => return Err(create_archive_error(name, error)),
+            Err(error) => return Err(StorageError::new_unavailable(name, error)),
         }
         Ok(true)
     }
 
-    /// Replaces the value of an object that has one frame, or fails if another writer does so
-    /// meanwhile. `update` receives `None` for a missing or damaged object.
-    pub(super) fn update_value<T: Serialize + DeserializeOwned>(
+    fn update_value<T: Serialize + DeserializeOwned>(
         &self,
         name: &str,
         mut update: impl FnMut(Option<T>) -> Result<T, StorageError>,
@@ -148,8 +145,7 @@ impl dyn Archive + '_ {
         result.map(|()| record_upload(size_bytes)).map_err(|error| convert_write_error(name, error))
     }
 
-    /// Creates or replaces an object. An error of `pieces` is returned unchanged.
-    pub(crate) fn upload_object(
+    fn upload_object(
         &self,
         name: &str,
         pieces: impl IntoIterator<Item = Result<Bytes, StorageError>>,
@@ -161,10 +157,6 @@ impl dyn Archive + '_ {
         self.put_object(name, &mut pieces).map_err(|error| convert_write_error(name, error))?;
         record_upload(size_bytes);
         Ok(())
-    }
-
-    pub(super) fn remove_object(&self, name: &str) -> Result<(), StorageError> {
-        self.delete_object(name).map_err(|error| create_archive_error(name, error))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Each cluster adds an object and changes no other, so a restored cluster can share its source's URL.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
@@ -10,15 +10,13 @@ use tailfold_protocol::{
     archive::ArchiveConfig,
     backup::{RestoreConfig, RestoreSource},
 };
+use tailfold_storage::{Archive, ArchiveOpener, SourceArchive, StorageError};
 
-use super::{
+use crate::{
     RestoreError,
     chain::{Chain, LOOKAHEAD_COUNT},
-    object::{create_damage_error, encode_frame, skip_damage, take_last_frame},
-};
-use crate::{
-    Archive, Storage, StorageError,
-    archive::{MARKER_NAME, ObjectStoreArchive, create_archive_error},
+    object::{ObjectRequests, encode_frame, skip_damage, take_last_frame},
+    restore::lacks_first_backup,
 };
 
 const CATALOG_PREFIX: &str = "clusters";
@@ -34,13 +32,14 @@ struct ClusterRecord {
 }
 
 /// What a cluster writes about itself.
-pub(crate) struct Registration {
-    pub cluster: RestoreSource,
-    pub restore: Option<RestoreConfig>,
+pub struct Registration {
+    pub(crate) opener: Arc<dyn ArchiveOpener>,
+    pub(crate) cluster: RestoreSource,
+    pub(crate) restore: Option<RestoreConfig>,
 }
 
 struct Catalog {
-    archive: ObjectStoreArchive,
+    archive: Arc<dyn Archive>,
     /// In the order of their registration.
     cluster_ids: Vec<String>,
     /// The first one after those in use.
@@ -48,8 +47,11 @@ struct Catalog {
 }
 
 impl Catalog {
-    fn read_catalog(config: &ArchiveConfig) -> Result<Self, StorageError> {
-        let archive = ObjectStoreArchive::new(config, CATALOG_PREFIX)?;
+    fn read_catalog(
+        opener: &dyn ArchiveOpener,
+        config: &ArchiveConfig,
+    ) -> Result<Self, StorageError> {
+        let archive = opener.open_archive(config, CATALOG_PREFIX)?;
         let (mut cluster_ids, mut slot, mut free_slot) = (Vec::new(), 0, 0);
         while slot < free_slot + LOOKAHEAD_COUNT {
             let name = format!("{CATALOG_PREFIX}/{slot}");
@@ -60,7 +62,7 @@ impl Catalog {
 
                 // Without s3:ListBucket, a missing object is forbidden.
                 Err((io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied, _)) => continue,
-                Err((_, error)) => return Err(create_archive_error(&name, error)),
+                Err((_, error)) => return Err(StorageError::new_unavailable(&name, error)),
             }
             free_slot = slot;
         }
@@ -68,55 +70,49 @@ impl Catalog {
     }
 }
 
-impl Storage {
-    /// Makes the metadata group's backup add this cluster to the catalog at the archive's URL.
-    pub fn with_registration(self, cluster: RestoreSource, restore: Option<RestoreConfig>) -> Self {
-        Self { registration: Some(Registration { cluster, restore }.into()), ..self }
-    }
-
-    /// Writes what is missing of this cluster's record and its object in the catalog. Blocks.
-    pub(super) fn register_cluster(&self, shard_count: u32) -> Result<(), StorageError> {
-        let Some((registration, archive)) = self.registration.as_ref().zip(self.archive.as_deref())
-        else {
-            return Ok(());
-        };
+impl Registration {
+    /// Writes what is missing of this cluster's record in `archive` and its object in the catalog.
+    /// Blocks.
+    pub(crate) fn write_objects(
+        &self,
+        archive: &dyn Archive,
+        shard_count: u32,
+    ) -> Result<(), StorageError> {
         if skip_damage(archive.fetch_value::<ClusterRecord>(RECORD_NAME))?.is_none() {
             let encode = |restore| serde_json::to_string(restore).expect("its keys are strings");
-            let record =
-                ClusterRecord { shard_count, restore: registration.restore.as_ref().map(encode) };
+            let record = ClusterRecord { shard_count, restore: self.restore.as_ref().map(encode) };
             archive.upload_object(RECORD_NAME, [Ok(encode_frame(&record))])?;
         }
-        let RestoreSource { cluster_id, archive: config } = &registration.cluster;
-        let catalog = Catalog::read_catalog(config)?;
-        let (archive, slot): (&dyn Archive, _) = (&catalog.archive, catalog.free_slot.to_string());
+        let RestoreSource { cluster_id, archive: config } = &self.cluster;
+        let catalog = Catalog::read_catalog(&*self.opener, config)?;
+        let (archive, slot) = (&*catalog.archive, catalog.free_slot.to_string());
         if catalog.cluster_ids.contains(cluster_id)
             || archive.insert_object(&slot, encode_frame(cluster_id))?
         {
             return Ok(());
         }
         let reason = "it exists and was not readable; permit s3:GetObject for this prefix";
-        Err(create_archive_error(&format!("{CATALOG_PREFIX}/{slot}"), reason))
+        Err(StorageError::new_unavailable(&format!("{CATALOG_PREFIX}/{slot}"), reason))
     }
 
-    /// Returns a result for each object that [`Self::register_cluster`] writes. Blocks.
-    pub(super) fn check_registration(&self) -> Vec<Result<(), StorageError>> {
-        let Some((registration, archive)) = self.registration.as_ref().zip(self.archive.as_deref())
-        else {
-            return Vec::new();
-        };
-        let RestoreSource { cluster_id, archive: config } = &registration.cluster;
+    /// Returns a result for each object that [`Self::write_objects`] writes. Blocks.
+    pub(crate) fn check_objects(&self, archive: &dyn Archive) -> [Result<(), StorageError>; 2] {
+        let RestoreSource { cluster_id, archive: config } = &self.cluster;
         let check_catalog = |catalog: Catalog| match catalog.cluster_ids.contains(cluster_id) {
             true => Ok(()),
-            false => Err(create_damage_error("../clusters", "no object there names this cluster")),
+            false => {
+                Err(StorageError::new_damaged("../clusters", "no object there names this cluster"))
+            }
         };
-        vec![
+        [
             archive.fetch_value::<ClusterRecord>(RECORD_NAME).map(drop),
-            Catalog::read_catalog(config).and_then(check_catalog),
+            Catalog::read_catalog(&*self.opener, config).and_then(check_catalog),
         ]
     }
 }
 
 struct Candidate {
+    archive: SourceArchive,
     source: RestoreSource,
     shard_count: u32,
     restore: Option<RestoreConfig>,
@@ -125,16 +121,18 @@ struct Candidate {
 }
 
 impl Candidate {
-    fn read_candidate(config: &ArchiveConfig, cluster_id: String) -> Result<Self, StorageError> {
-        let archive: &dyn Archive = &ObjectStoreArchive::new(config, &cluster_id)?;
+    fn read_candidate(
+        source_archive: SourceArchive,
+        source: RestoreSource,
+    ) -> Result<Self, StorageError> {
+        let archive: &dyn Archive = &source_archive;
         let ClusterRecord { shard_count, restore } = archive.fetch_value(RECORD_NAME)?;
         let restore = (restore.as_deref().map(serde_json::from_str).transpose())
-            .map_err(|error| create_damage_error(RECORD_NAME, &error.to_string()))?;
+            .map_err(|error| StorageError::new_damaged(RECORD_NAME, error))?;
         let chain = Chain { archive, group: GroupId::METADATA };
         let last_batch = chain.find_end(chain.read_index()?)?.header;
         let last_time = last_batch.map(|batch| batch.time).unwrap_or_default();
-        let source = RestoreSource { cluster_id, archive: config.clone() };
-        Ok(Self { source, shard_count, restore, last_time })
+        Ok(Self { archive: source_archive, source, shard_count, restore, last_time })
     }
 
     /// Returns whether this cluster was restored from `other`, which has not run since.
@@ -146,33 +144,75 @@ impl Candidate {
     }
 }
 
-/// Returns the shard count and the [`RestoreConfig::sources`] of the cluster at `config` that held
-/// the history at `time`, or at the latest time. Fails unless `cluster_id` or the clusters' own
-/// restores leave one candidate. Blocks.
-pub fn select_source(
+/// The cluster whose backup a restore reads.
+pub struct SelectedSource {
+    pub archive: SourceArchive,
+    pub shard_count: u32,
+    /// For [`RestoreConfig::sources`].
+    pub sources: Vec<RestoreSource>,
+    /// The other clusters that never completed a backup, such as those of failed restores.
+    pub skipped_cluster_ids: Vec<String>,
+}
+
+fn list_candidates(
+    opener: &dyn ArchiveOpener,
     config: &ArchiveConfig,
-    cluster_id: Option<&str>,
-    time: Option<Timestamp>,
-) -> Result<(u32, Vec<RestoreSource>), RestoreError> {
-    let cluster_ids = match cluster_id {
-        Some(cluster_id) => vec![cluster_id.to_owned()],
-        None => Catalog::read_catalog(config)?.cluster_ids,
-    };
+    cluster_ids: Vec<String>,
+) -> Result<Vec<Candidate>, RestoreError> {
     let mut candidates = Vec::new();
     for cluster_id in cluster_ids.into_iter().rev() {
+        let archive = opener.open_archive(config, &cluster_id)?;
+        // The first request is not repeated, so that a wrong endpoint is reported at once.
+        let (marker, archive) = (archive.require_marker(), SourceArchive::new(archive));
+        let archive = if marker.is_ok() { archive.with_retries() } else { archive };
+        let source = RestoreSource { cluster_id: cluster_id.clone(), archive: config.clone() };
         // The prefix of a retired cluster is deleted, and its object in the catalog remains. A refusal
-        // can mean the same, but must not hide the cluster that has the latest history.
-        let marker = ObjectStoreArchive::new(config, &cluster_id)?.read_range(MARKER_NAME, 0..1);
-        match (
-            marker.map_err(|error| error.kind()),
-            Candidate::read_candidate(config, cluster_id.clone()),
-        ) {
+        // or a partial deletion can mean the same, but must not hide the latest cluster.
+        match (marker.map_err(|error| error.kind()), Candidate::read_candidate(archive, source)) {
             (Err(io::ErrorKind::NotFound), Err(StorageError::DamagedObject { .. })) => {}
-            (Err(io::ErrorKind::PermissionDenied), Err(_)) if !candidates.is_empty() => {}
+            (Err(io::ErrorKind::PermissionDenied), Err(_))
+            | (_, Err(StorageError::DamagedObject { .. }))
+                if !candidates.is_empty() => {}
             (_, Err(cause)) => return Err(RestoreError::UnreadableCluster { cluster_id, cause }),
             (_, Ok(candidate)) => candidates.push(candidate),
         }
     }
+    Ok(candidates)
+}
+
+/// Removes the clusters that never completed a backup, and returns their ids. Keeps the oldest one if
+/// no other remains, so that its error is reported.
+fn remove_incomplete_candidates(
+    candidates: &mut Vec<Candidate>,
+) -> Result<Vec<String>, RestoreError> {
+    let (mut skipped_ids, mut index) = (Vec::new(), 0);
+    while candidates.len() > 1
+        && let Some(Candidate { archive, source, shard_count, .. }) = candidates.get(index)
+    {
+        let cluster_id = source.cluster_id.clone();
+        match lacks_first_backup(archive, *shard_count) {
+            Ok(true) => skipped_ids.push(candidates.remove(index).source.cluster_id),
+            Ok(false) => index += 1,
+            Err(cause) => return Err(RestoreError::UnreadableCluster { cluster_id, cause }),
+        }
+    }
+    Ok(skipped_ids)
+}
+
+/// Returns the cluster at `config` that held the history at `time`, or at the latest time. Fails
+/// unless `cluster_id` or the clusters' own restores leave one candidate. Blocks.
+pub fn select_source(
+    opener: &dyn ArchiveOpener,
+    config: &ArchiveConfig,
+    cluster_id: Option<&str>,
+    time: Option<Timestamp>,
+) -> Result<SelectedSource, RestoreError> {
+    let cluster_ids = match cluster_id {
+        Some(cluster_id) => vec![cluster_id.to_owned()],
+        None => Catalog::read_catalog(opener, config)?.cluster_ids,
+    };
+    let mut candidates = list_candidates(opener, config, cluster_ids)?;
+    let skipped_cluster_ids = remove_incomplete_candidates(&mut candidates)?;
     let starts_later = |candidate: &&Candidate| {
         let start = candidate.restore.as_ref().map(|restore| restore.source_time);
         time.is_some() && time <= start && candidates.iter().any(|other| candidate.succeeds(other))
@@ -184,9 +224,11 @@ pub fn select_source(
         [] => Err(RestoreError::NoBackup {
             location: cluster_id.map_or(config.url.clone(), |id| format!("{}/{id}", config.url)),
         }),
-        [Candidate { source, shard_count, restore, .. }] => {
+        [Candidate { archive, source, shard_count, restore, .. }] => {
             let ancestors = restore.iter().flat_map(|restore| &restore.sources);
-            Ok((*shard_count, [source].into_iter().chain(ancestors).cloned().collect()))
+            let sources = [source].into_iter().chain(ancestors).cloned().collect();
+            let (archive, shard_count) = (archive.clone(), *shard_count);
+            Ok(SelectedSource { archive, shard_count, sources, skipped_cluster_ids })
         }
         _ => {
             let describe = |Candidate { source, restore, last_time, .. }: &Candidate| {

@@ -8,7 +8,8 @@ use std::{
     time::Duration,
 };
 
-use tailfold_protocol::{LogIndex, MonotonicTime, Timestamp, backup::BackupStatus};
+use tailfold_protocol::{GroupId, LogIndex, MonotonicTime, Timestamp, backup::BackupStatus};
+use tailfold_storage::{GroupStore, StorageError};
 
 pub(super) use self::worker::JobContext;
 use self::worker::{JobArguments, Report, Task, Worker};
@@ -17,7 +18,6 @@ use super::{
     batch::{BatchHeader, CheckpointRef},
     entry_buffer::EntryBuffer,
 };
-use crate::{GroupStore, StorageError};
 
 /// A restore reads the batches of at most this period.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5 * 60);
@@ -96,13 +96,17 @@ impl Maintenance {
     }
 
     pub fn complete_status(&self, status: &mut BackupStatus) {
-        let Report { index, inherited_bytes, damaged_objects, verification, .. } = &self.report;
+        let Report { index, periods, inherited_bytes, damaged_objects, verification, .. } =
+            &self.report;
         if let Some((period, index)) = status.restorable_period.as_mut().zip(*index) {
             period.start = period.start.max(index.get_start_time());
+            let earlier_periods = periods.iter().filter_map(|earlier| index.clip_period(*earlier));
+            status.earlier_periods =
+                earlier_periods.filter(|earlier| earlier.end < period.start).collect();
         }
         let find_error = || self.tasks.iter().find_map(|task| task.error.clone());
         status.error = status.error.take().or_else(find_error);
-        status.inherited_bytes = *inherited_bytes;
+        status.inherited_bytes = inherited_bytes.unwrap_or(status.inherited_bytes);
         status.damaged_objects = damaged_objects.values().cloned().collect();
         status.verification.clone_from(verification);
     }
@@ -110,14 +114,14 @@ impl Maintenance {
     /// `batch` is the last one in the archive. Returns the index of a checkpoint that is awaited.
     pub fn tick(
         &mut self,
-        tick: &BackupTick,
+        tick: &BackupTick<'_>,
         store: &GroupStore,
         batch: BatchHeader,
         buffer: &EntryBuffer,
     ) -> Option<LogIndex> {
-        let config = &store.get_storage().config;
+        let config = store.get_storage().get_config();
         let restore_window = config.restore_window.min(tick.audit_horizon);
-        self.collect_job(tick.now, store);
+        self.collect_job(tick.now.monotonic, store);
         let published_number = batch.checkpoint.map(|checkpoint| checkpoint.number);
         self.unpublished_checkpoint.take_if(|uploaded| Some(uploaded.number) <= published_number);
         let interval = MAX_CHECKPOINT_INTERVAL
@@ -141,13 +145,14 @@ impl Maintenance {
             self.mark.map(|mark| mark.min_index).filter(|index| store.get_durable_index() < *index);
         if self.job.is_none() {
             let is_ready = |task: &Task| {
-                tick.now >= self.tasks[*task as usize].not_before
+                tick.now.monotonic >= self.tasks[*task as usize].not_before
                     && match task {
                         Task::UploadCheckpoint => self.mark.is_some() && awaited_index.is_none(),
                         task => self.has_work(
                             *task,
                             batch,
-                            self.scrubbed_at + config.scrub_interval <= tick.now,
+                            self.scrubbed_at + config.scrub_interval <= tick.now.monotonic,
+                            store.get_storage().get_sources().is_some(),
                         ),
                     }
             };
@@ -155,6 +160,10 @@ impl Maintenance {
                 let arguments = JobArguments {
                     batch,
                     shard_count: tick.shard_count,
+                    registration: tick
+                        .registration
+                        .filter(|_| store.get_group() == GroupId::METADATA)
+                        .cloned(),
                     restore_window,
                     first_batch: self.mark.map_or(0, |mark| mark.batch_number),
                     verification_time: self.verification_time.unwrap_or_default(),
@@ -170,7 +179,13 @@ impl Maintenance {
         awaited_index
     }
 
-    fn has_work(&self, task: Task, batch: BatchHeader, is_scrub_due: bool) -> bool {
+    fn has_work(
+        &self,
+        task: Task,
+        batch: BatchHeader,
+        is_scrub_due: bool,
+        is_restored: bool,
+    ) -> bool {
         let (report, Some(checkpoint)) = (&self.report, batch.checkpoint) else { return false };
         let Some(index) = report.index else { return task == Task::UpdateIndex };
         let verified_time = report.verification.as_ref().map(|result| result.started_at);
@@ -181,7 +196,8 @@ impl Maintenance {
                     && index.recent_batch < batch.number
             }
             Task::DeleteObjects => index.has_expired_objects(),
-            Task::CopyObjects => report.inherited_bytes > 0,
+            Task::CopyObjects => report.inherited_bytes > Some(0),
+            Task::Verify | Task::Scrub if is_restored && report.inherited_bytes != Some(0) => false,
             Task::Verify => {
                 self.verification_time > verified_time && self.verification_time <= Some(batch.time)
             }
@@ -209,6 +225,6 @@ impl Maintenance {
             tracing::warn!(group = %store.get_group(), ?task, %error, "a backup job failed and will be retried");
         }
         state.error = result.as_ref().err().map(StorageError::to_string);
-        state.not_before = now + result.unwrap_or(store.get_storage().config.retry_delay);
+        state.not_before = now + result.unwrap_or(store.get_storage().get_config().retry_delay);
     }
 }

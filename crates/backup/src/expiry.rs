@@ -3,14 +3,14 @@
 //! The index declares them expired before the first deletion, so no reader takes one for damage.
 
 use tailfold_protocol::{GroupId, Timestamp, backup::Period};
+use tailfold_storage::StorageError;
 
-use super::{
+use crate::{
     batch::{BatchHeader, CheckpointRef},
     chain::{Chain, Index, LOOKAHEAD_COUNT},
     checkpoint::list_names,
     object::skip_damage,
 };
-use crate::StorageError;
 
 /// A search from an outdated index cannot pass over this many batches.
 const MIN_RETAINED_BATCH_COUNT: u64 = LOOKAHEAD_COUNT;
@@ -18,7 +18,7 @@ const MIN_RETAINED_BATCH_COUNT: u64 = LOOKAHEAD_COUNT;
 const MAX_DELETIONS_PER_JOB: usize = 256;
 
 impl Index {
-    pub(super) fn has_expired_objects(&self) -> bool {
+    pub(crate) fn has_expired_objects(&self) -> bool {
         self.deleted_batch_count < self.get_first_batch()
             || self.deleted_checkpoint_count < self.get_first_checkpoint()
     }
@@ -27,7 +27,7 @@ impl Index {
 impl Chain<'_> {
     /// Returns the checkpoint from which a restore reaches `window_start`, if it is not the oldest
     /// one yet. A time that all groups have reached stays restorable, however old it is.
-    pub(super) fn select_oldest_checkpoint(
+    pub(crate) fn select_oldest_checkpoint(
         &self,
         index: &Index,
         last: BatchHeader,
@@ -56,7 +56,7 @@ impl Chain<'_> {
     }
 
     /// Deletes some of the expired objects, and records the progress in `index`.
-    pub(super) fn delete_expired_objects(&self, index: &mut Index) -> Result<(), StorageError> {
+    pub(crate) fn delete_expired_objects(&self, index: &mut Index) -> Result<(), StorageError> {
         let mut deletion_count = 0;
         while index.has_expired_objects() && deletion_count < MAX_DELETIONS_PER_JOB {
             if index.deleted_batch_count < index.get_first_batch() {
@@ -92,7 +92,8 @@ impl Chain<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{MemoryArchive, backup::batch::encode_batch};
+    use crate::{batch::encode_batch, object::ObjectRequests};
+    use tailfold_storage::MemoryArchive;
 
     /// Batch N ends at time 10 N. The runs cover the times 5 to 100 and 195 to 400.
     fn build_header(number: u64) -> BatchHeader {
@@ -113,14 +114,38 @@ mod tests {
         }
     }
 
+    fn write_batches(chain: Chain<'_>, last_number: u64) {
+        for number in 0..=last_number {
+            let object = encode_batch(&build_header(number), &[]);
+            chain.archive.insert_object(&chain.get_batch_name(number), object).unwrap();
+        }
+    }
+
+    #[test]
+    fn lists_the_unexpired_periods_on_both_sides_of_an_outage() {
+        let archive = MemoryArchive::default();
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        write_batches(chain, 40);
+        for (oldest_number, last_number, expected) in [
+            (0, 40, &[(5, 100), (195, 400)][..]),
+            (0, 15, &[(5, 100)]),
+            (4, 40, &[(35, 100), (195, 400)]),
+            (25, 40, &[(245, 400)]),
+        ] {
+            let oldest_checkpoint = build_header(oldest_number).checkpoint;
+            let index = Index { oldest_checkpoint, ..Index::default() };
+            let periods = chain.list_periods(&index, build_header(last_number)).unwrap();
+            let actual: Vec<_> =
+                periods.iter().map(|period| (period.start.0, period.end.0)).collect();
+            assert_eq!(actual, expected);
+        }
+    }
+
     #[test]
     fn keeps_the_last_time_that_every_group_covers() {
         let (archive, last) = (MemoryArchive::default(), build_header(40));
         let chain = Chain { archive: &archive, group: GroupId(0) };
-        for number in 0..=last.number {
-            let object = encode_batch(&build_header(number), &[]);
-            chain.archive.insert_object(&chain.get_batch_name(number), object).unwrap();
-        }
+        write_batches(chain, last.number);
         let index = Index {
             recent_batch: last.number,
             restorable_period: last.restorable_period,

@@ -1,22 +1,16 @@
 //! Chooses the time of a restore, and reads what one group needs to reach it.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::path::Path;
 
 use tailfold_protocol::{GroupId, LogIndex, Timestamp, backup::Period};
+use tailfold_storage::{Archive, Checkpoint, GroupStore, Storage, StorageError, WorkloadVisitor};
 
-use super::{
+use crate::{
     StampedEntry,
     batch::{BatchHeader, CheckpointRef, decode_entries},
     chain::{Chain, Index},
     checkpoint::StoredCheckpoint,
-    object::{WHOLE_OBJECT, create_damage_error},
-    sources::add_retries,
-};
-use crate::{
-    Archive, Storage, StorageError,
-    file::{FileKind, StoredFile},
-    manifest::Manifest,
-    segment::Stage,
+    object::WHOLE_OBJECT,
 };
 
 const PLANNING_THREAD_COUNT: usize = 32;
@@ -79,11 +73,36 @@ struct Coverage<'a> {
 impl<'a> Coverage<'a> {
     fn read_coverage(chain: Chain<'a>) -> Result<Self, RestoreError> {
         let index = chain.read_index()?;
-        let (last, index) = (chain.find_end(index)?.header, index.unwrap_or_default());
-        let (last, mut period) = (last.zip(last.and_then(|batch| batch.restorable_period)))
-            .ok_or(RestoreError::Incomplete { group: chain.group })?;
+        let last = chain.find_end(index)?.header;
+        let Some((last, mut period)) = last.zip(last.and_then(|batch| batch.restorable_period))
+        else {
+            // The index is written after the first batch that can be restored.
+            return Err(match index.filter(|index| index.restorable_period.is_some()) {
+                Some(Index { recent_batch, .. }) => StorageError::new_damaged(
+                    &chain.get_batch_name(recent_batch),
+                    "it is missing or unreadable",
+                )
+                .into(),
+                None => RestoreError::Incomplete { group: chain.group },
+            });
+        };
+        let index = index.unwrap_or_default();
         period.start = period.start.max(index.get_start_time());
         Ok(Self { chain, index, last, period })
+    }
+
+    fn read_all_coverages(
+        archive: &'a dyn Archive,
+        shard_count: u32,
+    ) -> Result<Vec<Self>, RestoreError> {
+        let groups: Vec<_> = (0..shard_count).map(GroupId).chain([GroupId::METADATA]).collect();
+        map_in_parallel(archive, PLANNING_THREAD_COUNT, &groups, |&group| {
+            Self::read_coverage(Chain { archive, group })
+        })
+    }
+
+    fn list_periods(&self) -> Result<Vec<Period>, StorageError> {
+        self.chain.list_periods(&self.index, self.last)
     }
 
     /// Returns the restore to `time` or else to the nearest earlier time that is covered.
@@ -139,6 +158,29 @@ impl<'a> Coverage<'a> {
     }
 }
 
+/// Returns the periods that all groups cover, oldest first.
+fn list_common_periods(coverages: &[Coverage<'_>]) -> Result<Vec<Period>, StorageError> {
+    let archive = coverages[0].chain.archive;
+    map_in_parallel(archive, PLANNING_THREAD_COUNT, coverages, Coverage::list_periods)
+        .map(Period::intersect_lists)
+}
+
+/// Returns whether the cluster of `archive` never had a time to which it could be restored. Damage is
+/// no evidence of that. Blocks.
+pub(crate) fn lacks_first_backup(
+    archive: &dyn Archive,
+    shard_count: u32,
+) -> Result<bool, StorageError> {
+    match Coverage::read_all_coverages(archive, shard_count) {
+        Ok(coverages) => {
+            let has_expiry = coverages.iter().any(|group| group.index.oldest_checkpoint.is_some());
+            Ok(!has_expiry && list_common_periods(&coverages)?.is_empty())
+        }
+        Err(RestoreError::Storage(cause @ StorageError::ArchiveUnavailable { .. })) => Err(cause),
+        Err(error) => Ok(matches!(error, RestoreError::Incomplete { .. })),
+    }
+}
+
 impl RestorePlan {
     /// Plans the restore to `requested_time`, or to the latest time that is covered. Blocks.
     pub fn plan_restore(
@@ -146,10 +188,7 @@ impl RestorePlan {
         shard_count: u32,
         requested_time: Option<Timestamp>,
     ) -> Result<Self, RestoreError> {
-        let groups: Vec<_> = (0..shard_count).map(GroupId).chain([GroupId::METADATA]).collect();
-        let coverages = map_in_parallel(archive, PLANNING_THREAD_COUNT, &groups, |&group| {
-            Coverage::read_coverage(Chain { archive, group })
-        })?;
+        let coverages = Coverage::read_all_coverages(archive, shard_count)?;
         let times = coverages.iter().map(|coverage| coverage.last.time);
         let source_time = times.max().expect("there is a metadata group");
         let ends = coverages.iter().map(|coverage| coverage.period.end);
@@ -161,9 +200,8 @@ impl RestorePlan {
                     coverage.find_restore(time)
                 })?;
             let Some(restores) = restores.into_iter().collect::<Option<Vec<_>>>() else {
-                let periods = coverages.iter().map(|coverage| Some(coverage.period));
-                return Err(match Period::intersect_all(periods) {
-                    Some(period) => RestoreError::TooEarly { requested, period },
+                return Err(match list_common_periods(&coverages)?.first() {
+                    Some(&period) => RestoreError::TooEarly { requested, period },
                     None => RestoreError::NoCommonTime { requested },
                 });
             };
@@ -203,21 +241,18 @@ fn map_in_parallel<T: Sync, U: Send, E: Send>(
     })
 }
 
-impl Storage {
-    /// Calls `restore` for each group, with a storage whose reads outlast a short outage of the
-    /// source. Does nothing without a source. Blocks.
-    pub fn restore_groups<E: Send>(
-        &self,
-        groups: &[GroupId],
-        thread_count: usize,
-        restore: impl Fn(&Self, GroupId) -> Result<(), E> + Sync,
-    ) -> Result<(), E> {
-        let Some(time) = self.sources.time else { return Ok(()) };
-        let archives = self.sources.archives.iter().map(|archive| add_retries(archive.0.clone()));
-        let storage = self.clone().with_sources(time, archives.collect());
-        let archive = &*self.sources.archives[0].0;
-        map_in_parallel(archive, thread_count, groups, |group| restore(&storage, *group)).map(drop)
-    }
+/// Calls `restore` for each group, with a storage whose reads outlast a short outage of the source.
+/// Does nothing if `storage` has no source. Blocks.
+pub fn restore_groups<E: Send>(
+    storage: &Storage,
+    groups: &[GroupId],
+    thread_count: usize,
+    restore: impl Fn(&Storage, GroupId) -> Result<(), E> + Sync,
+) -> Result<(), E> {
+    let Some(sources) = storage.get_sources() else { return Ok(()) };
+    let storage = storage.clone().with_sources(sources.clone().with_retries());
+    map_in_parallel(&sources.archives[0], thread_count, groups, |group| restore(&storage, *group))
+        .map(drop)
 }
 
 /// The checkpoint and the batches that restore one group. Every method blocks.
@@ -231,9 +266,9 @@ pub struct GroupRestore<'a> {
 impl<'a> GroupRestore<'a> {
     /// Finds the objects for the time and the source of [`Storage::with_sources`].
     pub fn find_objects(storage: &'a Storage, group: GroupId) -> Result<Self, RestoreError> {
-        let requested = storage.sources.time.expect("the storage has a source");
-        let coverage =
-            Coverage::read_coverage(Chain { archive: &storage.sources.archives[0], group })?;
+        let sources = storage.get_sources().expect("the storage has a source");
+        let requested = sources.time;
+        let coverage = Coverage::read_coverage(Chain { archive: &sources.archives[0], group })?;
         match coverage.find_restore(requested)? {
             Some(restore) if restore.time == requested => Ok(restore),
             Some(restore) => Err(RestoreError::NotCovered { requested, nearest: restore.time }),
@@ -269,22 +304,17 @@ impl<'a> GroupRestore<'a> {
             .map(|number| self.chain.get_batch_name(number))
     }
 
-    /// Returns the checkpoint's manifest, all of whose files are remote.
-    pub(crate) fn read_manifest(&self, storage: &Storage) -> Result<Manifest, StorageError> {
-        let name = self.chain.get_checkpoint_name(self.checkpoint.number);
-        let StoredCheckpoint { manifest, objects } = self.chain.archive.fetch_value(&name)?;
-        let mut manifest = Manifest::decode(&manifest, Path::new(&name))?;
-        let names = objects.into_iter().map(|object| (object.hash, object.name));
-        manifest.remote_files = Some(Arc::new(names.collect::<BTreeMap<_, _>>()));
-        manifest.expired_objects.clear();
-        for segment in manifest.segments.iter_mut().filter(|_| storage.archive.is_none()) {
-            if let Stage::Archived(object) = segment.stage {
-                let content = (object.size_bytes, object.hash);
-                segment.file = StoredFile::new(segment.file.id, FileKind::Segment, content).into();
-                segment.stage = Stage::Final;
-            }
-        }
-        Ok(manifest)
+    /// Replaces the content of `path` with the checkpoint. See [`GroupStore::open_backup`].
+    pub fn open_store(
+        &self,
+        storage: &Storage,
+        path: &Path,
+        visit_workload: &mut WorkloadVisitor<'_>,
+    ) -> Result<(GroupStore, Checkpoint), StorageError> {
+        let StoredCheckpoint { manifest, objects } =
+            self.chain.read_checkpoint(self.checkpoint.number)?;
+        let names = objects.into_iter().map(|object| (object.hash, object.name)).collect();
+        GroupStore::open_backup(storage, path, self.chain.group, (&manifest, names), visit_workload)
     }
 
     /// Passes the entries after `checkpoint_index`, up to the restore's time, to `visit`.
@@ -302,7 +332,7 @@ impl<'a> GroupRestore<'a> {
             for entry in entries.into_iter().filter(is_needed) {
                 if entry.index != next_index {
                     let reason = format!("it has entry {} in place of {next_index}", entry.index);
-                    return Err(create_damage_error(&name, &reason));
+                    return Err(StorageError::new_damaged(&name, reason));
                 }
                 next_index = next_index + 1;
                 visit(entry)?;
@@ -315,7 +345,8 @@ impl<'a> GroupRestore<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{MemoryArchive, backup::batch::encode_batch};
+    use crate::{batch::encode_batch, object::ObjectRequests};
+    use tailfold_storage::MemoryArchive;
 
     #[test]
     fn finds_a_run_whose_checkpoint_only_the_next_run_names() {

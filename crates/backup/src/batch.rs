@@ -12,9 +12,9 @@ use tailfold_protocol::{
     codec::{decode_value, encode_into},
     replication::{LogEntry, LogPosition},
 };
+use tailfold_storage::StorageError;
 
-use super::object::{append_frame, create_damage_error, take_frame, take_last_frame};
-use crate::StorageError;
+use crate::object::{append_frame, take_frame, take_last_frame};
 
 const COMPRESSION_LEVEL: i32 = -1;
 /// The memory that an entry occupies apart from its data.
@@ -33,7 +33,7 @@ impl StampedEntry {
         LogPosition { term: self.entry.term, index: self.index }
     }
 
-    pub(super) fn get_size_bytes(&self) -> u64 {
+    pub(crate) fn get_size_bytes(&self) -> u64 {
         self.entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
@@ -48,7 +48,7 @@ pub(crate) struct CheckpointRef {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct BatchHeader {
+pub(crate) struct BatchHeader {
     pub number: u64,
     /// The number of the first batch of this run.
     pub run_start: u64,
@@ -102,7 +102,7 @@ impl BatchHeader {
     }
 }
 
-pub(super) fn encode_batch(header: &BatchHeader, entries: &[StampedEntry]) -> Bytes {
+pub(crate) fn encode_batch(header: &BatchHeader, entries: &[StampedEntry]) -> Bytes {
     let size_bytes: u64 = entries.iter().map(StampedEntry::get_size_bytes).sum();
     let mut encoded = Vec::with_capacity(size_bytes as usize);
     encode_into(entries, &mut encoded);
@@ -116,16 +116,16 @@ pub(super) fn encode_batch(header: &BatchHeader, entries: &[StampedEntry]) -> By
 }
 
 /// Verifies the object `name`, and returns its header and its compressed entries.
-pub(super) fn split_batch(
+pub(crate) fn split_batch(
     name: &str,
     mut object: Bytes,
 ) -> Result<(BatchHeader, Bytes), StorageError> {
     Ok((take_frame(name, &mut object)?, take_last_frame(name, object)?))
 }
 
-pub(super) fn decode_entries(name: &str, object: Bytes) -> Result<Vec<StampedEntry>, StorageError> {
+pub(crate) fn decode_entries(name: &str, object: Bytes) -> Result<Vec<StampedEntry>, StorageError> {
     let (_, compressed) = split_batch(name, object)?;
     let encoded = zstd::decode_all(&compressed[..])
-        .map_err(|error| create_damage_error(name, &error.to_string()))?;
+        .map_err(|error| StorageError::new_damaged(name, error))?;
     decode_value(&encoded).map_err(StorageError::Malformed)
 }

@@ -10,22 +10,18 @@ use std::{
 };
 
 use tailfold_protocol::{
-    GroupId, Timestamp,
-    backup::{DamagedObject, Verification},
+    Timestamp,
+    backup::{DamagedObject, Period, Verification},
     machine::JobClass,
 };
+use tailfold_storage::{DurableCheckpoint, GroupStore, Storage, StorageError};
 
 use crate::{
-    GroupStore, Storage, StorageError,
-    backup::{
-        batch::{BatchHeader, CheckpointRef},
-        chain::{Chain, Index},
-        checkpoint::{CheckpointUpload, FileObject},
-        object::skip_damage,
-        verifier::{VerificationContext, Verifier},
-    },
-    file::FileVerifier,
-    manifest::Manifest,
+    Registration,
+    batch::{BatchHeader, CheckpointRef},
+    chain::{Chain, Index},
+    checkpoint::{CheckpointUpload, FileObject, sum_inherited_bytes},
+    verifier::{VerificationContext, Verifier},
 };
 
 /// A job that copies or verifies ends after this much, so that a due checkpoint can follow.
@@ -34,11 +30,9 @@ const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(10 * 60);
 const EXPIRIES_PER_WINDOW: u32 = 8;
 
 /// What every job of the backup takes from the store.
-pub(in crate::backup) struct JobContext {
-    pub storage: Storage,
-    group: GroupId,
-    /// The durable manifest at the job's start.
-    manifest: Arc<Manifest>,
+pub(crate) struct JobContext {
+    /// As of the job's start.
+    checkpoint: DurableCheckpoint,
 }
 
 impl JobContext {
@@ -46,8 +40,7 @@ impl JobContext {
         store: &GroupStore,
         job: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Receiver<T> {
-        let (storage, manifest) = (store.get_storage().clone(), store.get_durable_manifest());
-        let context = Self { storage, group: store.get_group(), manifest };
+        let context = Self { checkpoint: store.get_durable_checkpoint() };
         let (sender, receiver) = sync_channel(1);
         // The receiver is gone if the leadership has ended.
         let job = Box::new(move || drop(sender.send(job(&context))));
@@ -55,9 +48,13 @@ impl JobContext {
         receiver
     }
 
+    pub fn get_storage(&self) -> &Storage {
+        self.checkpoint.get_storage()
+    }
+
     pub fn get_chain(&self) -> Chain<'_> {
-        let archive = self.storage.archive.as_deref().expect("a backup has an archive");
-        Chain { archive, group: self.group }
+        let archive = self.get_storage().get_archive().expect("a backup has an archive");
+        Chain { archive, group: self.checkpoint.get_group() }
     }
 }
 
@@ -87,6 +84,8 @@ pub(super) struct JobArguments {
     /// The last one in the archive.
     pub batch: BatchHeader,
     pub shard_count: u32,
+    /// Only the metadata group has one.
+    pub registration: Option<Arc<Registration>>,
     pub restore_window: Duration,
     /// For [`CheckpointRef::first_batch`].
     pub first_batch: u64,
@@ -98,7 +97,10 @@ pub(super) struct JobArguments {
 pub(super) struct Report {
     /// The index that this leader wrote last.
     pub index: Option<Index>,
-    pub inherited_bytes: u64,
+    /// As of the last update of the index, oldest first.
+    pub periods: Vec<Period>,
+    /// `None` before this leader's first checkpoint.
+    pub inherited_bytes: Option<u64>,
     /// The objects that are not repaired, by name.
     pub damaged_objects: BTreeMap<String, DamagedObject>,
     pub verification: Option<Verification>,
@@ -140,10 +142,10 @@ impl Worker {
     ) -> Result<Duration, StorageError> {
         if task == Task::Scrub {
             let read_bytes = self.verify_objects(context, arguments, 1)?;
-            let rate = context.storage.config.scrub_bytes_per_second.max(1);
+            let rate = context.get_storage().get_config().scrub_bytes_per_second.max(1);
             return Ok(Duration::from_secs_f64(read_bytes as f64 / rate as f64));
         }
-        context.storage.verify_archive()?;
+        context.get_storage().verify_archive()?;
         match task {
             Task::UpdateIndex => self.update_index(context.get_chain(), arguments)?,
             Task::UploadCheckpoint => self.upload_checkpoint(context, arguments)?,
@@ -166,26 +168,25 @@ impl Worker {
         context: &JobContext,
         arguments: &JobArguments,
     ) -> Result<(), StorageError> {
-        let JobContext { storage, manifest, group } = context;
-        storage.verify_archive_of(manifest)?;
-        if *group == GroupId::METADATA {
-            storage.register_cluster(arguments.shard_count)?;
+        let (checkpoint, chain) = (&context.checkpoint, context.get_chain());
+        checkpoint.verify_archive()?;
+        if let Some(registration) = &arguments.registration {
+            registration.write_objects(chain.archive, arguments.shard_count)?;
         }
         let upload = CheckpointUpload {
-            storage,
-            chain: context.get_chain(),
-            manifest,
+            chain,
+            checkpoint,
             published: arguments.batch.checkpoint,
             first_retained_number: self.report.index.unwrap_or_default().get_first_checkpoint(),
             copied_names: &self.copied_names,
             guard: &self.guard,
         };
         let (number, mut objects) = upload.upload_checkpoint()?;
-        storage.verify_archive()?;
+        context.get_storage().verify_archive()?;
         objects.retain(|object| object.is_inherited);
-        self.report.inherited_bytes = objects.iter().map(|object| object.size_bytes).sum();
+        self.report.inherited_bytes = Some(sum_inherited_bytes(&objects));
         (self.inherited_objects, self.copied_names) = (objects, BTreeSet::new());
-        let (time, first_batch) = (manifest.times.shard_time, arguments.first_batch);
+        let (time, first_batch) = (checkpoint.get_time(), arguments.first_batch);
         self.report.uploaded_checkpoint = Some(CheckpointRef { number, time, first_batch });
         Ok(())
     }
@@ -207,7 +208,12 @@ impl Worker {
                 chain.select_oldest_checkpoint(&index, batch, shard_count, window_start)?;
             index.oldest_checkpoint = oldest.or(index.oldest_checkpoint);
         }
-        self.write_index(chain, index)
+        self.write_index(chain, index)?;
+        let get_end = |periods: &[Period]| Some(periods.last()?.end);
+        if get_end(&self.report.periods) < restorable_period.map(|period| period.start) {
+            self.report.periods = chain.list_periods(&self.report.index.unwrap_or(index), batch)?;
+        }
+        Ok(())
     }
 
     fn write_index(&mut self, chain: Chain<'_>, index: Index) -> Result<(), StorageError> {
@@ -218,25 +224,17 @@ impl Worker {
     fn copy_objects(&mut self, context: &JobContext) -> Result<(), StorageError> {
         let (archive, mut copied_bytes) = (context.get_chain().archive, 0);
         while copied_bytes < BYTES_PER_JOB
-            && let Some(&FileObject { ref name, size_bytes, hash, .. }) =
-                self.inherited_objects.last()
+            && let Some(object) = self.inherited_objects.last()
         {
-            let mut files = context.manifest.list_files();
-            let local_file = files
-                .find(|file| file.hash == hash && !file.is_remote() && file.get_damage().is_none());
-            if archive.has_object(name)? {
-                tracing::debug!(name, "an earlier leader has copied the object");
-            } else if let Some(file) = local_file {
-                archive.upload_object(name, FileVerifier::read_pieces(file))?;
-            } else {
-                // An object that the source has lost stays missing, which the scrub reports.
-                let pieces = context.storage.read_inherited_object(name, size_bytes, hash);
-                skip_damage(archive.upload_object(name, pieces))?;
+            // An earlier leader can have copied it. One that the source has lost stays missing, which
+            // every verification reports.
+            if !archive.has_object(&object.name)? {
+                object.upload_copy(archive, &context.checkpoint)?;
             }
-            copied_bytes += size_bytes;
-            self.report.inherited_bytes -= size_bytes;
+            copied_bytes += object.size_bytes;
             self.copied_names.extend(self.inherited_objects.pop().map(|object| object.name));
         }
+        self.report.inherited_bytes = Some(sum_inherited_bytes(&self.inherited_objects));
         // The next checkpoint is the first that does not depend on the source.
         self.report.needs_checkpoint = self.inherited_objects.is_empty();
         Ok(())
@@ -252,9 +250,13 @@ impl Worker {
         let report = &mut self.report;
         let index = &report.index.expect("a pass starts after the index is written");
         let verifier = self.verifier.get_or_insert_with(|| Verifier::new(arguments.batch));
-        let JobContext { storage, manifest, .. } = context;
-        let (chain, shard_count) = (context.get_chain(), arguments.shard_count);
-        let context = VerificationContext { storage, chain, index, manifest, shard_count };
+        let context = VerificationContext {
+            chain: context.get_chain(),
+            index,
+            checkpoint: &context.checkpoint,
+            registration: arguments.registration.as_deref(),
+            shard_count: arguments.shard_count,
+        };
         let read_bytes = verifier.verify_objects(&context, min_bytes)?;
         report.needs_checkpoint = std::mem::take(&mut verifier.needs_checkpoint);
         report.is_verifying = !verifier.is_complete(index);

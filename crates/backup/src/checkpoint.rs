@@ -1,0 +1,207 @@
+//! Uploads a checkpoint: a manifest, and each of its files that no earlier checkpoint uploaded.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Weak,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::Timestamp;
+use tailfold_storage::{Archive, CheckpointFile, DurableCheckpoint, StorageError};
+
+use crate::{
+    batch::CheckpointRef,
+    chain::{Chain, ChainEnd, count_objects},
+    object::{ObjectRequests, encode_frame, skip_damage},
+};
+
+/// The content of a checkpoint's object.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredCheckpoint {
+    /// The result of [`DurableCheckpoint::encode_manifest`].
+    pub manifest: Bytes,
+    /// The inherited objects that only earlier checkpoints need, then one for each archived segment,
+    /// and then one for each file. Oldest first within each kind.
+    pub objects: Vec<FileObject>,
+}
+
+/// The object that holds a file or an archived segment.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FileObject {
+    pub name: String,
+    pub size_bytes: u64,
+    pub hash: u128,
+    /// Whether only the source of a restore is known to have it.
+    pub is_inherited: bool,
+}
+
+impl FileObject {
+    /// Returns false for a segment under its name in the archive, which the store deletes.
+    pub fn is_owned_by_backup(&self) -> bool {
+        self.name.starts_with("backup/")
+    }
+
+    /// Uploads the object to `archive` from a file of `checkpoint`, or else from the source of a
+    /// restore. Returns false if neither has an intact copy. Blocks.
+    pub fn upload_copy(
+        &self,
+        archive: &dyn Archive,
+        checkpoint: &DurableCheckpoint,
+    ) -> Result<bool, StorageError> {
+        let Self { ref name, size_bytes, hash, .. } = *self;
+        let is_copy = |file: &CheckpointFile<'_>| file.hash == hash && file.is_intact_on_disk();
+        if let Some(file) = checkpoint.list_files().find(is_copy) {
+            match archive.upload_object(name, file.read_pieces()) {
+                Err(StorageError::Corrupt { .. }) => {}
+                result => return result.map(|()| true),
+            }
+        }
+        let (storage, group) = (checkpoint.get_storage(), checkpoint.get_group());
+        if storage.get_sources().is_none() {
+            return Ok(false);
+        }
+        let pieces = storage.read_inherited_object(group, name, size_bytes, hash);
+        Ok(skip_damage(archive.upload_object(name, pieces))?.is_some())
+    }
+}
+
+/// The arguments of one upload.
+pub(crate) struct CheckpointUpload<'a> {
+    pub chain: Chain<'a>,
+    pub checkpoint: &'a DurableCheckpoint,
+    /// The latest checkpoint that a batch names.
+    pub published: Option<CheckpointRef>,
+    /// Checkpoints with a lower number have expired.
+    pub first_retained_number: u64,
+    /// The inherited objects that have been copied since the previous checkpoint.
+    pub copied_names: &'a BTreeSet<String>,
+    /// The upload is cancelled when this has no strong reference.
+    pub guard: &'a Weak<()>,
+}
+
+impl Chain<'_> {
+    pub(crate) fn read_checkpoint(&self, number: u64) -> Result<StoredCheckpoint, StorageError> {
+        self.archive.fetch_value(&self.get_checkpoint_name(number))
+    }
+
+    /// Returns no objects for a checkpoint that is missing or damaged.
+    pub(crate) fn list_objects(&self, number: u64) -> Result<Vec<FileObject>, StorageError> {
+        Ok(skip_damage(self.read_checkpoint(number))?.unwrap_or_default().objects)
+    }
+
+    /// Returns the size of the inherited objects of the latest checkpoint, if that is intact.
+    pub(crate) fn measure_inherited_bytes(
+        &self,
+        end: ChainEnd,
+    ) -> Result<Option<u64>, StorageError> {
+        let Some(latest) = end.header.and_then(|batch| batch.checkpoint) else { return Ok(None) };
+        let stored = skip_damage(self.read_checkpoint(latest.number))?;
+        Ok(stored.map(|stored| sum_inherited_bytes(&stored.objects)))
+    }
+}
+
+impl CheckpointUpload<'_> {
+    /// Returns the checkpoint's number and its objects. Blocks.
+    pub fn upload_checkpoint(&self) -> Result<(u64, Vec<FileObject>), StorageError> {
+        let Self { chain, checkpoint, .. } = *self;
+        let published_count = self.published.map_or(0, |checkpoint| checkpoint.number + 1);
+        let has_checkpoint = |number| chain.archive.has_object(&chain.get_checkpoint_name(number));
+        let encoded = checkpoint.encode_manifest();
+        let mut min_number = published_count;
+        let (number, previous, stored) = loop {
+            let number = count_objects(min_number, has_checkpoint)?;
+            let previous = if number == 0 { Vec::new() } else { chain.list_objects(number - 1)? };
+            let objects = self.name_objects(number, &previous);
+            let stored = StoredCheckpoint { manifest: encoded.clone(), objects };
+            let name = chain.get_checkpoint_name(number);
+            if chain.archive.insert_object(&name, encode_frame(&stored))? {
+                break (number, previous, stored);
+            }
+            min_number = number + 1;
+        };
+        chain.pin_expired_segments(checkpoint, number, self.first_retained_number)?;
+        let published = match self.published {
+            Some(_) if number == published_count => &previous,
+            Some(checkpoint) => &chain.list_objects(checkpoint.number)?,
+            None => &Vec::new(),
+        };
+        self.upload_files(&stored.objects, &list_names(published), &list_names(&previous))?;
+        Ok((number, stored.objects))
+    }
+
+    /// The objects of `attempted_names` belong to an upload that can have been interrupted.
+    fn upload_files(
+        &self,
+        objects: &[FileObject],
+        uploaded_names: &BTreeSet<&str>,
+        attempted_names: &BTreeSet<&str>,
+    ) -> Result<(), StorageError> {
+        let archive = self.chain.archive;
+        let mut files: BTreeMap<_, _> =
+            self.checkpoint.list_files().map(|file| (file.hash, file)).collect();
+        for FileObject { name, hash, .. } in objects.iter().filter(|object| !object.is_inherited) {
+            self.guard.upgrade().ok_or(StorageError::Cancelled)?;
+            if !uploaded_names.contains(name.as_str())
+                && let Some(file) = files.remove(hash)
+                && !(attempted_names.contains(name.as_str()) && archive.has_object(name)?)
+            {
+                archive.upload_object(name, file.read_pieces())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn name_objects(&self, number: u64, previous_objects: &[FileObject]) -> Vec<FileObject> {
+        let checkpoint = self.checkpoint;
+        let previous: BTreeMap<_, _> =
+            previous_objects.iter().map(|object| (object.hash, object)).collect();
+        let (mut objects, mut final_names) = (Vec::new(), BTreeMap::new());
+        for segment in checkpoint.list_segment_objects() {
+            let (name, size_bytes, hash) = (segment.name, segment.size_bytes, segment.hash);
+            if segment.is_archived {
+                let is_inherited = (previous.get(&hash).filter(|object| object.name == name))
+                    .map_or(segment.is_inherited, |object| object.is_inherited);
+                objects.push(FileObject { name, size_bytes, hash, is_inherited });
+            } else if checkpoint.archives_segments() {
+                // Every replica then finds the object when it archives the segment.
+                final_names.insert(hash, name);
+            }
+        }
+        let Timestamp(time) = checkpoint.get_time();
+        let create_object = |CheckpointFile { size_bytes, hash, inherited_name, .. }| {
+            let inherited_name = inherited_name.filter(|_| number == 0);
+            let name = match (inherited_name, final_names.get(&hash)) {
+                (Some(name), _) => name.to_owned(),
+                (None, Some(name)) => name.clone(),
+                (None, None) => {
+                    self.chain.get_name(format_args!("files/{time}-{number}-{hash:032x}"))
+                }
+            };
+            FileObject { name, size_bytes, hash, is_inherited: inherited_name.is_some() }
+        };
+        objects.extend(checkpoint.list_files().map(|file| {
+            previous.get(&file.hash).map_or_else(|| create_object(file), |&object| object.clone())
+        }));
+        // A merge or a trim has replaced these, and a restore to an earlier time still needs them.
+        let names = list_names(&objects);
+        let is_pending = |object: &&FileObject| {
+            object.is_inherited
+                && !names.contains(object.name.as_str())
+                && !self.copied_names.contains(&object.name)
+        };
+        let pending: Vec<_> = previous_objects.iter().filter(is_pending).cloned().collect();
+        for object in &mut objects {
+            object.is_inherited &= !self.copied_names.contains(&object.name);
+        }
+        [pending, objects].concat()
+    }
+}
+
+pub(crate) fn sum_inherited_bytes(objects: &[FileObject]) -> u64 {
+    objects.iter().filter(|object| object.is_inherited).map(|object| object.size_bytes).sum()
+}
+
+pub(crate) fn list_names(objects: &[FileObject]) -> BTreeSet<&str> {
+    objects.iter().map(|object| object.name.as_str()).collect()
+}

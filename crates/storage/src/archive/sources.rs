@@ -1,0 +1,223 @@
+//! Reads the objects that a restored cluster inherited from the archives of earlier clusters.
+//!
+//! An inherited object keeps its name when it is copied, so every archive that has it is equivalent.
+
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tailfold_protocol::{GroupId, Timestamp};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{Archive, OBJECT_PIECE_BYTES, ObjectUpdate, identity::MARKER_NAME};
+use crate::{Storage, StorageError};
+
+/// The time for which a restore repeats a failed read.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// The backup from which a cluster was created.
+#[derive(Clone)]
+pub struct Sources {
+    /// Segments that were sealed up to this time are inherited.
+    pub time: Timestamp,
+    /// The first one holds the backup.
+    pub archives: Vec<SourceArchive>,
+}
+
+impl Sources {
+    /// Applies [`SourceArchive::with_retries`] to each archive.
+    pub fn with_retries(self) -> Self {
+        Self {
+            archives: self.archives.into_iter().map(SourceArchive::with_retries).collect(),
+            ..self
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum SearchOrder {
+    /// For an archived segment, which is still read when the sources are gone.
+    OwnArchiveFirst,
+    /// For a file, which is read only until it is copied.
+    SourcesFirst,
+}
+
+/// Refuses every change, so that no defect elsewhere can damage a source.
+#[derive(Clone)]
+pub struct SourceArchive {
+    archive: Arc<dyn Archive>,
+    retry_timeout: Duration,
+}
+
+impl SourceArchive {
+    pub fn new(archive: Arc<dyn Archive>) -> Self {
+        Self { archive, retry_timeout: Duration::ZERO }
+    }
+
+    /// Makes each read outlast a short outage, for a caller that would otherwise start again.
+    pub fn with_retries(self) -> Self {
+        Self { retry_timeout: RETRY_TIMEOUT, ..self }
+    }
+}
+
+/// Returns whether a deleted or unmounted archive can answer a read with `error`.
+fn is_refusal(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::NotFound | ErrorKind::PermissionDenied | ErrorKind::NotADirectory
+    )
+}
+
+impl Archive for SourceArchive {
+    fn put_object(
+        &self,
+        _: &str,
+        _: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn create_object(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn update_object(&self, _: &str, _: &mut ObjectUpdate<'_>) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let mut total_delay = Duration::ZERO;
+        loop {
+            let result = self.archive.read_range(name, range.clone());
+            let Err(error) = &result else { return result };
+            if total_delay >= self.retry_timeout || is_refusal(error) {
+                return result;
+            } else if total_delay.is_zero() {
+                tracing::warn!(name, %error, "repeating a read from the source of the restore");
+            }
+            let delay = total_delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            total_delay += delay;
+            if self.has_request_latency() {
+                std::thread::sleep(delay);
+            }
+        }
+    }
+
+    fn delete_object(&self, _: &str) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn has_request_latency(&self) -> bool {
+        self.archive.has_request_latency()
+    }
+}
+
+impl Storage {
+    /// Makes this the storage of a restored cluster.
+    pub fn with_sources(self, sources: Sources) -> Self {
+        assert!(!sources.archives.is_empty(), "a restore has a source");
+        Self { sources: Some(Arc::new(sources)), ..self }
+    }
+
+    pub fn get_sources(&self) -> Option<&Sources> {
+        self.sources.as_deref()
+    }
+
+    pub fn get_restore_time(&self) -> Option<Timestamp> {
+        self.get_sources().map(|sources| sources.time)
+    }
+
+    fn list_source_archives(&self) -> impl Iterator<Item = &dyn Archive> {
+        let archives = self.sources.iter().flat_map(|sources| &sources.archives);
+        archives.map(|archive| archive as &dyn Archive)
+    }
+
+    /// Returns `range` of the object `name` from the first archive that has it: this cluster's or
+    /// a source. Fails with `NotFound` only if the object is lost.
+    pub(crate) fn read_inherited_range(
+        &self,
+        group: GroupId,
+        name: &str,
+        range: Range<u64>,
+        order: SearchOrder,
+    ) -> io::Result<Bytes> {
+        let (first, last) = match order {
+            SearchOrder::OwnArchiveFirst => (self.archive.as_deref(), None),
+            SearchOrder::SourcesFirst => (None, self.archive.as_deref()),
+        };
+        let mut failure = None;
+        for archive in first.into_iter().chain(self.list_source_archives()).chain(last) {
+            match archive.read_range(name, range.clone()) {
+                Ok(bytes) if bytes.len() as u64 == range.end - range.start => return Ok(bytes),
+                Ok(_) => failure = Some(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) if is_refusal(&error) => failure = failure.or(Some(error)),
+                Err(error) => failure = Some(error),
+            }
+        }
+        let find_absent_source = || {
+            let error =
+                self.list_source_archives().find_map(|source| source.require_marker().err())?;
+            let message = "the source of the restore holds no backup; mount it";
+            Some(if is_refusal(&error) {
+                io::Error::new(ErrorKind::NotADirectory, message)
+            } else {
+                error
+            })
+        };
+        // A source can be unmounted, or the operator has deleted it because the backup no longer needs
+        // it. A replica that was down meanwhile must then copy the file from a peer.
+        match failure.or_else(find_absent_source) {
+            Some(error) if !(is_refusal(&error) && self.has_independent_backup(group)?) => {
+                Err(error)
+            }
+            _ => Err(ErrorKind::NotFound.into()),
+        }
+    }
+
+    /// Returns whether the source is gone and this cluster has run without this node. Blocks.
+    pub fn has_retired_source(&self) -> Result<bool, StorageError> {
+        let Some(sources) = self.get_sources() else { return Ok(false) };
+        let source: &dyn Archive = &sources.archives[0].clone().with_retries();
+        let result = match source.require_marker() {
+            Err(error) if is_refusal(&error) => self.has_independent_backup(GroupId::METADATA),
+            result => result.map(|()| false),
+        };
+        result.map_err(|error| StorageError::new_unavailable(MARKER_NAME, error))
+    }
+
+    fn has_independent_backup(&self, group: GroupId) -> io::Result<bool> {
+        let Some((backup, archive)) = self.backup.as_ref().zip(self.archive.as_deref()) else {
+            return Ok(false);
+        };
+        backup.is_independent(archive, group).map_err(io::Error::other)
+    }
+
+    /// Returns the pieces of an inherited object. The last one is an error unless it has `hash`.
+    pub fn read_inherited_object(
+        &self,
+        group: GroupId,
+        name: &str,
+        size_bytes: u64,
+        hash: u128,
+    ) -> impl Iterator<Item = Result<Bytes, StorageError>> {
+        let mut hasher = Box::new(Xxh3::new());
+        (0..size_bytes).step_by(OBJECT_PIECE_BYTES as usize).map(move |start| {
+            let end = size_bytes.min(start + OBJECT_PIECE_BYTES);
+            let piece =
+                (self.read_inherited_range(group, name, start..end, SearchOrder::SourcesFirst))
+                    .map_err(|error| StorageError::from_object_read(name, error))?;
+            hasher.update(&piece);
+            if end == size_bytes && hasher.digest128() != hash {
+                return Err(StorageError::new_damaged(name, "its checksum differs"));
+            }
+            Ok(piece)
+        })
+    }
+}
