@@ -1,5 +1,6 @@
 """Each stock client on a cluster without faults."""
 
+import re
 from itertools import pairwise
 
 import confluent_kafka
@@ -40,12 +41,13 @@ def test_saves_every_codec_and_resumes_from_committed_offsets(
     second = cluster.start_consumer(library, app)
     wait_until(lambda: len(second.read_records()) >= 101)
     second.stop_consumer()
-    *outputs, (key, value, headers) = sorted(second.read_records())
+    *outputs, rejection = sorted(second.read_records())
     assert [f"{key}:{value}" for key, value, _ in outputs] == sorted(
         lines.split(), key=lambda line: line.split(":")
     )
-    assert (key, value) == ("trapping", "NULL")
-    assert headers.startswith("input_offset=0,output_offset=0,rejected=trap")
+    value = r'\{"rejected":\{"reason":"(trap.*)"\}\}'
+    headers = r"input_offset=0,output_offset=0,rejected=\1"
+    assert re.fullmatch(f"trapping:{value}:{headers}", ":".join(rejection))
 
 
 @pytest.mark.parametrize("library", LIBRARIES)

@@ -174,6 +174,10 @@ define_batch!(OutputBatch of OutputRecord);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyedOutput<'a> {
     pub sequence: OutputSequence,
+    /// When the output was committed, in milliseconds since 1970. It is an upper bound for an output
+    /// from before format version 3, and `None` from a log node of release 0.2.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub commit_time_ms: Option<u64>,
     pub key: &'a str,
     pub offset: OutputOffset,
     pub input_offset: InputOffset,

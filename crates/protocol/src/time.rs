@@ -21,6 +21,11 @@ impl Timestamp {
         self.0.max(0).cast_unsigned()
     }
 
+    /// Returns 0 for a time before 1970.
+    pub fn get_unsigned_millis(self) -> u64 {
+        self.get_unsigned_micros() / 1000
+    }
+
     pub fn saturating_add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add_unsigned(to_micros(duration)))
     }

@@ -58,6 +58,7 @@ pub trait ApplyObserver {
         &mut self,
         workload: &Workload,
         sequence: OutputSequence,
+        commit_time_ms: u64,
         output: &OutputRecord<'_>,
     ) {
     }
@@ -455,6 +456,8 @@ impl ShardState {
             }
         };
         workload.commit_step(step, output_count, self.time);
+        let (time_ms, is_v3) =
+            (self.time.get_unsigned_millis(), self.active_version >= FormatVersion::V3);
         for (output_index, output) in (0..).zip(step.decode_outputs().map_while(Result::ok)) {
             let ends_step = output_index + 1 == output_count
                 && output.input_index + 1 == step.input_count
@@ -470,13 +473,12 @@ impl ShardState {
             self.next_output_sequence = sequence + 1;
             let is_rejection = matches!(output.body, OutputBody::Rejected { .. });
             self.counters.rejection_count += u64::from(is_rejection);
-            store.append_output(step.workload, sequence, &record);
+            store.append_output(step.workload, sequence, is_v3.then_some(time_ms), &record);
             if self.active_version >= FormatVersion::V2 {
-                let times =
-                    (self.active_version >= FormatVersion::V3).then_some(&self.output_times);
+                let times = is_v3.then_some(&self.output_times);
                 self.kafka.watermarks.record_output(workload.app, sequence, times);
             }
-            observer.handle_output(workload, sequence, &record);
+            observer.handle_output(workload, sequence, time_ms, &record);
         }
         let failures = step.migrations.iter().filter(|v| **v != MigrationVerdict::Migrated);
         self.counters.failed_migration_count += failures.count() as u64;

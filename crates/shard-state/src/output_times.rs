@@ -1,6 +1,6 @@
 //! When a shard's outputs were committed, so that reads can refuse those before the audit horizon.
 //!
-//! An output has no timestamp. The marks bound its commit time from above, by at most 100 ms or the
+//! The marks bound an output's commit time from above without reading it, by at most 100 ms or the
 //! smaller of 1/16 of its age and 1/512 of the horizon. No output is ever refused early.
 
 use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
@@ -37,6 +37,12 @@ impl OutputTimes {
     pub fn find_first_unexpired(&self, horizon_start: Timestamp) -> OutputSequence {
         let expired_count = self.marks.partition_point(|(time, _)| *time < horizon_start);
         expired_count.checked_sub(1).map(|index| self.marks[index].1).unwrap_or_default()
+    }
+
+    /// Returns a time at or after the commit of `sequence`, unless the current entry committed it.
+    pub fn find_commit_bound(&self, sequence: OutputSequence) -> Option<Timestamp> {
+        let index = self.marks.partition_point(|(_, tail)| *tail <= sequence);
+        self.marks.get(index).map(|(time, _)| *time)
     }
 
     pub fn count_marks(&self) -> usize {
@@ -85,6 +91,8 @@ mod tests {
             let actual = times.find_first_unexpired(get_time(expected)).0;
             let tolerance = (age_s / 16).min(horizon_s / 512);
             assert!((expected - tolerance..=expected).contains(&actual), "age_s={age_s}");
+            let bound = times.find_commit_bound(OutputSequence(expected)).unwrap();
+            assert!((get_time(expected)..=get_time(expected + tolerance)).contains(&bound));
         }
     }
 }

@@ -48,7 +48,13 @@ impl ApplyObserver for Effects {
         self.input_digests.extend((index == WORKLOAD).then(|| InputDigest::from_input(input)));
     }
 
-    fn handle_output(&mut self, _: &Workload, _: OutputSequence, output: &OutputRecord<'_>) {
+    fn handle_output(
+        &mut self,
+        _: &Workload,
+        _: OutputSequence,
+        _: u64,
+        output: &OutputRecord<'_>,
+    ) {
         self.outputs.push((output.offset.0, output.input_offset.0));
     }
 

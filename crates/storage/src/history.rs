@@ -224,8 +224,9 @@ impl History<'_> {
             }
             let sequence = OutputSequence(record.sequence);
             let workload = WorkloadIndex(record.id.workload);
-            result = decode_output(record)
-                .map(|record| batch.push(&SequencedOutput { sequence, workload, record }));
+            result = decode_timed_output(record).map(|(record, commit_time_ms)| {
+                batch.push(&SequencedOutput { sequence, workload, commit_time_ms, record });
+            });
             result.is_ok()
         };
         let index = self.segments.partition_point(|segment| segment.extent.sequence_end <= from);
@@ -375,9 +376,20 @@ impl History<'_> {
 
 #[inline]
 fn decode_output<'a>(record: &Record<'a>) -> Result<OutputRecord<'a>, DecodeError> {
+    decode_timed_output(record).map(|(output, _)| output)
+}
+
+/// From format version 3 on, the commit time in milliseconds follows the body, and then the id of
+/// the timer if there is one.
+#[inline]
+fn decode_timed_output<'a>(
+    record: &Record<'a>,
+) -> Result<(OutputRecord<'a>, Option<u64>), DecodeError> {
     let mut remainder = record.payload;
     let (chain_check, body) = decode_prefix(&mut remainder)?;
+    let commit_time_ms =
+        (!remainder.is_empty()).then(|| decode_prefix(&mut remainder)).transpose()?;
     let timer_id = (!remainder.is_empty()).then(|| decode_value(remainder)).transpose()?;
     let (offset, input_offset) = (OutputOffset(record.id.key), InputOffset(record.id.order));
-    Ok(OutputRecord { offset, input_offset, timer_id, chain_check, body })
+    Ok((OutputRecord { offset, input_offset, timer_id, chain_check, body }, commit_time_ms))
 }

@@ -98,6 +98,8 @@ impl ReadResult {
 pub struct SequencedOutput<'a> {
     pub sequence: OutputSequence,
     pub workload: WorkloadIndex,
+    /// `None` if the output was committed before format version 3.
+    pub commit_time_ms: Option<u64>,
     #[serde(borrow)]
     pub record: OutputRecord<'a>,
 }

@@ -56,12 +56,13 @@ pub(crate) fn convert_record<'a>(
     Ok(KeyedOutput {
         timer_id: None,
         sequence: OutputSequence(offset as u64),
+        commit_time_ms: None,
         key: str::from_utf8(key.unwrap_or_default())?,
         offset: OutputOffset(read_header(OUTPUT_OFFSET_HEADER)?.parse()?),
         input_offset: InputOffset(read_header(INPUT_OFFSET_HEADER)?.parse()?),
-        body: match value {
-            Some(data) => OutputBody::Data(data),
-            None => OutputBody::Rejected { reason: read_header(REJECTED_HEADER)? },
+        body: match find_header(REJECTED_HEADER) {
+            Some(reason) => OutputBody::Rejected { reason: str::from_utf8(reason)? },
+            None => OutputBody::Data(value.context("a record has a null value")?),
         },
     })
 }

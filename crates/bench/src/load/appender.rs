@@ -273,6 +273,7 @@ async fn complete_request(
                 outputs.push(&KeyedOutput {
                     timer_id: None,
                     sequence: Default::default(),
+                    commit_time_ms: None,
                     key: &first_workload.key,
                     offset: OutputOffset(line.offset),
                     input_offset: InputOffset(line.input_offset),

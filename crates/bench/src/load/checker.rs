@@ -308,6 +308,7 @@ mod tests {
                 let output = KeyedOutput {
                     timer_id: None,
                     sequence: OutputSequence(offset),
+                    commit_time_ms: None,
                     key: "key",
                     offset: OutputOffset(offset),
                     input_offset: *input_offset,

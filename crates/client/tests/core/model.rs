@@ -298,6 +298,7 @@ impl Model {
                 outputs.push(&KeyedOutput {
                     timer_id: None,
                     sequence: OutputSequence(*sequence),
+                    commit_time_ms: None,
                     key: "key",
                     offset: OutputOffset(*sequence),
                     input_offset: InputOffset(*sequence),

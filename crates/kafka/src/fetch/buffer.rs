@@ -58,14 +58,18 @@ fn write_output(writer: &mut BatchWriter, output: &KeyedOutput<'_>) {
     if let Some(timer_id) = output.timer_id {
         headers.push((TIMER_ID_HEADER, timer_digits.format(timer_id.0).as_bytes()));
     }
+    let rejection;
     let value = match output.body {
-        OutputBody::Data(data) => Some(data),
+        OutputBody::Data(data) => data,
         OutputBody::Rejected { reason } => {
             headers.push((REJECTED_HEADER, reason.as_bytes()));
-            None
+            // Sinks take a null value for the deletion of its key.
+            rejection = serde_json::json!({ "rejected": { "reason": reason } }).to_string();
+            rejection.as_bytes()
         }
     };
-    writer.push_record(output.sequence.0 as i64, output.key.as_bytes(), value, &headers);
+    writer.set_timestamp(output.commit_time_ms.map_or(-1, u64::cast_signed));
+    writer.push_record(output.sequence.0 as i64, output.key.as_bytes(), Some(value), &headers);
 }
 
 pub(super) struct OutputBuffer {

@@ -1,5 +1,7 @@
 //! Answers `ListOffsets`. An offset is a shard's public output sequence.
 
+use std::ops::Range;
+
 use futures_util::future::join_all;
 use kafka_protocol::{
     ResponseError,
@@ -9,11 +11,13 @@ use kafka_protocol::{
         list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse},
     },
 };
+use tailfold_client::{Cursor, Start, SubscribeOptions, Subscription};
 use tailfold_protocol::{
-    AppId, Error, GroupId, Timestamp,
+    Error, OutputSequence, Timestamp,
     kafka::{KafkaQuery, KafkaResponse, OutputLocation, OutputTarget},
 };
 
+use super::Partition;
 use crate::{
     access::Caller,
     broker::{Broker, describe_wrong_response},
@@ -25,13 +29,26 @@ const EARLIEST_TIMESTAMP: i64 = -2;
 
 pub(super) async fn locate_outputs(
     broker: &Broker,
-    (app, shard): (AppId, GroupId),
+    (app, shard): Partition,
     target: OutputTarget,
 ) -> Result<OutputLocation, Error> {
     match broker.send_query(shard, KafkaQuery::LocateOutputs { app, target }).await? {
         KafkaResponse::Outputs(location) => Ok(location),
         other => Err(describe_wrong_response(other)),
     }
+}
+
+/// Ignores the start and the shards of `options`.
+pub(super) async fn subscribe_partition(
+    broker: &Broker,
+    (app, shard): Partition,
+    start: OutputSequence,
+    options: SubscribeOptions,
+) -> Result<Subscription, Error> {
+    let mut cursor = Cursor::new(&broker.cluster_id, app, &options.key_prefix);
+    cursor.set_position(shard, start.into());
+    let (start, shards) = (Start::Cursor(cursor), Some(vec![shard]));
+    broker.client.subscribe(app, SubscribeOptions { start, shards, ..options }).await
 }
 
 pub(crate) async fn list_offsets(
@@ -59,23 +76,70 @@ async fn find_offset(
     topic: &str,
     request: &ListOffsetsPartition,
 ) -> ListOffsetsPartitionResponse {
-    let target = match request.timestamp {
-        LATEST_TIMESTAMP => OutputTarget::Latest,
-        EARLIEST_TIMESTAMP => OutputTarget::Earliest,
-        time_ms => OutputTarget::Time(Timestamp(time_ms.saturating_mul(1000))),
-    };
     let locate = async {
         let partition = caller.resolve_output(topic, request.partition_index)?;
-        (locate_outputs(&caller.broker, partition, target).await)
+        (locate_time(&caller.broker, partition, request.timestamp).await)
             .map_err(Refusal::map_transient(ResponseError::NotLeaderOrFollower))
     };
     let response =
         ListOffsetsPartitionResponse::default().with_partition_index(request.partition_index);
-    match locate.await.map(|location| location.target) {
-        Ok(Some(sequence)) => {
-            response.with_offset(sequence.0 as i64).with_timestamp(request.timestamp.max(-1))
+    match locate.await {
+        Ok(Some((sequence, time_ms))) => {
+            response.with_offset(sequence.0 as i64).with_timestamp(time_ms)
         }
         Ok(None) => response,
         Err(refusal) => response.with_error_code(refusal.report_code()),
+    }
+}
+
+/// Returns the sequence and the timestamp of the first output that was committed at or after
+/// `time_ms`. The shard knows only a lower bound, from which this function searches by bisection.
+async fn locate_time(
+    broker: &Broker,
+    partition: Partition,
+    time_ms: i64,
+) -> Result<Option<(OutputSequence, i64)>, Error> {
+    let target = match time_ms {
+        LATEST_TIMESTAMP => OutputTarget::Latest,
+        EARLIEST_TIMESTAMP => OutputTarget::Earliest,
+        _ => OutputTarget::Time(Timestamp(time_ms.saturating_mul(1000))),
+    };
+    let location = locate_outputs(broker, partition, target).await?;
+    let (Some(mut low), OutputTarget::Time(_)) = (location.target, target) else {
+        return Ok(location.target.map(|sequence| (sequence, -1)));
+    };
+    // The outputs before `low` are earlier than `time_ms`, and `found` is the first from `high` on.
+    let (mut high, mut found) = (location.high_watermark, None);
+    while low < high {
+        let middle = OutputSequence(low.0.midpoint(high.0));
+        let output = read_first_output(broker, partition, middle..high).await?;
+        // A log node of release 0.2 sends no times.
+        match output.map(|(sequence, time)| (sequence, time.map_or(time_ms, u64::cast_signed))) {
+            Some((sequence, commit_time_ms)) if commit_time_ms < time_ms => low = sequence + 1,
+            output => (high, found) = (middle, output.or(found)),
+        }
+    }
+    Ok(found)
+}
+
+/// Returns the sequence and the commit time of the application's first output in `sequences`.
+async fn read_first_output(
+    broker: &Broker,
+    partition: Partition,
+    sequences: Range<OutputSequence>,
+) -> Result<Option<(OutputSequence, Option<u64>)>, Error> {
+    let location =
+        locate_outputs(broker, partition, OutputTarget::Sequence(sequences.start)).await?;
+    let (requested, first) = (sequences.start.0, location.first.0);
+    let start = location.target.ok_or(Error::Trimmed { requested, first })?;
+    let options = SubscribeOptions { window_bytes_per_shard: 1, ..Default::default() };
+    let mut subscription = subscribe_partition(broker, partition, start, options).await?;
+    loop {
+        let chunk = subscription.next_batch().await?;
+        let output = chunk.outputs.iter().next().transpose()?;
+        if output.is_some() || chunk.next_sequence >= sequences.end {
+            let output = output.filter(|output| output.sequence < sequences.end);
+            return Ok(output.map(|output| (output.sequence, output.commit_time_ms)));
+        }
     }
 }

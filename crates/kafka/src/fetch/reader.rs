@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use kafka_protocol::ResponseError;
 use parking_lot::{Mutex, MutexGuard};
-use tailfold_client::{Cursor, Start, SubscribeOptions, Subscription};
+use tailfold_client::{SubscribeOptions, Subscription};
 use tailfold_protocol::{
     AppId, Error, GroupId, OutputSequence,
     kafka::{OutputLocation, OutputTarget},
@@ -17,7 +17,7 @@ use tokio::{
 
 use super::{
     buffer::{OutputBuffer, encode_chunk},
-    offsets::locate_outputs,
+    offsets::{locate_outputs, subscribe_partition},
 };
 use crate::{access::Caller, broker::Broker, error::Refusal};
 
@@ -96,13 +96,9 @@ impl SharedState {
             let message = format!("offset {offset} is outside {first} to {high_watermark}");
             Refusal::new(ResponseError::OffsetOutOfRange, message)
         })?;
-        let (app, shard) = self.partition;
-        let mut cursor = Cursor::new(&self.broker.cluster_id, app, &key_prefix);
-        cursor.set_position(shard, start.into());
-        let (start, shards) = (Start::Cursor(cursor), Some(vec![shard]));
-        let options = SubscribeOptions { start, key_prefix, shards, ..Default::default() };
-        let subscription =
-            self.broker.client.subscribe(app, options).await.map_err(convert_error)?;
+        let options = SubscribeOptions { key_prefix, ..Default::default() };
+        let subscription = subscribe_partition(&self.broker, self.partition, start, options);
+        let subscription = subscription.await.map_err(convert_error)?;
         let Err(error) = tokio::select! {
             biased;
             result = self.follow_watermark() => result,

@@ -1,4 +1,4 @@
-//! Writes an uncompressed record batch without timestamps.
+//! Writes an uncompressed record batch.
 
 use bytes::BufMut;
 use integer_encoding::VarInt;
@@ -21,13 +21,37 @@ pub struct BatchWriter {
     last_offset_delta: i32,
     record_count: i32,
     attributes: i16,
+    /// Of the first record, the next record and the latest record. -1 means none.
+    first_time_ms: i64,
+    time_ms: i64,
+    max_time_ms: i64,
 }
 
 impl BatchWriter {
     pub fn new(base_offset: i64, capacity_bytes: usize) -> Self {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + capacity_bytes);
         bytes.resize(HEADER_BYTES, 0);
-        Self { bytes, base_offset, last_offset_delta: 0, record_count: 0, attributes: 0 }
+        let (last_offset_delta, record_count, attributes) = Default::default();
+        let [first_time_ms, time_ms, max_time_ms] = [ABSENT.into(); 3];
+        Self {
+            bytes,
+            base_offset,
+            last_offset_delta,
+            record_count,
+            attributes,
+            first_time_ms,
+            time_ms,
+            max_time_ms,
+        }
+    }
+
+    /// Sets the timestamp of the following records.
+    #[inline]
+    pub fn set_timestamp(&mut self, time_ms: i64) {
+        if self.record_count == 0 {
+            self.first_time_ms = time_ms;
+        }
+        (self.time_ms, self.max_time_ms) = (time_ms, self.max_time_ms.max(time_ms));
     }
 
     /// Returns a control batch, which moves a consumer past `offset` without returning a record.
@@ -73,15 +97,17 @@ impl BatchWriter {
         let header_bytes: usize = (headers.iter())
             .map(|(name, value)| measure_field(Some(name.as_bytes())) + measure_field(Some(value)))
             .sum();
-        let attributes_and_timestamp = [0, 0];
-        let size_bytes = attributes_and_timestamp.len()
+        let (attributes, time_delta_ms) = ([0], self.time_ms - self.first_time_ms);
+        let size_bytes = attributes.len()
+            + time_delta_ms.required_space()
             + offset_delta.required_space()
             + measure_field(Some(key))
             + measure_field(value)
             + header_count.required_space()
             + header_bytes;
         self.put_varint(size_bytes as i64);
-        self.bytes.extend_from_slice(&attributes_and_timestamp);
+        self.bytes.extend_from_slice(&attributes);
+        self.put_varint(time_delta_ms);
         self.put_varint(offset_delta);
         self.put_field(Some(key));
         self.put_field(value);
@@ -104,8 +130,8 @@ impl BatchWriter {
         header.put_bytes(0, CHECKSUM_RANGE.len());
         header.put_i16(self.attributes);
         header.put_i32(self.last_offset_delta);
-        header.put_i64(ABSENT.into()); // The first timestamp.
-        header.put_i64(ABSENT.into()); // The greatest timestamp.
+        header.put_i64(self.first_time_ms);
+        header.put_i64(self.max_time_ms);
         header.put_i64(sequence.map_or(ABSENT.into(), |sequence| sequence.producer_id));
         header.put_i16(sequence.map_or(ABSENT.into(), |sequence| sequence.epoch));
         header.put_i32(sequence.map_or(ABSENT.into(), |sequence| sequence.first_sequence));

@@ -16,7 +16,7 @@ pub const INPUT_OFFSET_HEADER: &str = "input_offset";
 pub const TIMER_ID_HEADER: &str = "timer_id";
 /// The offset of an output in its workload's output log, in decimal.
 pub const OUTPUT_OFFSET_HEADER: &str = "output_offset";
-/// The reason for a rejection, whose record has a null value.
+/// The reason for a rejection, whose record has the value `{"rejected":{"reason":…}}`.
 pub const REJECTED_HEADER: &str = "rejected";
 /// A produced record's idempotency key.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

@@ -48,9 +48,10 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         &mut self,
         workload: &Workload,
         sequence: OutputSequence,
+        commit_time_ms: u64,
         output: &OutputRecord<'_>,
     ) {
-        self.leader.subscriptions.handle_output(workload, sequence, output);
+        self.leader.subscriptions.handle_output(workload, sequence, commit_time_ms, output);
     }
 
     #[inline]

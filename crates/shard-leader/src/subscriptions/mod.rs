@@ -159,9 +159,11 @@ impl Subscriptions {
         &mut self,
         workload: &Workload,
         sequence: OutputSequence,
+        commit_time_ms: u64,
         output: &OutputRecord<'_>,
     ) {
-        self.feeds.push_output(workload.app, &build_output(workload, sequence, output));
+        self.feeds
+            .push_output(workload.app, &build_output(workload, sequence, commit_time_ms, output));
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -6,6 +6,7 @@ use tailfold_flow_control::{Tenant, WorkClass};
 use tailfold_protocol::{
     AppId, Error, MonotonicTime, OutputSequence,
     access::has_prefix,
+    codec::batch::measure_batch,
     records::{KeyedOutput, KeyedOutputBatch, OutputRecord},
 };
 use tailfold_service::{Context, Requester, Session};
@@ -47,7 +48,9 @@ impl Subscription {
         requester: Requester,
         outputs: KeyedOutputBatch,
     ) {
-        self.credit_bytes -= outputs.get_size_bytes() as i64;
+        // The subscriber returns credit for the size that the batch has in its version.
+        let version = context.network.get_wire_version(requester.connection);
+        self.credit_bytes -= measure_batch::<KeyedOutputBatch>(version, &outputs.0) as i64;
         self.last_sent = (self.next_sequence, context.now.monotonic);
         let response = state.history.build_response(outputs, self.next_sequence);
         requester.send_shard_result(context, Ok(response));
@@ -69,7 +72,11 @@ impl Subscription {
             let workload = &state.workloads[output.workload];
             self.next_sequence = output.sequence + 1;
             if workload.app == self.app && has_prefix(&workload.key, key_prefix) {
-                outputs.push(&build_output(workload, output.sequence, &output.record));
+                let time_ms = output.commit_time_ms.unwrap_or_else(|| {
+                    let bound = state.output_times.find_commit_bound(output.sequence);
+                    bound.unwrap_or(state.time).get_unsigned_millis()
+                });
+                outputs.push(&build_output(workload, output.sequence, time_ms, &output.record));
                 if outputs.get_size_bytes() >= self.get_batch_limit() {
                     self.read_limit = read_count + read_count / 4 + 1;
                     break;
@@ -87,8 +94,18 @@ impl Subscription {
 pub(super) fn build_output<'a>(
     workload: &'a Workload,
     sequence: OutputSequence,
+    commit_time_ms: u64,
     output: &OutputRecord<'a>,
 ) -> KeyedOutput<'a> {
     let OutputRecord { offset, input_offset, timer_id, body, .. } = *output;
-    KeyedOutput { sequence, key: &workload.key, offset, input_offset, timer_id, body }
+    let commit_time_ms = Some(commit_time_ms);
+    KeyedOutput {
+        sequence,
+        commit_time_ms,
+        key: &workload.key,
+        offset,
+        input_offset,
+        timer_id,
+        body,
+    }
 }

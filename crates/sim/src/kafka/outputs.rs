@@ -1,6 +1,6 @@
 //! Every output of the Kafka clients' applications, as a native subscription returns it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tailfold_client::{Cursor, OutputChunk, Start, SubscribeOptions};
 use tailfold_protocol::{AppId, GroupId, OutputSequence, Timestamp, records::OutputBody};
@@ -10,6 +10,8 @@ use super::{ClientContext, process::CLUSTER_ID};
 use crate::check::{Violation, ensure};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// From a commit to its observation: at least the clocks' skew, and at most a round.
+const AGES_MS: Range<i64> = -500..60_000;
 
 #[derive(Clone, Debug)]
 pub struct ObservedOutput {
@@ -17,6 +19,7 @@ pub struct ObservedOutput {
     pub sequence: OutputSequence,
     /// The input, or `None` if it was rejected.
     pub value: Option<Vec<u8>>,
+    pub commit_time_ms: i64,
     /// The true time at which it was received.
     pub observed_at: Timestamp,
 }
@@ -53,7 +56,14 @@ impl OutputLog {
                 OutputBody::Rejected { .. } => None,
             };
             let (shard, sequence) = (chunk.shard, output.sequence);
-            outputs.push(ObservedOutput { shard, sequence, value, observed_at });
+            let commit_time_ms = output.commit_time_ms.map_or(-1, u64::cast_signed);
+            let age_ms = observed_at.0 / 1000 - commit_time_ms;
+            ensure!(
+                AGES_MS.contains(&age_ms),
+                Timestamps,
+                "{output:?} was received at {observed_at}"
+            );
+            outputs.push(ObservedOutput { shard, sequence, value, commit_time_ms, observed_at });
         }
         Ok(())
     }

@@ -185,7 +185,12 @@ fn append_payment(
         chain_check: Some((payment.key_hash as u32).to_le_bytes()),
         body: OutputBody::Data(&payment.output),
     };
-    store.append_output(workload, OutputSequence(sequence), &output);
+    store.append_output(
+        workload,
+        OutputSequence(sequence),
+        Some(timestamp.get_unsigned_millis()),
+        &output,
+    );
     let Some(content) = &payment.snapshot else { return };
     let chunk_offset = ChunkOffset(chunk_counts[workload.0 as usize]);
     chunk_counts[workload.0 as usize] += 1;

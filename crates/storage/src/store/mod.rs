@@ -112,15 +112,17 @@ impl GroupStore {
         self.active.prefetch_workload(workload.0);
     }
 
-    /// `sequence` is dense from 0.
+    /// `sequence` is dense from 0. `commit_time_ms` must be `None` before format version 3.
     #[inline]
     pub fn append_output(
         &mut self,
         workload: WorkloadIndex,
         sequence: OutputSequence,
+        commit_time_ms: Option<u64>,
         record: &OutputRecord<'_>,
     ) {
-        const MAX_HEADER_BYTES: usize = 26;
+        const MAX_HEADER_BYTES: usize = 36;
+        assert!(record.timer_id.is_none() || commit_time_ms.is_some(), "timer ids need version 3");
         assert_eq!(sequence.0, self.active.get_output_range().end, "output sequences are dense");
         let id =
             RecordId { workload: workload.0, key: record.offset.0, order: record.input_offset.0 };
@@ -132,6 +134,7 @@ impl GroupStore {
         let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, workload.0);
         self.active.append_record(Stream::Outputs, id, (capacity_bytes, 0), get_tails, |page| {
             encode_into(&(record.chain_check, record.body), page);
+            commit_time_ms.iter().for_each(|time_ms| encode_into(time_ms, page));
             record.timer_id.iter().for_each(|timer_id| encode_into(timer_id, page));
         });
     }

@@ -243,6 +243,8 @@ fn check_sequences(replica: &Replica, model: &Model) -> CheckResult {
             let (workload, offset) = model.sequences[sequence as usize];
             assert_eq!((output.sequence.0, output.workload.0), (sequence, workload as u32));
             assert_eq!(output.record, model.workloads[workload].get_output(offset));
+            let expected = &model.workloads[workload].outputs[offset as usize];
+            assert_eq!(output.commit_time_ms, expected.get_commit_time_ms());
         }
         Ok(batch.iter().count())
     })?;

@@ -28,6 +28,13 @@ pub struct Output {
     data: Vec<u8>,
 }
 
+impl Output {
+    /// Some outputs have no time, like those of format version 2.
+    pub fn get_commit_time_ms(&self) -> Option<u64> {
+        (!self.sequence.is_multiple_of(5)).then(|| self.committed_at.get_unsigned_millis())
+    }
+}
+
 #[derive(Default)]
 pub struct Workload {
     pub inputs: Vec<Input>,
@@ -165,7 +172,13 @@ impl Model {
                 Operation::Output(workload, offset) => {
                     let (id, workload) = get_workload(workload);
                     let sequence = OutputSequence(workload.outputs[offset].sequence);
-                    store.append_output(id, sequence, &workload.get_output(offset as u64));
+                    let commit_time_ms = workload.outputs[offset].get_commit_time_ms();
+                    store.append_output(
+                        id,
+                        sequence,
+                        commit_time_ms,
+                        &workload.get_output(offset as u64),
+                    );
                 }
                 Operation::Chunk(workload, offset) => {
                     let (id, workload) = get_workload(workload);

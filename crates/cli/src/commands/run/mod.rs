@@ -114,6 +114,7 @@ impl FoldObserver for Reporter {
             } else {
                 self.printer.write_keyed_output(&KeyedOutput {
                     sequence: Default::default(),
+                    commit_time_ms: None,
                     key,
                     offset,
                     input_offset,

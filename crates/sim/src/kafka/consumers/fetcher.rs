@@ -5,17 +5,16 @@ use std::collections::BTreeMap;
 use kafka_protocol::{
     ResponseError::{self, OffsetOutOfRange},
     messages::{
-        FetchRequest, ListOffsetsRequest,
+        FetchRequest,
         fetch_request::{FetchPartition, FetchTopic},
         fetch_response::PartitionData,
-        list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic},
     },
     protocol::Request,
     records::RecordBatchDecoder,
 };
 use tokio::time::sleep;
 
-use super::{Group, Library, RETRY_DELAY, get_topic_name};
+use super::{Group, Library, RETRY_DELAY, get_topic_name, seeks::build_list_request};
 use crate::{
     check::{Violation, ensure},
     kafka::{
@@ -148,13 +147,8 @@ impl<'a> Fetcher<'a> {
 
     async fn reset_position(&mut self, partition: i32) -> Result<(), Violation> {
         let is_earliest = self.group.resets_to_earliest;
-        let target = ListOffsetsPartition::default()
-            .with_partition_index(partition)
-            .with_timestamp(if is_earliest { -2 } else { -1 });
-        let topic =
-            ListOffsetsTopic::default().with_name(get_topic_name()).with_partitions(vec![target]);
-        let response =
-            self.try_request(3, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
+        let request = build_list_request(partition, if is_earliest { -2 } else { -1 });
+        let response = self.try_request(3, &request).await;
         let result = response.as_ref().map(|response| &response.topics[0].partitions[0]);
         let Some(offset) =
             result.filter(|result| result.error_code == 0).map(|result| result.offset)

@@ -39,15 +39,20 @@ pub struct GroupHistory {
 }
 
 /// Returns the key, the output offset and the content of each output that the consumers read.
-fn list_outputs(outputs: &OutputLog) -> impl Iterator<Item = (&str, usize, &ObservedOutput)> {
+pub fn list_outputs(outputs: &OutputLog) -> impl Iterator<Item = (&str, usize, &ObservedOutput)> {
     let workloads = outputs.workloads.iter().filter(|((app, _), _)| *app == CONSUMER_APP.0);
     workloads.flat_map(|((_, key), outputs)| {
         outputs.iter().enumerate().map(|(offset, output)| (key.as_str(), offset, output))
     })
 }
 
-fn get_coordinates(output: &ObservedOutput) -> (i32, i64) {
+/// Returns the partition and the offset.
+pub fn get_coordinates(output: &ObservedOutput) -> (i32, i64) {
     (output.shard.0 as i32, output.sequence.0 as i64)
+}
+
+pub fn may_be_trimmed(output: &ObservedOutput, time: Timestamp, audit_horizon: Duration) -> bool {
+    time.duration_since(output.observed_at) + AGE_TOLERANCE >= audit_horizon
 }
 
 impl GroupHistory {
@@ -107,10 +112,6 @@ impl GroupHistory {
         Ok(())
     }
 
-    fn may_be_trimmed(&self, output: &ObservedOutput, time: Timestamp) -> bool {
-        time.duration_since(output.observed_at) + AGE_TOLERANCE >= self.audit_horizon
-    }
-
     /// An offset is out of range only if an output at or after it was trimmed.
     pub fn observe_out_of_range(
         &self,
@@ -120,7 +121,7 @@ impl GroupHistory {
     ) -> Result<(), Violation> {
         let has_lost_output = list_outputs(outputs).any(|(.., output)| {
             ((partition, offset)..(partition, i64::MAX)).contains(&get_coordinates(output))
-                && self.may_be_trimmed(output, time)
+                && may_be_trimmed(output, time, self.audit_horizon)
         });
         ensure!(
             has_lost_output,
@@ -142,7 +143,7 @@ impl GroupHistory {
     ) -> Result<(), Violation> {
         let skipped = list_outputs(outputs).find(|(.., output)| {
             ((partition, 0)..(partition, offset)).contains(&get_coordinates(output))
-                && !self.may_be_trimmed(output, time)
+                && !may_be_trimmed(output, time, self.audit_horizon)
         });
         ensure!(
             !is_earliest || skipped.is_none(),
@@ -181,6 +182,8 @@ impl GroupHistory {
             let get_header = |name: &'static str| record.headers.get(name.as_bytes())?.as_deref();
             let is_equal = record.key.as_deref() == Some(key.as_bytes())
                 && get_header("output_offset") == Some(output_offset.to_string().as_bytes())
+                && record.timestamp == output.commit_time_ms
+                && record.value.is_some()
                 && get_header("rejected").is_some() == output.value.is_none()
                 && output.value.as_ref().is_none_or(|value| record.value.as_deref() == Some(value));
             ensure!(

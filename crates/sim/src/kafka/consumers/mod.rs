@@ -7,6 +7,7 @@ mod coordinator;
 mod fetcher;
 mod history;
 mod member;
+mod seeks;
 
 use std::{sync::Arc, time::Duration};
 
@@ -182,6 +183,7 @@ impl Consumers {
         let groups: Vec<_> = groups.collect();
         groups.iter().for_each(|group| drop(context.spawn_task(group.clone().run())));
         context.spawn_task(append_inputs(context.clone()));
+        context.spawn_task(seeks::seek_random_times(context.clone()));
         if context.draw_bool(0.03) {
             context.spawn_task(fill_group_table(context.clone(), groups.clone()));
         }
