@@ -14,10 +14,12 @@ use crate::{
     replica::{DIRECTORY, Replica},
 };
 
+fn find_corruption(replica: &mut Replica) -> Option<String> {
+    (0..2000).find_map(|_| replica.run_job().ok().and_then(|_| replica.store.get_corruption()))
+}
+
 pub fn run_until_corruption(replica: &mut Replica) -> String {
-    let corruption =
-        (0..2000).find_map(|_| replica.run_job().ok().and_then(|_| replica.store.get_corruption()));
-    corruption.expect("the scrub detects the damage")
+    find_corruption(replica).expect("the scrub detects the damage")
 }
 
 #[test]
@@ -38,7 +40,13 @@ fn detects_and_repairs_a_flipped_bit_in_any_file() {
             assert!(matches!(error, StorageError::Corrupt { .. }), "{error}");
             failed_read_count += 1;
         }
-        assert!(run_until_corruption(&mut replica).contains(path.to_str().unwrap()));
+        let Some(corruption) = find_corruption(&mut replica) else {
+            // A merge reads no padding, and can replace the file before the scrub reaches it.
+            assert!(replica.disk.list_files().iter().all(|(other, _)| other != path), "{path:?}");
+            check_replica(&replica, &model).unwrap();
+            continue;
+        };
+        assert!(corruption.contains(path.to_str().unwrap()));
 
         let (import, _) = replica.fetch_checkpoint(&peer).unwrap();
         assert!(replica.store.repair_files(import));
