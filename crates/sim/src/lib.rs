@@ -16,6 +16,7 @@ mod administration;
 mod check;
 mod faults;
 mod guest;
+mod health;
 mod kafka;
 mod pauses;
 mod profile;
@@ -56,6 +57,9 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
 
 /// Like [`run_seed`], with the additions of `variant`.
 pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation> {
+    if variant == Variant::Waits {
+        return health::run_wait_scenario(seed).map(|simulation| summarize_run(&simulation));
+    }
     let mut scheduler = Scheduler::new(seed);
     let mut profile = match seed % 4 {
         0 | 1 => Profile::generate(&mut scheduler),
@@ -99,6 +103,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.run_upgrade(simulation.profile.fault_duration)?;
     simulation.traffic.next_operation_at = None;
     simulation.set_kafka_traffic(false);
+    simulation.verify_health()?;
     simulation.stop_faults()?;
     if simulation.profile.is_targeted && simulation.world.scheduler.random.random_bool(0.4) {
         simulation.require_progress_without_one_node()?;
@@ -115,6 +120,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     // The pauses have ended. A subscriber that is still behind would need the archive.
     simulation.require_progress()?;
     simulation.require_convergence()?;
+    simulation.require_health()?;
 
     simulation.stop_minority()?;
     simulation.set_archive_outage(true);

@@ -34,6 +34,8 @@ pub enum Variant {
     Restore,
     /// Both `restore` and `transfers`
     RestoredTransfers,
+    /// Instead of random faults, one kind of work waits until `status --check` must fail
+    Waits,
     /// Kafka producers and consumers use two gateways, and days pass between the rounds
     Kafka,
     /// Half of the faults are an operator's releases, and the first module has a field to lose
@@ -71,6 +73,7 @@ impl Variant {
             | Self::UpgradedTransfers
             | Self::UnorderedTimers
             | Self::Restore
+            | Self::Waits
             | Self::RestoredTransfers => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),
             Self::KeepsInstanceInJob => Some(SpeculationDefect::KeepsInstanceInJob),

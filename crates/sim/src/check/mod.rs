@@ -30,6 +30,8 @@ pub enum Check {
     NodeExit,
     /// Each timer fires once and not early, and each message arrives once and in order.
     Conservation,
+    /// `status --check` fails when work has waited for too long, and passes after a recovery.
+    Health,
 }
 
 /// A broken promise or invariant, which ends a simulation.

@@ -44,7 +44,7 @@ impl Simulation {
         }
     }
 
-    fn list_servers(&self) -> Vec<NodeId> {
+    pub fn list_servers(&self) -> Vec<NodeId> {
         [Role::Log, Role::Agent].map(|role| self.world.list_nodes(role)).concat()
     }
 

@@ -20,6 +20,8 @@ impl Simulation {
                 Completion::Append { ids, result } => {
                     if result.is_ok() {
                         self.faults.handle_acknowledgement(self.world.scheduler.now);
+                        let time = self.get_true_time();
+                        self.traffic.acknowledgement_times.extend(ids.iter().map(|id| (*id, time)));
                     }
                     for (position, id) in ids.into_iter().enumerate() {
                         let result = result

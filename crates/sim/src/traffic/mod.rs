@@ -55,6 +55,9 @@ pub struct Traffic {
     pub next_operation_at: Option<MonotonicTime>,
     /// How often a subscriber had to skip trimmed outputs.
     pub skip_count: u64,
+    /// By input id, the true time of the last attempt's start and of the last acknowledgement.
+    pub submission_times: BTreeMap<u64, Timestamp>,
+    pub acknowledgement_times: BTreeMap<u64, Timestamp>,
     cursors: BTreeMap<(NodeId, GroupId), Cursor>,
     sender: Sender<Completion>,
     completions: Receiver<Completion>,
@@ -70,6 +73,8 @@ impl Traffic {
         Self {
             next_operation_at: None,
             skip_count: 0,
+            submission_times: BTreeMap::new(),
+            acknowledgement_times: BTreeMap::new(),
             cursors: BTreeMap::new(),
             sender,
             completions,
@@ -206,6 +211,8 @@ impl Simulation {
     /// `ids` belong to one workload.
     fn send_append(&mut self, client: NodeId, ids: Vec<u64>) {
         let shard = self.locate_shard(self.history.appends[ids[0] as usize].workload);
+        let time = self.get_true_time();
+        self.traffic.submission_times.extend(ids.iter().map(|id| (*id, time)));
         let Some((core, now)) = self.world.access_client(client) else { return };
         let mut records = AppendBatch::default();
         for id in &ids {

@@ -9,7 +9,7 @@ use std::{sync::LazyLock, time::Duration};
 use rand::RngExt;
 use tailfold_client::core::{Recipient, ShardAppend};
 use tailfold_protocol::{
-    AppId, Error, GroupId,
+    AppId, Error, GroupId, NodeId,
     deployment::GuestLimits,
     fault::{FaultAction, FaultPolicy},
     live_query::QueryOutcome,
@@ -114,6 +114,16 @@ impl Simulation {
         self.require_response(GroupId::METADATA, request).map(drop)
     }
 
+    /// Deploys the guest as `name`. It sends its messages to [`APP_NAME`] nevertheless.
+    pub fn deploy_transfers_as(&mut self, name: &str) -> Result<(), Violation> {
+        let mut change = build_deployment(0, FaultAction::Reject);
+        if let Change::Deploy { app, options, .. } = &mut change {
+            (*app, options.send_to) = (name.into(), Some([APP_NAME.into()].into()));
+        }
+        let request = self.build_change_request(change);
+        self.require_response(GroupId::METADATA, request).map(drop)
+    }
+
     /// Starts an append or, rarely, an operator's action. The guest's totals do not depend on their results.
     pub fn start_transfer_operation(&mut self) {
         let (now_us, scheduler) = (self.estimate_shard_time().0, &mut self.world.scheduler);
@@ -123,12 +133,19 @@ impl Simulation {
             return self.submit_change(request);
         }
         let (client, random) = (scheduler.draw_item(&Traffic::CLIENTS), &mut scheduler.random);
-        let (key, record_count) =
-            (format_key(random.random_range(0..ACCOUNT_COUNT)), random.random_range(1..4));
-        let mut records = AppendBatch::default();
-        for _ in 0..record_count {
+        let (account, record_count) =
+            (random.random_range(0..ACCOUNT_COUNT), random.random_range(1..4));
+        let inputs = Vec::from_iter((0..record_count).map(|_| {
             let is_long = !self.profile.variant.has_version_2_timers() && random.random_bool(0.1);
-            let data = &draw_request(random, now_us, if is_long { 5000 } else { 20 });
+            draw_request(random, now_us, if is_long { 5000 } else { 20 })
+        }));
+        self.append_transfers(client, account, &inputs);
+    }
+
+    pub fn append_transfers(&mut self, client: NodeId, account: usize, inputs: &[Vec<u8>]) {
+        let (key, record_count, mut records) =
+            (format_key(account), inputs.len(), AppendBatch::default());
+        for data in inputs {
             records.push(&AppendRecord { app: APP, key: &key, idempotency_key: &[], data });
         }
         let shard = self.world.config.initial_map.locate_shard(APP, &key);
@@ -147,7 +164,7 @@ impl Simulation {
         }
     }
 
-    fn fetch_totals(&mut self) -> Result<(Totals, EffectStatus), Violation> {
+    pub fn fetch_totals(&mut self) -> Result<(Totals, EffectStatus), Violation> {
         let (mut totals, mut status, map) =
             (Totals::default(), EffectStatus::default(), self.world.config.initial_map.clone());
         for key in (0..ACCOUNT_COUNT).map(format_key) {
