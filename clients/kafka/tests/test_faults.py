@@ -16,7 +16,7 @@ FAULTS = [
     ("gateway-0", signal.SIGSTOP, 3),
     ("gateway-0", signal.SIGKILL, 1),
 ]
-ADMIN_COMMANDS = ["count_members", "measure_lag"]
+ADMIN_COMMANDS = ["is_listed", "count_members", "measure_lag"]
 RECOVERY_S = 3
 RECORDS_PER_TICK = 4
 
@@ -79,4 +79,5 @@ def test_saves_each_record_once_in_order_and_skips_no_output(cluster: Cluster) -
     expected_lines = set(build_lines(range(sent_count)).split())
     wait_until(lambda: collect_shared_lines() == expected_lines)
     wait_until(lambda: len(admin.read_records()) == answer_count)
+    assert ["false"] not in admin.read_records()
     wait_until(lambda: admin.request_line(f"measure_lag {shared_group}") == "0")

@@ -14,6 +14,7 @@ use tailfold_protocol::{
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     replication::{LaneStatus, ReplicaStatus},
     shard::{ShardRequest, ShardResponse, ShardStatus},
+    wait::BatchWait,
 };
 
 use crate::{Client, core::Recipient};
@@ -163,6 +164,11 @@ impl Client {
             }
             Ok(LogNodeStatus { lanes })
         }
+    }
+
+    /// Shows a batch that the caller retries itself in the cluster's status, for a few seconds.
+    pub fn report_wait(&self, wait: BatchWait) {
+        self.get_driver(GroupId(0)).send_command(|core, _| core.report_wait(wait));
     }
 
     /// Returns a client with the timeout of [`Self::fetch_cluster_status`].

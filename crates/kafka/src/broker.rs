@@ -18,6 +18,8 @@ use tailfold_protocol::{
     shard::{ShardRequest, ShardResponse},
 };
 
+use crate::produce::FailedBatches;
+
 /// Below the clients' default request timeout of 30 s, so that they receive the cause.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
 const TOKEN_MEMORY_PERCENT: usize = 50;
@@ -45,6 +47,7 @@ pub(crate) struct Broker {
     pub client: Client,
     pub memory: MemoryBudget,
     pub refresh_map: MapSource,
+    pub failed_batches: FailedBatches,
     random: Mutex<StdRng>,
     token_budgets: Mutex<BTreeMap<Digest, MemoryBudget>>,
 }
@@ -54,7 +57,17 @@ impl Broker {
         let BrokerConfig { node, cluster_id, client, memory, refresh_map, random } = config;
         let client = client.with_timeout(SHARD_TIMEOUT);
         let (random, token_budgets) = (random.into(), Mutex::default());
-        Self { node, cluster_id, client, memory, refresh_map, random, token_budgets }
+        let failed_batches = FailedBatches::default();
+        Self {
+            node,
+            cluster_id,
+            client,
+            memory,
+            refresh_map,
+            failed_batches,
+            random,
+            token_budgets,
+        }
     }
 
     pub fn draw_random<T>(&self) -> T

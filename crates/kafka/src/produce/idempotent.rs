@@ -37,7 +37,7 @@ use crate::{
 const MAX_RUN_COUNT: usize = 1024;
 
 /// Returns whether every client retries `code` without renumbering its batches.
-fn is_retriable(code: ResponseError) -> bool {
+pub(super) fn is_retriable(code: ResponseError) -> bool {
     matches!(code, ResponseError::RequestTimedOut | ResponseError::UnknownTopicOrPartition)
 }
 

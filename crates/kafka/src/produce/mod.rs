@@ -3,11 +3,12 @@
 mod idempotent;
 mod non_idempotent;
 mod parts;
+mod retries;
 mod segments;
 mod validation;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, future::BoxFuture};
 use kafka_protocol::{
     ResponseError,
     messages::{
@@ -19,11 +20,12 @@ use kafka_protocol::{
     },
 };
 
-pub(crate) use self::idempotent::IdempotentProducers;
 use self::{
     non_idempotent::NonIdempotentProducers,
+    retries::Attempt,
     validation::{InputBatch, check_partition_count},
 };
+pub(crate) use self::{idempotent::IdempotentProducers, retries::FailedBatches};
 use crate::{
     access::Caller,
     error::{ConnectionError, Refusal},
@@ -101,8 +103,14 @@ impl Appender {
         // The sequence of an invalid batch decides when its producer can receive the error.
         match BatchHeader::peek(encoded) {
             Some(header @ BatchHeader { sequence: Some(sequence), .. }) => {
-                let partition = (topic, partition.index);
-                Ok(self.idempotent.start_append(caller, partition, (header, sequence), batch).await)
+                let (partition, app) =
+                    ((topic, partition.index), batch.as_ref().map(|batch| batch.app).ok());
+                let start =
+                    self.idempotent.start_append(caller, partition, (header, sequence), batch);
+                let Some(app) = app else { return Ok(start.await) };
+                let attempt = Attempt::start(caller.broker.clone(), app, sequence);
+                let pending = attempt.await_step(start).await;
+                Ok(attempt.finish_append(pending).boxed())
             }
             _ => self.non_idempotent.start_append(caller, batch?).await,
         }

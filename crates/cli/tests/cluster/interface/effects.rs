@@ -216,8 +216,22 @@ async fn a_full_outbox_delays_only_its_application_until_the_receiver_exists() {
             200
         );
     }
+    let is_outbox_named = async || {
+        let reply = fixture.run_command("status --check", "").await;
+        reply.status == 1 && reply.text.contains("for the delivery of the application's messages")
+    };
+    wait_until("status names the full outbox", is_outbox_named).await.unwrap();
+    let reply = fixture.run_command("status source a --check", "").await;
+    assert!(reply.status == 1 && reply.text.contains("fill the outbox"), "{reply:?}");
+    let passes = async |command| fixture.run_command(command, "").await.status == 0;
+    wait_until("the nodes are healthy", async || passes("status --check --nodes-only").await)
+        .await
+        .unwrap();
+
     fixture.send("PUT /v1/apps/sink", SINK).await.parse_json();
     fixture.wait_for_offset("sink", "a", 160).await;
+    let has_no_wait = async || !fixture.run_command("status", "").await.text.contains("has waited");
+    wait_until("no work waits", has_no_wait).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
