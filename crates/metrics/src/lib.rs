@@ -93,15 +93,16 @@ pub fn render_metrics(extra_text: &str) -> Response {
 }
 
 fn check_readiness(role: Role) -> (StatusCode, String) {
-    let unconfirmed_count = match role {
-        Role::Log => RECORDER.sum_gauge("tailfold_unconfirmed_replicas"),
+    let unready_count = match role {
+        Role::Log => RECORDER.sum_gauge("tailfold_unready_replicas"),
         _ => Some(0.0),
     };
-    match unconfirmed_count {
+    match unready_count {
         Some(0.0) => (StatusCode::OK, "ok\n".into()),
-        Some(count) => {
-            (StatusCode::SERVICE_UNAVAILABLE, format!("{count} replicas are unconfirmed\n"))
-        }
+        Some(count) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("{count} replicas do not vote yet, lack a leader or are catching up\n"),
+        ),
         None => (StatusCode::SERVICE_UNAVAILABLE, "the node is starting\n".into()),
     }
 }

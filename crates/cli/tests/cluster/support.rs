@@ -21,7 +21,7 @@ use tokio::{
 };
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tailfold");
-const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Limits the number of clusters that run at once. Hold the permit while the cluster runs.
 pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use rand::RngExt;
+use tailfold_health::PeerView;
 use tailfold_protocol::{
-    GroupId,
+    GroupId, NodeId,
     machine::{JobClass, Network},
     replication::Membership,
 };
@@ -63,6 +64,34 @@ impl Lane {
                 self.hosting.jobs.insert(group, job);
             }
         }
+    }
+
+    /// Sets the gauge of `/readyz`, which counts the groups for which this lane could not yet replace
+    /// another replica. It is at least 1 while the lane may not know all of its groups.
+    pub(super) fn export_readiness(&self) {
+        let (lane, node) = (&self.state.info, self.state.info.get_node_id());
+        let is_ready = |replica: &Replica| {
+            let raft = replica.get_raft();
+            raft.find_unconfirmed_reason().is_none()
+                && raft.get_leader().is_some()
+                && raft.get_required_checkpoint_index().is_none()
+                && !replica.is_catching_up(lane.now.monotonic)
+        };
+        let unready_count = (lane.map.list_groups())
+            .filter(|group| lane.is_assigned(*group) && lane.get_placement(*group).contains(&node))
+            .filter(|group| !self.replicas.get(group).is_some_and(is_ready))
+            .count();
+        let metadata_nodes = lane.get_placement(GroupId::METADATA);
+        let has_no_newer_map = |peer: &NodeId| {
+            let health = self.state.peers.get_health(*peer);
+            *peer != node && health.is_some_and(|health| health.map_version <= lane.map.version)
+        };
+        let has_current_map = !lane.is_assigned(GroupId::METADATA)
+            || metadata_nodes == [node]
+            || metadata_nodes.iter().any(has_no_newer_map);
+        let count = unready_count.max(usize::from(self.tick_count == 0 || !has_current_map));
+        metrics::gauge!("tailfold_unready_replicas", "lane" => lane.id.to_string())
+            .set(count as f64);
     }
 
     pub(super) fn collect_store_jobs(&mut self) -> Result<(), NodeError> {

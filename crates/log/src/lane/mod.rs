@@ -218,6 +218,7 @@ impl Lane {
                 replica.unpin_wal(&self.state.info, &mut self.state.peers, index);
             }
         }
+        self.export_readiness();
         self.charge_memory();
         self.export_backup_metrics();
         let set_gauge = |name: &'static str, is_counted: fn(&&Replica) -> bool| {

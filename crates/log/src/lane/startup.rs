@@ -71,6 +71,7 @@ impl Lane {
             lane.restore_group(group, stored)?;
         }
         lane.store_marks()?;
+        lane.export_readiness();
         Ok(lane)
     }
 

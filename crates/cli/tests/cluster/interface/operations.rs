@@ -1,10 +1,12 @@
 //! Metrics, health checks, and what `status` says while nodes are down.
 
+use tailfold_client::Client;
 use tailfold_cluster::Signal;
 use tailfold_protocol::{NodeId, Role};
+use tokio::time::timeout;
 
 use super::fixture::{Fixture, Reply, WORKLOAD};
-use crate::support::wait_until;
+use crate::support::{WAIT_TIMEOUT, wait_until};
 
 async fn fetch_from_exporter(fixture: &Fixture, node: NodeId, path: &str) -> Reply {
     let address = fixture.cluster.get_config(node).unwrap().metrics_address.unwrap();
@@ -51,6 +53,31 @@ async fn nodes_export_every_series_that_the_alerts_use() {
     let missing: Vec<_> =
         names.filter(|name| !exposition.lines().any(|line| line.starts_with(name))).collect();
     assert_eq!(missing, [""; 0]);
+}
+
+#[tokio::test]
+async fn emptied_log_node_is_ready_only_once_all_of_its_replicas_vote() {
+    let mut fixture = Fixture::start().await;
+    fixture.append("a").await;
+    let node = fixture.cluster.list_nodes(Role::Log)[0];
+    let config = fixture.cluster.get_config(node).unwrap().clone();
+    let address = config.metrics_address.unwrap();
+    fixture.cluster.kill_node(node).unwrap();
+    std::fs::remove_dir_all(&config.data_dir).unwrap();
+    fixture.cluster.start_node(node, &[]).unwrap();
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let is_ready = async || {
+        let response = http.get(format!("http://{address}/readyz")).send().await;
+        response.is_ok_and(|response| response.status() == 200)
+    };
+    // A premature answer can last for only a few milliseconds.
+    timeout(WAIT_TIMEOUT, async { while !is_ready().await {} }).await.unwrap();
+    let client = Client::start(fixture.cluster.get_client_config()).unwrap();
+    let lanes = client.fetch_log_node_status(node).await.unwrap().lanes;
+    let replicas = lanes.iter().flat_map(|lane| &lane.replicas);
+    let voting = replicas.filter(|replica| replica.unconfirmed_reason.is_none());
+    assert_eq!(voting.count(), client.get_cluster_map().list_groups().count(), "{lanes:?}");
 }
 
 #[tokio::test]
