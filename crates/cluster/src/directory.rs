@@ -254,23 +254,26 @@ fn prepare_data_directory(config: &NodeConfig) -> Result<(), ClusterError> {
 /// Writes each node's copy of a map.
 struct MapFiles<'a> {
     map: &'a ClusterMap,
-    /// The first copy without token hashes. Later ones are hard links, since the size of all
-    /// copies grows with the square of the node count.
-    public_copy: Option<PathBuf>,
+    /// The first agent's copy. Later agents get hard links, since the size of their copies grows with
+    /// the square of their count. Other roles get none, because the Helm chart extracts one node's
+    /// directory from an archive of several, which fails for a link to another's file.
+    agent_copy: Option<PathBuf>,
 }
 
 impl<'a> MapFiles<'a> {
     fn new(map: &'a ClusterMap) -> Self {
-        Self { map, public_copy: None }
+        Self { map, agent_copy: None }
     }
 
     fn write_map(&mut self, config: &NodeConfig) -> Result<(), ClusterError> {
         let path = config.directory.join(CLUSTER_MAP_FILE);
         if config.id.role == Role::Log {
             files::write_json(&path, self.map)?;
-        } else if self.public_copy.as_ref().is_none_or(|copy| fs::hard_link(copy, &path).is_err()) {
+        } else if config.id.role != Role::Agent {
             files::write_json(&path, &self.map.clone_without_tokens())?;
-            self.public_copy = Some(path);
+        } else if self.agent_copy.as_ref().is_none_or(|copy| fs::hard_link(copy, &path).is_err()) {
+            files::write_json(&path, &self.map.clone_without_tokens())?;
+            self.agent_copy = Some(path);
         }
         Ok(())
     }

@@ -32,7 +32,6 @@ spec:
   serviceName: {{ $name }}
   replicas: {{ $values.replicas }}
   podManagementPolicy: Parallel
-  minReadySeconds: 30
   selector:
     matchLabels: {{ $labels }}
   template:
@@ -74,12 +73,13 @@ spec:
           {{- if $isLog }}
           envFrom: {{ toJson $values.envFrom }}
           ports: [{ name: metrics, containerPort: 9401 }]
-          readinessProbe:
-            httpGet: { path: /readyz, port: metrics }
-          {{- else }}
-          readinessProbe:
-            httpGet: { path: /readyz, port: {{ $port }}, scheme: HTTPS }
           {{- end }}
+          readinessProbe:
+            httpGet: { path: /readyz, port: {{ ternary "metrics" (print $port ", scheme: HTTPS") $isLog }} }
+            # A rollout must wait 30 s for DNS caches before it stops the next pod. Kubernetes 1.31
+            # ignores minReadySeconds for parallel pods.
+            periodSeconds: 5
+            successThreshold: 7
       volumes:
         - { name: secret, secret: { secretName: {{ $name }} } }
   {{- if $isLog }}
