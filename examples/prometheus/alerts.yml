@@ -11,11 +11,11 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader. `tailfold status` names the cause."
 
-      - alert: TailfoldWorkloadStalled
-        expr: max(tailfold_shard_stall_seconds) > 15
+      - alert: TailfoldWorkWaiting
+        expr: max by (app, kind) (tailfold_app_wait_seconds) > 15
         labels: { severity: page }
         annotations:
-          summary: "A workload has made no progress for {{ $value }} s. `tailfold status` names it."
+          summary: "The oldest {{ $labels.kind }} of {{ $labels.app }} has waited for {{ $value | humanizeDuration }}. `tailfold status` says for what."
 
       - alert: TailfoldDivergence
         expr: max by (shard) (increase(tailfold_shard_divergences_total[1h])) > 0 or increase(tailfold_agent_divergences_total[1h]) > 0

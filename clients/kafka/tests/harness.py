@@ -3,6 +3,7 @@
 import json
 import os
 import secrets
+import socket
 import subprocess
 import sys
 import time
@@ -136,6 +137,11 @@ class Cluster:
 
     def signal_node(self, node_id: str, signal_number: int) -> None:
         os.kill(self.nodes[node_id]["pid"], signal_number)
+
+    def is_listening(self, node_id: str) -> bool:
+        host, port = self.nodes[node_id]["address"].split(":")
+        with socket.socket() as connection:
+            return connection.connect_ex((host, int(port))) == 0
 
     def start_node(self, node_id: str) -> None:
         node = self.nodes[node_id]

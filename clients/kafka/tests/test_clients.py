@@ -121,3 +121,14 @@ def test_the_java_administrator_sees_the_lag_and_deletes_a_group(cluster: Cluste
     assert admin.request_line(f"is_listed {app}") == "true"
     assert admin.request_line(f"delete {app}") == "true"
     assert admin.request_line(f"is_listed {app}") == "false"
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_a_producer_without_idempotence_needs_the_right(cluster: Cluster, library: str) -> None:
+    app, lines = cluster.deploy_echo(), build_lines(range(100))
+    assert cluster.produce_lines(library, app, lines, is_idempotent=False) != 0
+    assert cluster.count_inputs(app) == 0
+    scope = ["--role=producer", "--app", app, "--allow-non-idempotent"]
+    token = cluster.run_command("token", "create", app, *scope).strip()
+    assert cluster.produce_lines(library, app, lines, is_idempotent=False, token=token) == 0
+    assert cluster.count_inputs(app) == 100

@@ -1,24 +1,18 @@
 """Each stock client with gateways that serve TLS."""
 
 import signal
-import socket
 
 import pytest
 from harness import LIBRARIES, Cluster, build_lines, wait_until
 
 
 def enable_tls(cluster: Cluster, node_id: str) -> None:
-    def is_listening() -> bool:
-        host, port = cluster.nodes[node_id]["address"].split(":")
-        with socket.socket() as connection:
-            return connection.connect_ex((host, int(port))) == 0
-
     cluster.signal_node(node_id, signal.SIGKILL)
-    wait_until(lambda: not is_listening())
+    wait_until(lambda: not cluster.is_listening(node_id))
     with (cluster.directory / "nodes" / node_id / "node.toml").open("a") as config:
         config.write('\n[tuning.gateway]\ntls_identity_file = "identity.pem"\n')
     cluster.start_node(node_id)
-    wait_until(is_listening)
+    wait_until(lambda: cluster.is_listening(node_id))
 
 
 @pytest.fixture(scope="module")
