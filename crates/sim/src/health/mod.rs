@@ -199,7 +199,8 @@ impl Simulation {
                 shard.last_divergence_at = None;
                 for application in &mut shard.applications {
                     (application.open_fault_count, application.unmigrated_workload_count) = (0, 0);
-                    application.is_paused &= !self.history.has_manual_pauses;
+                    // `verify_histories` requires a cause for each pause.
+                    (application.is_paused, application.paused_workload_count) = (false, 0);
                 }
             }
             let ClusterReport { is_healthy, problems, .. } = ClusterReport::new(observations);
