@@ -20,12 +20,12 @@ use kafka_protocol::{
     },
 };
 
+pub(crate) use self::{idempotent::IdempotentProducers, retries::FailedBatches};
 use self::{
     non_idempotent::NonIdempotentProducers,
     retries::Attempt,
     validation::{InputBatch, check_partition_count},
 };
-pub(crate) use self::{idempotent::IdempotentProducers, retries::FailedBatches};
 use crate::{
     access::Caller,
     error::{ConnectionError, Refusal},
