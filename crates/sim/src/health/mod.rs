@@ -17,7 +17,6 @@ use tailfold_status::{ClusterReport, Observations};
 
 pub use self::scenarios::run_wait_scenario;
 use crate::{
-    Variant,
     check::{AppendState, Violation, ensure},
     simulation::{MAX_STALL, OBSERVER, Simulation},
 };
@@ -181,7 +180,7 @@ impl Simulation {
     /// Requires that the check fails if an input or an append has waited for too long.
     pub fn verify_health(&mut self) -> Result<(), Violation> {
         // Before format version 3, the cluster knows only the waits of workloads without progress.
-        if self.profile.variant == Variant::Upgrade {
+        if self.world.config.initial_map.active_version < FormatVersion::V3 {
             return Ok(());
         }
         let observations = self.fetch_observations()?;
