@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tailfold_client::Client;
-use tailfold_protocol::{DeploymentId, InputOffset, release::Releases, shard::WorkloadInfo};
+use tailfold_protocol::{DeploymentId, Error, InputOffset, release::Releases, shard::WorkloadInfo};
 
 use super::{
     DryRunReport,
@@ -71,7 +71,8 @@ impl Auditor {
         let mut workloads = client.list_workloads(app, "").await?;
         let deployments = list_deployments(client, app, &workloads).await?;
         let releases = Releases(&deployments);
-        let target = releases.get_deployment(id);
+        let target = deployments.iter().find(|deployment| deployment.id == id);
+        let target = target.ok_or_else(|| Error::NotFound(format!("deployment {id}")))?;
         workloads.retain(|WorkloadInfo { position, initial_deployment, boundaries, .. }| {
             let offset = position.next_input_offset;
             let (passed, running) = locate_state(*initial_deployment, boundaries, offset);

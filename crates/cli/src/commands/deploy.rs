@@ -14,7 +14,7 @@ use super::{
 use crate::{
     connection::ClusterArguments,
     module_arguments::{LimitArguments, read_module},
-    output::{OutputArguments, escape_controls, format_payload, format_table},
+    output::{OutputArguments, escape_controls, format_payload, format_table, print_note},
     progress::create_spinner,
 };
 
@@ -73,10 +73,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         drop(spinner);
         output.print_result(&report, format_dry_run)?;
         if let Some(omissions) = report.describe_omissions() {
-            eprintln!("note: {omissions}");
+            print_note(&omissions);
         }
         ensure!(report.is_acceptable(allowances), "{}", describe_refusal(&report));
-        eprintln!("note: {}", report.describe_findings());
+        print_note(&report.describe_findings());
         return Ok(());
     }
     let Allowances { state_change: allow_state_change, new_traps: allow_new_traps } = allowances;

@@ -14,7 +14,11 @@ use tailfold_protocol::{
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::pauses::note_absent_workload;
-use crate::{connection::ClusterArguments, output::OutputArguments, progress::create_spinner};
+use crate::{
+    connection::ClusterArguments,
+    output::{OutputArguments, print_note},
+    progress::create_spinner,
+};
 
 const FORECAST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -125,27 +129,38 @@ pub async fn roll_back(arguments: RollbackArguments) -> anyhow::Result<()> {
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
     let options = CopyOptions { allows_state_change: allow_state_change, actor: None };
     let mut report = tailfold_deploy::roll_back(&client, &app, options).await?;
-    let spinner =
-        create_spinner("Rolled back; counting the workloads that will pause (Ctrl-C skips this)");
+    if !output.json {
+        // The count can take a while, and the rollback is in effect already.
+        output.print_result(&report, format_rollback)?;
+    }
+    let spinner = create_spinner("Counting the workloads that will pause (Ctrl-C skips this)");
     report.add_forecast(&client, &auditor, FORECAST_TIMEOUT).await;
     drop(spinner);
-    output.print_result(&report, format_deployment)
+    output.print_result(&report, |report| {
+        report.forecast.iter().map(|forecast| format_forecast(&app, forecast)).collect()
+    })
+}
+
+fn format_rollback(report: &DeployReport) -> String {
+    let is_repeated = report.withdrawn.is_empty();
+    let note = " It repeats the previous rollback, and allows state changes.";
+    format_deployment(report) + if is_repeated { note } else { "" }
 }
 
 /// Prints what the dry run of a deployment accepted, and the inputs that it could not replay.
 pub fn note_dry_run(report: &DeployReport) {
     let Some(dry_run) = &report.dry_run else { return };
     if !dry_run.is_safe() {
-        eprintln!("note: {}", dry_run.describe_findings());
+        print_note(&dry_run.describe_findings());
     }
     if let Some(omissions) = dry_run.describe_omissions() {
-        eprintln!("note: {omissions}");
+        print_note(&omissions);
     }
 }
 
 fn format_forecast(app: &str, forecast: &PauseForecast) -> String {
     let PauseForecast { pausing_workload_count, changed_workload_count, .. } = forecast;
-    let mut text = format!("\n{pausing_workload_count} workloads will pause at their next input");
+    let mut text = format!("{pausing_workload_count} workloads will pause at their next input");
     if *changed_workload_count > 0 {
         text += &format!(", and {changed_workload_count} will lose or change values");
     }
@@ -174,10 +189,5 @@ pub fn format_deployment(report: &DeployReport) -> String {
     if !withdrawn.is_empty() {
         text += &format!(". Withdrew deployment {}", format_list(withdrawn));
     }
-    text += ".";
-    if withdrawn.is_empty() && report.forecast.is_some() {
-        text += " It repeats the previous rollback, and allows state changes.";
-    }
-    text.extend(report.forecast.iter().map(|forecast| format_forecast(app, forecast)));
-    text
+    text + "."
 }
