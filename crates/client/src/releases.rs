@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The settings of a promotion or a rollback.
 #[derive(Clone, Debug, Default)]
 pub struct CopyOptions {
-    /// See [`Deployment::allows_state_change`]. Needs format version 3.
+    /// See [`Deployment::allows_state_change`].
     pub allows_state_change: bool,
     /// The name of the token that a gateway acts for.
     pub actor: Option<String>,

@@ -17,7 +17,6 @@ use tailfold_protocol::{
     deployment::{Deployment, GuestLimits},
     fault::{FaultAction, FaultKind},
     release::{Canary, ReleaseOptions},
-    version::FormatVersion,
 };
 
 pub use crate::limits::LimitOverrides;
@@ -155,7 +154,7 @@ pub async fn deploy_source(
             dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
         }
     }
-    release.allows_state_change = state_change && checks_migrations(client);
+    release.allows_state_change = state_change;
     let (_, deployment) = client
         .release_module(app, module.bytes, module.source_hash, limits, release, actor)
         .await?;
@@ -182,8 +181,7 @@ pub async fn promote_canary(
         let candidate = Deployment { canary: None, limits, ..latest };
         dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
     }
-    let allows_state_change = allowances.state_change && checks_migrations(client);
-    let options = CopyOptions { allows_state_change, actor };
+    let options = CopyOptions { allows_state_change: allowances.state_change, actor };
     let deployment = client.promote_canary_with(app, options).await?;
     Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
 }
@@ -192,15 +190,9 @@ pub async fn promote_canary(
 pub async fn roll_back(
     client: &Client,
     app: &str,
-    mut options: CopyOptions,
+    options: CopyOptions,
 ) -> Result<DeployReport, Error> {
-    options.allows_state_change &= checks_migrations(client);
     Ok(DeployReport::new(app, client.roll_back_with(app, options).await?))
-}
-
-/// Before format version 3, every deployment allows state changes and none can say so.
-fn checks_migrations(client: &Client) -> bool {
-    client.get_cluster_map().active_version >= FormatVersion::V3
 }
 
 /// Runs the dry run unless `allowances` accept every finding.

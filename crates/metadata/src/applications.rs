@@ -7,6 +7,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     fault::FaultKind,
     limits::MAX_KEY_BYTES,
+    metadata::Change,
     pause::{Directive, DirectiveAction},
     release::{Canary, ReleaseOptions, Releases},
     version::{FormatVersion, since_v2},
@@ -235,6 +236,17 @@ impl Applications {
         self.deployments[app.0 as usize].push(Deployment { id: *id, ..deployment });
         description
     }
+}
+
+/// Before format version 3, every deployment allows state changes, and no entry can say so.
+pub fn remove_implied_allowance(change: &mut Change, active_version: FormatVersion) {
+    let allows_state_change = match change {
+        Change::Deploy { options, .. } => &mut options.allows_state_change,
+        Change::Promote { allows_state_change, .. }
+        | Change::Rollback { allows_state_change, .. } => allows_state_change,
+        _ => return,
+    };
+    *allows_state_change &= active_version >= FormatVersion::V3;
 }
 
 /// Returns a new deployment of the module and the settings of `source` to every workload.

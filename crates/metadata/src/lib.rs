@@ -97,12 +97,13 @@ impl Metadata {
                 "the metadata group has too many requests waiting".into(),
             ));
         }
-        let MetadataRequest::Change { change_id, change, .. } = request else {
+        let MetadataRequest::Change { change_id, mut change, .. } = request else {
             self.last_barrier_id += 1;
             self.reads.push_back((self.last_barrier_id, session, requester, request));
             context.consensus.request_read_barrier(self.last_barrier_id);
             return Ok(());
         };
+        applications::remove_implied_allowance(&mut change, version);
         if let Change::Deploy { module, limits, .. } = &change {
             Error::check_size("the instrumented module", module.len(), MAX_MODULE_BYTES)?;
             tailfold_module::verify_deployment(module, limits)

@@ -87,7 +87,7 @@ pub struct ReleaseOptions {
     pub canary: Option<Canary>,
     /// The other applications that the module may send to. `None` keeps the latest deployment's.
     pub send_to: Option<BTreeSet<String>>,
-    /// See [`Deployment::allows_state_change`]. Needs format version 3.
+    /// See [`Deployment::allows_state_change`].
     #[serde(default, with = "crate::version::since_v3")]
     pub allows_state_change: bool,
 }

@@ -12,7 +12,6 @@ use tailfold_protocol::{
     pause::{Directive, DirectiveAction, Pause, PauseCause},
     release::{Canary, ReleaseOptions, Releases},
     shard::{ShardResponse, WorkloadInfo, WorkloadQuery},
-    version::FormatVersion,
 };
 
 use crate::{
@@ -54,12 +53,10 @@ impl Simulation {
     }
 
     fn draw_operator_action(&mut self) -> Change {
-        // An older format version has no such option.
-        let can_allow = self.world.config.initial_map.active_version >= FormatVersion::V3;
         let (scheduler, keys) = (&mut self.world.scheduler, &self.traffic.keys);
         let key = keys[scheduler.random.random_range(0..keys.len())].clone();
         let key = scheduler.random.random_bool(0.5).then_some(key);
-        let allows_state_change = can_allow && scheduler.random.random_bool(0.2);
+        let allows_state_change = scheduler.random.random_bool(0.2);
         match scheduler.random.random_range(0..10) {
             0..2 => {
                 self.history.has_manual_pauses = true;

@@ -11,14 +11,16 @@ use tailfold_protocol::{
     deployment::GuestLimits,
     message::{Request, Response},
     records::AppendRecord,
+    release::ReleaseOptions,
     shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
 };
+use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::{
     event::{AppendResult, Observation},
     recorder::{KEY_PREFIX, Session},
 };
-use crate::{cluster::deploy_module, guests::digest::build_module};
+use crate::guests::digest::build_module;
 
 pub const SUBSCRIBER: &str = "rust-subscriber";
 const INTERVAL: Duration = Duration::from_millis(10);
@@ -181,16 +183,28 @@ pub async fn follow_outputs(mut session: Session, client: Client) {
     }
 }
 
+/// The guest's `import_state` changes the hash, so that each migration shows in all later outputs.
+async fn deploy_version(client: &Client, app_name: &str, version: u32) -> anyhow::Result<()> {
+    let (source, limits) = (build_module(version), GuestLimits::SMALL);
+    let module = tokio::task::block_in_place(|| {
+        anyhow::Ok(
+            Runtime::new(RuntimeConfig::default())?.prepare_module(source.as_bytes(), &limits)?,
+        )
+    })?;
+    // The fault policy is inherited from the first deployment.
+    let options = ReleaseOptions { allows_state_change: true, ..ReleaseOptions::default() };
+    client
+        .release_module(app_name, module.bytes, module.source_hash, limits, options, None)
+        .await?;
+    Ok(())
+}
+
 /// Deploys a new version of the guest after each `interval`. A failed request is repeated.
 pub async fn deploy_upgrades(session: Session, client: Client, interval: Duration) {
     let mut version = 2;
     while session.wait_for_turn(interval).await {
         session.record_deployment(version, false);
-        let module = build_module(version);
-        if deploy_module(&client, &session.shared.app_name, module.as_bytes(), GuestLimits::SMALL)
-            .await
-            .is_ok()
-        {
+        if deploy_version(&client, &session.shared.app_name, version).await.is_ok() {
             session.record_deployment(version, true);
             version += 1;
         }
