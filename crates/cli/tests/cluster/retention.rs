@@ -348,7 +348,7 @@ async fn answers_for_recent_states_while_queries_wait_for_the_archive() -> Resul
     let recent_time = jiff::Timestamp::now();
     wait_until("the time is past", async || {
         fixture
-            .fetch_digest("unused", StatePoint::Time(Timestamp(recent_time.as_microsecond())))
+            .fetch_digest("merchant", StatePoint::Time(Timestamp(recent_time.as_microsecond())))
             .await
             .is_ok()
     })

@@ -9,6 +9,7 @@ use std::{
 
 use serde_json::Value;
 use tailfold_protocol::{Role, Timestamp, archive::ArchiveConfig, text::parse_time};
+use tailfold_transport::CLOCK_OFFSET_VARIABLE;
 use tempfile::{TempDir, tempdir};
 
 use super::{
@@ -308,4 +309,92 @@ async fn deletes_the_objects_from_before_the_audit_horizon() {
     fixture.run_command("backup verify", "").await.get_text();
     fixture.restore_cluster(None, None).await;
     assert_eq!(append_keyed(&fixture, "c").await["offset"], 2);
+}
+
+fn get_cluster_directory(fixture: &Fixture, archive: &TempDir) -> PathBuf {
+    let node = fixture.cluster.list_nodes(Role::Log)[0];
+    archive.path().join(&fixture.cluster.get_config(node).unwrap().cluster_id)
+}
+
+#[tokio::test]
+async fn a_repeated_restore_skips_a_cluster_that_never_completed_a_backup() {
+    let (mut fixture, archive) = start_fixture().await;
+    append_keyed(&fixture, "a").await;
+    wait_for_backup(&fixture).await;
+    fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
+    fixture.run_command("backup verify", "").await.get_text();
+    fixture.cluster.kill_nodes();
+    let failed_directory = get_cluster_directory(&fixture, &archive);
+    // With its index, the shard had a backup, so the source lacks what was saved since.
+    fs::remove_dir_all(failed_directory.join("backup/shard-1/batches")).unwrap();
+    run_init(&fixture, archive.path(), "refused").await.assert_command_failure("is damaged");
+
+    fs::remove_dir_all(failed_directory.join("backup/shard-1")).unwrap();
+    let reply = run_init(&fixture, archive.path(), "planned").await;
+    let failed_id = failed_directory.file_name().unwrap().display();
+    assert!(reply.stderr.contains(&format!("ignoring cluster {failed_id}")), "{reply:?}");
+    fixture.restore_cluster(None, None).await;
+    assert_eq!(read_outputs(&fixture, "").await.0, "a");
+}
+
+#[tokio::test]
+async fn a_verified_cluster_restores_its_earliest_time_without_its_source() {
+    let (mut fixture, archive) = start_fixture().await;
+    append_keyed(&fixture, "a").await;
+    // The election's checkpoint puts the input into a file.
+    fixture.cluster.kill_nodes();
+    fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
+    let source = get_cluster_directory(&fixture, &archive);
+    let has_file = async || {
+        find_objects(&source, "/shard-")
+            .iter()
+            .any(|path| path.to_string_lossy().contains("/files/"))
+    };
+    wait_until("a shard has uploaded a file", has_file).await.unwrap();
+    fixture.run_command("backup verify", "").await.get_text();
+    fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
+    wait_until_independent(&fixture).await;
+    fixture.run_command("backup verify", "").await.get_text();
+
+    let directory = get_cluster_directory(&fixture, &archive);
+    let mut copies = find_objects(&directory, "/files/");
+    copies.retain(|path| source.join(path.strip_prefix(&directory).unwrap()).exists());
+    assert!(!copies.is_empty());
+    copies.iter().for_each(|path| fs::remove_file(path).unwrap());
+    fixture.run_command("backup verify", "").await.assert_command_failure("missing or damaged");
+    fixture.run_command("backup verify", "").await.get_text();
+
+    fs::remove_dir_all(source).unwrap();
+    let status = fixture.run_command("backup status --json", "").await.parse_json();
+    let earliest_time = parse_time(status["earliest_time"].as_str().unwrap(), None).unwrap();
+    fixture.restore_cluster(Some(earliest_time), None).await;
+    assert_eq!(read_outputs(&fixture, "").await.0, "a");
+}
+
+#[tokio::test]
+async fn the_backup_continues_after_all_clocks_are_set_back() {
+    let archive = tempdir().unwrap();
+    let mut fixture = Fixture::start_with(|options| {
+        options.settings.archive = Some(create_directory_archive(archive.path()));
+        options.environment.push((CLOCK_OFFSET_VARIABLE.into(), "600".into()));
+    })
+    .await;
+    wait_for_backup(&fixture).await;
+    for node in fixture.cluster.list_nodes(Role::Log) {
+        fixture.cluster.start_node(node, &[(CLOCK_OFFSET_VARIABLE, "0")]).unwrap();
+        fixture.cluster.wait_until_ready().unwrap();
+    }
+    let paths: Vec<_> = (0..20).map(|index| format!("/v1/apps/echo/workloads/m{index}")).collect();
+    for path in &paths {
+        fixture.send(&format!("POST {path}/inputs"), "a").await.parse_json();
+    }
+    fixture.run_command("backup wait --timeout 30s", "").await.get_text();
+    fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
+    for path in &paths {
+        assert_eq!(
+            fixture.send(&format!("POST {path}/inputs"), "b").await.parse_json()["offset"],
+            1
+        );
+    }
+    fixture.run_command("backup verify", "").await.get_text();
 }
