@@ -131,6 +131,9 @@ test("finds a payment and jumps to an offset", async () => {
   await clickButton("Find");
   await page.getByRole("link", { name: "Later matches" }).click();
   await waitForText("Input 39", "#matches");
+  await page.getByLabel("Find inputs").fill('"balance":-24995,');
+  await clickButton("Find");
+  await waitForText("Input 4998", "#matches");
   await page.getByLabel("Find inputs").fill("100283");
   await clickButton("Find");
   await page.getByRole("link", { name: "Input 283" }).click();
@@ -249,6 +252,9 @@ test("names the timer or the message that caused an input", async () => {
   await page.goto(`${cluster.url}/#audit?app=relay&key=a`);
   await waitForText("Message from input 1 of relay/a");
   assert.match(await page.locator("#inputs").innerText(), /Timer 7, set by input 0 .*to relay\/a as input 2\s+hello.*set\s+Timer 7 for/s);
+  await page.getByLabel("Find inputs").fill("relay/A");
+  await clickButton("Find");
+  await waitForText("Input 2", "#matches");
 });
 
 test("gives a scoped auditor the audit page and its own keys, and explains a revocation", async () => {

@@ -80,12 +80,12 @@ export async function showMatches(signal, view, workload) {
     ["Record", (input) => createRecord(formatPayload(input))],
   ], matches.slice(0, MAX_MATCH_COUNT)), footer && createNote(footer));
   for (let from = Number(find_from ?? 0); from < workload.input_tail && matches.length <= MAX_MATCH_COUNT; ) {
-    const parameters = { text: find, from, to: from + SEARCH_WINDOW_SIZE, limit: MAX_MATCH_COUNT + 1, encoding: "text" };
+    const parameters = { text: find, related: true, from, to: from + SEARCH_WINDOW_SIZE, limit: MAX_MATCH_COUNT + 1, encoding: "text" };
     for await (const input of streamLines(signal, `${createPath(app, key)}/search`, parameters)) matches.push(input);
     from = parameters.to;
     showResults(`Searched ${formatCount(from)} of ${formatCount(workload.input_tail)} inputs…`);
   }
   const next = matches[MAX_MATCH_COUNT];
   showResults(next ? createLink("audit", { ...view, find_from: next.offset }, "Later matches")
-    : matches.length === 0 && `No input inside the audit horizon contains "${find}".`);
+    : matches.length === 0 && `No input, output or cause inside the audit horizon contains "${find}".`);
 }

@@ -1,15 +1,15 @@
 //! Matches records by their content.
 
 use memchr::memmem::Finder;
+use tailfold_protocol::key_search::KeySearch;
 
 use crate::error::ApiError;
 
-/// Matches a text in any ASCII letter case. A positive integer also matches its 8 little-endian
+/// Matches a text in any letter case, also where a JSON string has it as escapes. A positive integer also matches its 8 little-endian
 /// bytes, and `hex:` followed by digits matches those bytes.
 pub(crate) struct RecordSearch {
-    lowercase_text: Finder<'static>,
+    text: KeySearch,
     bytes: Option<Finder<'static>>,
-    buffer: Vec<u8>,
 }
 
 fn decode_hex(text: &str) -> Option<Vec<u8>> {
@@ -33,16 +33,35 @@ impl RecordSearch {
                 .map(|number: std::num::NonZeroU64| number.get().to_le_bytes().into()),
         };
         Ok(Self {
-            lowercase_text: Finder::new(&text.to_ascii_lowercase()).into_owned(),
+            text: KeySearch::new(text),
             bytes: bytes.map(|bytes| Finder::new(&bytes).into_owned()),
-            buffer: Vec::new(),
         })
     }
 
     pub(crate) fn matches_record(&mut self, data: &[u8]) -> bool {
-        self.buffer.clear();
-        self.buffer.extend(data.iter().map(u8::to_ascii_lowercase));
-        self.lowercase_text.find(&self.buffer).is_some()
+        self.text.matches_key(&String::from_utf8_lossy(data))
             || self.bytes.as_ref().is_some_and(|bytes| bytes.find(data).is_some())
+            || unescape_json(data).is_some_and(|text| self.text.matches_key(&text))
+    }
+}
+
+/// Returns `data` as JSON with only the escapes that JSON requires, if it is JSON and has escapes.
+fn unescape_json(data: &[u8]) -> Option<String> {
+    memchr::memchr(b'\\', data)?;
+    Some(serde_json::from_slice::<serde_json::Value>(data).ok()?.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_any_letter_case_and_json_escapes() {
+        let mut search = RecordSearch::parse("müller/7").unwrap();
+        for record in [r#"{"name":"M\u00fcller\/7"}"#, "MÜLLER/7", r"\ Müller/7"] {
+            assert!(search.matches_record(record.as_bytes()), "{record}");
+        }
+        assert!(search.matches_record(b"\xffm\xc3\xbcller/7"));
+        assert!(!search.matches_record(br#"{"name":"M\u00f6ller/7"}"#));
     }
 }

@@ -20,6 +20,9 @@ pub struct Arguments {
 }
 
 #[derive(clap::Args)]
+#[command(
+    override_usage = "tailfold resume [OPTIONS] <APP> [KEY]\n       tailfold resume [OPTIONS] --all"
+)]
 pub struct ResumeArguments {
     #[arg(required_unless_present = "all")]
     app: Option<String>,

@@ -102,6 +102,8 @@ fn a_restore_pause_holds_steps_and_keys_until_it_ends_and_ends_no_other_pause() 
     cluster.shard.append_inputs(1);
     let mut map = cluster::ClusterMap::new(1, 1, Default::default());
     map.start_restore_pause(cluster.shard.state.time);
+    // A checkpoint of version 2, as in a backup of release 0.2, cannot hold the pause.
+    cluster.shard.state.active_version = FormatVersion::V2;
     cluster.shard.state.adopt_cluster(&map);
     cluster.shard.restart_from_checkpoint();
     cluster.shard.clock = cluster.shard.clock.saturating_add(HOUR * 3 / 4);
