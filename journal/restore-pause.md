@@ -34,3 +34,14 @@ keys' lifetime it would have predicted a save for a duplicate, which fails an as
 
 The reverse risk remains: a capture that was really late also precedes its expiry if it arrives during the pause. The cluster cannot tell it
 from a resend, so the runbook admits only resends.
+
+## Evidence
+
+Failing seeds of `tailfold-sim --variant restored-payments --count 16`, with one part removed. With all of them, 200 seeds pass.
+
+| Removed | Failures | First violation |
+|---|---|---|
+| The pause | 16 | A paused cluster processed inputs |
+| Holding idempotency keys | 9 | A resent input was saved twice |
+| Holding timers | 6 | A captured payment expired |
+| Suspending the prediction | 7 | The leader's assertion failed |

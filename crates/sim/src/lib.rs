@@ -19,6 +19,7 @@ mod guest;
 mod health;
 mod kafka;
 mod pauses;
+mod payments;
 mod profile;
 #[cfg(test)]
 mod replication_tests;
@@ -79,6 +80,9 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
     if variant == Variant::Kafka {
         kafka::adapt_profile(&mut profile, &mut scheduler);
     }
+    if variant.has_payments() {
+        payments::adapt_profile(&mut profile);
+    }
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
     for round_index in 0..simulation.profile.round_count {
@@ -130,7 +134,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
 }
 
 fn summarize_run(
-    Simulation { world, history, faults, kafka, restores, transfers, .. }: &Simulation,
+    Simulation { world, history, faults, kafka, payments, restores, transfers, .. }: &Simulation,
 ) -> RunSummary {
     let acknowledged =
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
@@ -170,6 +174,7 @@ fn summarize_run(
             history.pause_counts.iter().map(|(cause, count)| (format!("pause by {cause}"), *count)),
         )
         .chain(kafka.iter().flat_map(kafka::KafkaClients::list_counts))
+        .chain(payments.list_counts())
         .chain(restores.counts.iter().map(|(name, count)| ((*name).to_owned(), *count)))
         .chain(fault_counts)
         .chain(trigger_counts);

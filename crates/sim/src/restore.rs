@@ -162,11 +162,16 @@ impl Simulation {
         }
         let mut scheduler = Scheduler::new(self.world.scheduler.random.random());
         scheduler.now = self.world.scheduler.now;
+        scheduler.skipped_time = self.world.scheduler.skipped_time;
         let mut config = self.profile.draw_process_config(&mut scheduler);
         let bucket = Bucket::new(objects.clone(), self.get_bucket().cluster_index + 1);
         configure_backup(&mut config, bucket, &mut scheduler);
-        config.initial_map =
-            ClusterMap::clone(&config.initial_map).succeed_map(&restore.source_map).into();
+        let mut map = ClusterMap::clone(&config.initial_map).succeed_map(&restore.source_map);
+        if self.profile.variant.has_payments() {
+            map.start_restore_pause(restore.config.time);
+            self.payments.record_restore(restore.config.time);
+        }
+        config.initial_map = map.into();
         (config.restore, self.restores.initial_objects) = (Some(restore.config), objects);
         let max_latency = self.world.network.max_latency;
         self.world = World::new(scheduler, config);
@@ -212,6 +217,9 @@ impl Simulation {
         let agents = map.list_nodes(Role::Agent).map(|(node, _)| node);
         self.world.start_process(OBSERVER)?;
         agents.chain(Traffic::CLIENTS).try_for_each(|node| self.start_node(node))?;
+        if self.profile.variant.has_payments() {
+            self.run_restore_pause()?;
+        }
         // This node has not copied its files when the operator deletes the source.
         let mut absent_node = None;
         if self.draw_event("early deletions of the source", 0.3) {

@@ -35,6 +35,7 @@ pub struct Simulation {
     pub traffic: Traffic,
     pub faults: FaultSchedule,
     pub kafka: Option<KafkaClients>,
+    pub payments: crate::payments::Payments,
     pub restores: crate::restore::Restores,
     pub transfers: crate::transfers::TransferResults,
 }
@@ -70,6 +71,7 @@ impl Simulation {
             traffic,
             faults: FaultSchedule::default(),
             kafka: None,
+            payments: Default::default(),
             restores: Default::default(),
             transfers: Default::default(),
         };
@@ -80,6 +82,9 @@ impl Simulation {
         }
         if simulation.profile.variant == crate::Variant::Kafka {
             simulation.start_kafka_clients()?;
+        }
+        if simulation.profile.variant.has_payments() {
+            simulation.deploy_payments()?;
         }
         Traffic::CLIENTS.into_iter().try_for_each(|client| simulation.start_node(client))?;
         Ok(simulation)

@@ -44,11 +44,19 @@ pub enum Variant {
     UpgradedTransfers,
     /// Transfers in format version 2, checked against the order of timers that version 3 promises
     UnorderedTimers,
+    /// Payments expire or are captured, receivers reject messages, and an operator redrives them
+    Payments,
+    /// Both `restore` and `payments`. Producers resend during each restored cluster's pause
+    RestoredPayments,
 }
 
 impl Variant {
     pub(crate) fn has_restores(self) -> bool {
-        matches!(self, Self::Restore | Self::RestoredTransfers)
+        matches!(self, Self::Restore | Self::RestoredTransfers | Self::RestoredPayments)
+    }
+
+    pub(crate) fn has_payments(self) -> bool {
+        matches!(self, Self::Payments | Self::RestoredPayments)
     }
 
     pub(crate) fn has_transfers(self) -> bool {
@@ -72,6 +80,8 @@ impl Variant {
             | Self::Kafka
             | Self::UpgradedTransfers
             | Self::UnorderedTimers
+            | Self::Payments
+            | Self::RestoredPayments
             | Self::Restore
             | Self::Waits
             | Self::RestoredTransfers => None,

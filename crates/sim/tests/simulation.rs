@@ -94,3 +94,17 @@ fn conserves_transfers_under_random_faults() {
         "message_count={message_count}, timer_count={timer_count}"
     );
 }
+
+#[test]
+fn credits_every_capture_once_despite_rejections_and_restores() {
+    let runs = (0..30).map(|seed| (seed, Variant::Payments));
+    let mut totals = [0; 4];
+    for (seed, variant) in runs.chain((30..38).map(|seed| (seed, Variant::RestoredPayments))) {
+        let summary = run_variant(seed, variant)
+            .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
+        for (total, name) in totals.iter_mut().zip(["captured", "expired", "redriven", "resent"]) {
+            *total += summary.counts[&format!("payments {name}")];
+        }
+    }
+    assert!(totals.iter().all(|total| *total > 100), "{totals:?}");
+}

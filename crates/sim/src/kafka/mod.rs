@@ -45,7 +45,7 @@ use crate::{
 
 /// A gateway's index is its Kafka broker id.
 pub const GATEWAYS: [NodeId; 2] = [NodeId::new(Role::Gateway, 10), NodeId::new(Role::Gateway, 11)];
-const CLIENT_NODE: NodeId = NodeId::new(Role::Gateway, 20);
+pub const CLIENT_NODE: NodeId = NodeId::new(Role::Gateway, 20);
 pub const NODES: [NodeId; 3] = [GATEWAYS[0], GATEWAYS[1], CLIENT_NODE];
 const TOKEN: &str = "tf_simulation";
 

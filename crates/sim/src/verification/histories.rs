@@ -131,6 +131,9 @@ impl Simulation {
         if self.profile.variant.has_transfers() {
             self.verify_transfers()?;
         }
+        if self.profile.variant.has_payments() {
+            self.verify_payments()?;
+        }
         self.verify_kafka_clients()?;
         let request = Request::Shard(ShardRequest::GetStatus);
         for shard in self.world.config.initial_map.list_shards() {

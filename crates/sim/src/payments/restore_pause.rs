@@ -1,0 +1,89 @@
+//! The runbook of a restored cluster: resends under faults during its pause, and `resume --all`.
+
+use std::time::Duration;
+
+use tailfold_protocol::{
+    GroupId, Timestamp,
+    message::{Request, Response},
+    metadata::Change,
+    shard::{ShardRequest, ShardResponse},
+};
+
+use super::{KEYS, Payments, send_input};
+use crate::{
+    check::{Violation, ensure, fail},
+    simulation::Simulation,
+};
+
+/// Producers also resend this period before the restored time, which the cluster has not lost.
+const RESEND_OVERLAP: Duration = Duration::from_secs(2);
+/// Exceeds the lifetime of idempotency keys.
+const LONG_PAUSE: Duration = Duration::from_secs(26 * 60 * 60);
+
+impl Payments {
+    pub fn record_restore(&mut self, time: Timestamp) {
+        self.restored_time = Some(self.restored_time.map_or(time, |earlier| earlier.min(time)));
+    }
+}
+
+impl Simulation {
+    /// Requires that no shard processes an input until the resumption.
+    pub fn run_restore_pause(&mut self) -> Result<(), Violation> {
+        let restored_time = self.payments.restored_time.take().expect("a restore is recorded");
+        // The restored time can precede the first deployment.
+        self.deploy_payments()?;
+        let expected_count = self.count_processed_inputs()?;
+        self.require_convergence()?;
+        let clock_jump = self.world.scheduler.draw_item(&[Duration::ZERO, LONG_PAUSE]);
+        self.world.scheduler.skipped_time += clock_jump;
+        self.run_for(Duration::from_secs(4))?;
+
+        self.start_resends(restored_time.saturating_sub(RESEND_OVERLAP));
+        self.start_faults();
+        self.run_for(self.profile.fault_duration / 2)?;
+        self.stop_faults()?;
+        self.wait_for_payment_tasks()?;
+        let actual_count = self.count_processed_inputs()?;
+        ensure!(
+            actual_count == expected_count,
+            Conservation,
+            "a paused cluster has processed {actual_count} inputs, expected {expected_count}"
+        );
+        let request = self.build_change_request(Change::EndRestorePause);
+        self.require_response(GroupId::METADATA, request).map(drop)
+    }
+
+    /// Resends each account's inputs after `start` in their order.
+    fn start_resends(&mut self, start: Timestamp) {
+        let mut inputs = std::mem::take(&mut *self.payments.sent_inputs.lock());
+        inputs.sort_by_key(|input| input.offset);
+        let earlier_inputs = inputs.extract_if(.., |input| input.timestamp <= start);
+        self.payments.sent_inputs.lock().extend(earlier_inputs);
+        self.payments.resent_count += inputs.len() as u64;
+        for account in 0..KEYS.len() {
+            let fields = inputs.iter().map(|input| input.fields);
+            let resends: Vec<_> =
+                fields.filter(|[_, id, _]| *id as usize % KEYS.len() == account).collect();
+            let sent_inputs = self.payments.sent_inputs.clone();
+            let task = self.spawn_client_task(async move |client| {
+                for fields in resends {
+                    send_input(&client, fields, &sent_inputs).await;
+                }
+            });
+            self.payments.tasks.push(task);
+        }
+    }
+
+    fn count_processed_inputs(&mut self) -> Result<u64, Violation> {
+        let mut input_count = 0;
+        for shard in self.world.config.initial_map.list_shards() {
+            match self.require_response(shard, Request::Shard(ShardRequest::GetStatus))? {
+                Response::Shard(ShardResponse::Status(status)) => {
+                    input_count += status.processed_input_count
+                }
+                other => fail!(Liveness, "shard {shard} has no status: {other:?}"),
+            }
+        }
+        Ok(input_count)
+    }
+}
