@@ -50,3 +50,21 @@ only the benchmark and `scripts/check-upgrade.py` run the old executable.
 | Longest stall, ms | 358 | 238 | 275 |
 
 A restart of one log node of release 0.1 stalled for 26 to 32 ms in the alternating runs.
+
+## Version 3, and the end of wire version 1
+
+A version number is itself a value that older peers cannot decode: a 0.2 client would have failed on the first cluster map after the
+activation. Maps and statuses therefore report at most the connection's version, and any other use of a later number is refused like a
+new variant. Backup frames had been written in the latest version, which a 0.2 leader could not have continued; they now take the oldest
+that holds them. The samples of version 2 came from a generating deserializer in release 0.2.0, which drew values until every variant
+and field had occurred.
+
+After a full stop of 0.1, the active version is 1 and every node runs 0.3.
+
+| Option | Verdict |
+|---|---|
+| Serve in version 1 until every node has connected | Keeps about 25 branches for one second of a cluster's life, or for good if a node is dead |
+| Convert the data offline | A second path through every format |
+| Refuse older peers while version 1 is active, and activate version 2 at once | Chosen. A leader then proves that a majority runs 0.3 |
+
+A log node's stored map can still say version 1 after the activation, so it accepts a later map from a peer that it otherwise refuses.

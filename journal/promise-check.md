@@ -439,9 +439,10 @@ Both seeds were of the `upgrade` variant and elected no leader. [restart-rule.md
 | Three queries after a restore differed | They raced pending timers, and the final states matched |
 | One recording and two replays after a restore had no verdict | The recorder's Kafka consumer started at a trimmed offset, which is fixed. The replays exceeded the checker's 80 s |
 
-A later sweep of 16,000 `upgrade` seeds had one failure, **78013697, which is not fixed**. A shard was growing from three voters
+A later sweep of 16,000 `upgrade` seeds had one failure, 78013697. A shard was growing from three voters
 to five, and two of the three voters of a pending version 1 membership lost their disks. The recovery refuses that, as
-[the limits](../docs/guarantees.md#limits-of-the-promises) say it must, but the simulator expects it to resume.
+[the limits](../docs/guarantees.md#limits-of-the-promises) say it must, but the simulator expects it to resume. That
+diagnosis was wrong, and [the stall is now fixed](restart-rule.md#a-joining-replica-that-counted-as-a-lost-disk).
 
 After the last fix, a third model ran 100 s of freezes, partitions, power losses, emptied disks and a slow node against 3d0f0b3, with
 three and with five replicas. Its 130,488 appends, 1,836 calls, 2,504 live queries, 19,240 timers and as many messages, 18 pauses and

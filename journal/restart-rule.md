@@ -108,3 +108,41 @@ A message now has the generation of the id that it is sent under. `version_1_com
 unconfirmed candidate therefore learned some record anew with each round of votes, and each new record discards a vote. Only a
 confirmed replica evicts now. A larger limit would only have made this rarer, and discarding fewer votes would have changed the
 safety argument.
+
+## Two restarts beside a freeze
+
+Five replicas stalled for a whole freeze if two others stopped cleanly and lost their marks. The second counted the first toward
+the quorum of its rejoin, although the first had no token either.
+
+| Option | Verdict |
+|---|---|
+| Count only the peers that answer | Three replicas that stop in turn would issue a token, and two of them could no longer resume without the third |
+| Count a stopped peer only if it took a token | It needs a new message, and has the same cost |
+| A stopped peer counts only toward a recovery, which needs every node | Chosen. It changes nothing for three replicas |
+
+The same stall had a second path. Two planned reboots usually name the same holder, the fastest peer, and that one can then freeze.
+A token of five replicas now names three holders and needs two, so any two redemptions still meet in one holder. Four holders
+would need three, and tolerate no more failures. Version 2 stores one holder, so this starts with version 3.
+
+`stops.rs` checks every overlap of the two stops with the production rule, in 421,000 states. It finds the first stall with
+0.2's rule, and the second with one holder. Two unannounced losses of the mark *followed* by a freeze still wait. Covering them
+needs a token at every second stop, with which three of five processes could not always resume after a full stop.
+
+## A joining replica that counted as a lost disk
+
+`upgrade` seed 78013697 stalled with every node running. The first diagnosis was two lost disks during a change from three voters to
+five, which no algorithm survives. That was wrong: the seed damages one disk, and version 1 plays no part.
+
+A new replica cannot tell that it never had data, so it says that it lacks data until it holds the commit of its addition. The leader
+promoted it on its acknowledgement of that entry, and a power loss came before it learned of the commit. The recovery then counted
+its intact disk beside the lost one. The model had missed this, because it promoted only replicas that no longer lacked data, which a
+leader cannot see.
+
+| Option | Verdict |
+|---|---|
+| Clear the flag on an uncommitted addition | Unsafe: a deposed leader also appends one |
+| Clear it on the commit of any id since the loss | Fixes the seed, but not a power loss before any commit |
+| Report the flag in heartbeat responses | A follower of 0.2 cannot |
+| After the commit, append an empty entry, and promote a learner that has acknowledged it | Chosen. Its append carries the commit index. A rejoin takes one more write |
+
+The model now promotes by the leader's own view. `promotion.txt` and `replication_tests/membership.rs` script the situation.

@@ -210,7 +210,7 @@ impl Agent {
         let fold_time = self.host.fold_time_meter.take_use(now, throttled_app);
         let utilization = Utilization { fold_time, memory: self.host.memory.get_use() };
         for shard in self.shards.values_mut() {
-            shard.report_utilization(network, utilization, &busy);
+            shard.report_utilization(utilization, &busy);
             shard.handle_tick(&mut Environment { now, host: &mut self.host, network });
         }
     }

@@ -7,7 +7,6 @@ use tailfold_protocol::{
     agent::{AgentMessage, Notice, Report},
     machine::{Network, Target},
     message::Message,
-    version::FormatVersion,
 };
 
 const BULK_REDIAL_DELAY: Duration = Duration::from_millis(100);
@@ -91,12 +90,10 @@ impl Port {
         self.report.notices.push(notice);
     }
 
-    /// Asks for an assignment that was evicted, which happens only under a leader that repeats it.
+    /// Asks for an assignment that was evicted.
     #[cold]
-    pub fn request_assignment(&mut self, network: &dyn Network, workload: WorkloadIndex) {
-        if network.get_wire_version(self.main) >= FormatVersion::V2
-            && !self.requested_assignments.contains_key(&workload)
-        {
+    pub fn request_assignment(&mut self, workload: WorkloadIndex) {
+        if !self.requested_assignments.contains_key(&workload) {
             self.requested_assignments.insert(workload, false);
             self.push_notice(Notice::AssignmentNeeded(workload));
         }

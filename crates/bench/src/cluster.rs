@@ -92,10 +92,8 @@ pub async fn deploy_module(
     let module = block_in_place(|| {
         anyhow::Ok(Runtime::new(RuntimeConfig::default())?.prepare_module(source, &limits)?)
     })?;
-    // Version 1 has no option, and always rejects.
-    let has_policy = client.fetch_cluster_map().await?.active_version >= FormatVersion::V2;
     let mut options = ReleaseOptions::default();
-    options.fault_policy.on_limit = has_policy.then_some(FaultAction::Reject);
+    options.fault_policy.on_limit = Some(FaultAction::Reject);
     let deployment =
         client.release_module(app_name, module.bytes, module.source_hash, limits, options, None);
     Ok(deployment.await.context("cannot deploy the guest")?.0)

@@ -11,7 +11,6 @@ use tailfold_protocol::{
     Error, GroupId, Timestamp,
     backup::{BackupRequest, BackupStatus, Period, Verification},
     message::{Request, Response},
-    version::FormatVersion,
 };
 
 use crate::{Client, core::Recipient};
@@ -133,7 +132,6 @@ impl Client {
         request: BackupRequest,
     ) -> Result<Option<ClusterBackup>, Error> {
         let map = self.get_cluster_map();
-        map.active_version.require(FormatVersion::V2, "the backup")?;
         let responses =
             try_join_all(map.list_groups().map(|group| {
                 self.send_request(Recipient::Leader(group), Request::Backup(request))

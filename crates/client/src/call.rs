@@ -8,7 +8,6 @@ use tailfold_protocol::{
     records::{AppendRecord, OutputBatch},
     shard::{ShardResponse, WorkloadQuery},
     text::format_duration,
-    version::FormatVersion,
 };
 
 use crate::{AppendError, Client, Receipt};
@@ -44,7 +43,7 @@ impl Client {
             let [wait, limit] = [wait, MAX_CALL_WAIT].map(format_duration);
             return Err(Error::InvalidRequest(format!("wait={wait} exceeds the limit of {limit}")));
         }
-        self.get_cluster_map().active_version.require(FormatVersion::V2, "waiting for outputs")
+        Ok(())
     }
 
     /// Returns all outputs of the input that `receipt` names, which can be none or one rejection.

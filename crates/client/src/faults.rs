@@ -21,7 +21,6 @@ use tailfold_protocol::{
     pause::Incident,
     records::{InputBatch, InputRecord, OutputBody, OutputRecord},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
-    version::FormatVersion,
 };
 
 use crate::Client;
@@ -319,8 +318,7 @@ impl Client {
         range: Range<InputOffset>,
     ) -> Result<BTreeMap<InputOffset, InputOrigin>, Error> {
         let mut origins = BTreeMap::new();
-        let mut next = Some(range.start)
-            .filter(|_| self.get_cluster_map().active_version >= FormatVersion::V2);
+        let mut next = Some(range.start);
         while let Some(from) = next {
             let response =
                 self.read_workload(app, key, WorkloadQuery::Origins { from, end: range.end });

@@ -3,7 +3,6 @@
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tailfold_protocol::{
     AppId, Error, GroupId, WorkloadIndex,
-    key_search::KeySearch,
     shard::{ShardRequest, ShardResponse, WorkloadInfo},
 };
 
@@ -82,11 +81,8 @@ impl Client {
                 search: search.into(),
             };
             let response = self.request_shard(shard, request).await?;
-            let mut page = expect_variant!(response, ShardResponse::Workloads)?;
+            let page = expect_variant!(response, ShardResponse::Workloads)?;
             let next_start = page.get(WORKLOADS_PER_PAGE - 1).map(|last| last.index + 1);
-            // A node of format version 1 does not receive `search`.
-            let mut search = KeySearch::new(search);
-            page.retain(|info| search.matches_key(&info.key));
             Ok(Some((stream::iter(page).map(Ok), next_start)))
         };
         stream::try_unfold(Some(start), read_page).try_flatten().boxed()

@@ -9,7 +9,6 @@ use tailfold_protocol::{
     AppId, Error, InputOffset,
     live_query::{MAX_ANSWER_BYTES, MAX_GAS, QueryOutcome},
     shard::{ShardResponse, WorkloadQuery},
-    version::FormatVersion,
 };
 
 use crate::{Client, error::describe_wrong_response};
@@ -50,7 +49,6 @@ impl Client {
         key: &str,
         argument: &[u8],
     ) -> Result<LiveState, QueryError> {
-        self.get_cluster_map().active_version.require(FormatVersion::V2, "a live query")?;
         let query = WorkloadQuery::LiveState { argument: Bytes::copy_from_slice(argument) };
         let response = self.with_timeout(RESPONSE_TIMEOUT).read_workload(app, key, query);
         let ShardResponse::LiveState { offset, outcome } = response.await? else {

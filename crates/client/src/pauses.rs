@@ -2,7 +2,7 @@
 
 use futures_util::future::try_join_all;
 use tailfold_protocol::{
-    AppId, Error, GroupId, WorkloadIndex,
+    AppId, Error, WorkloadIndex,
     metadata::Change,
     pause::{ApplicationStatus, Directive, DirectiveAction, Incident, Pause, PauseCause},
     shard::{ShardRequest, ShardResponse, WorkloadInfo},
@@ -125,7 +125,7 @@ impl Client {
         let send_request =
             |shard| self.request_shard(shard, ShardRequest::DescribeApplication { app });
         let mut total = ApplicationStatus::default();
-        for response in self.list_current_shards().map(send_request).collect::<Vec<_>>() {
+        for response in self.shared.layout.list_shards().map(send_request).collect::<Vec<_>>() {
             total.add_shard(&expect_variant!(response.await?, ShardResponse::Application)?);
         }
         Ok(total)
@@ -152,13 +152,7 @@ impl Client {
                 workloads.extend(page);
             }
         };
-        let lists = try_join_all(self.list_current_shards().map(list_shard)).await?;
+        let lists = try_join_all(self.shared.layout.list_shards().map(list_shard)).await?;
         Ok(lists.into_iter().flatten().collect())
-    }
-
-    /// Returns no shard before format version 2, which introduced pauses and faults.
-    fn list_current_shards(&self) -> impl Iterator<Item = GroupId> + use<> {
-        let is_active = self.get_cluster_map().active_version >= FormatVersion::V2;
-        self.shared.layout.list_shards().filter(move |_| is_active)
     }
 }

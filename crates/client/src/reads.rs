@@ -8,7 +8,6 @@ use tailfold_protocol::{
     deployment::Deployment,
     records::{InputBatch, OutputBatch},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
-    version::FormatVersion,
 };
 
 use crate::{Client, OutputFollower};
@@ -60,12 +59,8 @@ impl Client {
         log: LogKind,
         from: u64,
     ) -> impl Future<Output = Result<u64, Error>> + use<> {
-        let response = (self.get_cluster_map().active_version >= FormatVersion::V2)
-            .then(|| self.read_workload(app, key, WorkloadQuery::FirstUnexpired { log, from }));
-        async move {
-            let Some(response) = response else { return Ok(from) };
-            expect_variant!(response.await?, ShardResponse::UnexpiredOffset)
-        }
+        let response = self.read_workload(app, key, WorkloadQuery::FirstUnexpired { log, from });
+        async move { expect_variant!(response.await?, ShardResponse::UnexpiredOffset) }
     }
 
     /// Returns `None` for a workload without inputs.

@@ -46,7 +46,6 @@ use tailfold_protocol::{
     step::{SnapshotPart, Step, StepVerdict},
     throttle::{Throttle, ThrottleLog},
     time::select_earliest,
-    version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -206,9 +205,8 @@ impl Dispatcher {
             AgentMessage::Report(mut report) => {
                 if let Some(link) = self.find_link(connection) {
                     let channel = &self.router.agent_table.get_link(link).channel;
-                    let version = context.network.get_wire_version(connection);
                     report.acknowledged_bytes =
-                        channel.convert_acknowledged_bytes(version, report.acknowledged_bytes);
+                        channel.convert_acknowledged_bytes(report.acknowledged_bytes);
                     self.handle_report(context.now.monotonic, shard, link, report);
                 }
             }
@@ -277,11 +275,7 @@ impl Dispatcher {
                 }
                 Notice::AssignmentNeeded(workload) => self.router.mark_feed_stale(workload, index),
                 Notice::InvalidModule { workload, revision, deployment, reason } => {
-                    if shard.state.active_version >= FormatVersion::V2 {
-                        shard
-                            .proposals
-                            .report_invalid_module(workload, revision, deployment, reason);
-                    }
+                    shard.proposals.report_invalid_module(workload, revision, deployment, reason);
                 }
                 Notice::Utilization(utilization) => channel.utilization = utilization,
                 Notice::Load(load) => channel.load = load,

@@ -187,13 +187,8 @@ impl Channel {
     }
 
     /// Converts an agent's count of acknowledged bytes to the unit of `sent_bytes`.
-    pub fn convert_acknowledged_bytes(&self, version: FormatVersion, size_bytes: u64) -> u64 {
-        match version {
-            FormatVersion::V1 => size_bytes,
-            FormatVersion::V2 | FormatVersion::V3 => {
-                size_bytes.saturating_sub(self.uncounted_bytes)
-            }
-        }
+    pub fn convert_acknowledged_bytes(&self, size_bytes: u64) -> u64 {
+        size_bytes.saturating_sub(self.uncounted_bytes)
     }
 
     /// Returns the longest answer time among the batches that `acknowledged_bytes` covers.
@@ -236,7 +231,10 @@ impl Channel {
         self.outbox.push(&FeedItem::CommittedThrough(committed_time));
         let version =
             self.connection.map(|connection| context.network.get_wire_version(connection));
-        let size_bytes = measure_batch::<FeedBatch>(version.unwrap_or_default(), &self.outbox.0);
+        let size_bytes = measure_batch::<FeedBatch>(
+            version.unwrap_or(FormatVersion::OLDEST_LIVE),
+            &self.outbox.0,
+        );
         self.sent_bytes += size_bytes as u64;
         self.uncounted_bytes += (self.outbox.get_size_bytes() - size_bytes) as u64;
         if std::mem::take(&mut self.urgency) == Urgency::NeedsAnswer {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tailfold_protocol::{
     agent::FeedItem,
     delay::{Degradation, DegradationKind},
-    version::FormatVersion,
 };
 use tailfold_service::Context;
 
@@ -37,7 +36,7 @@ pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentT
     if answer_times.iter().any(|time| *time > Some(MIN_SLOW_ANSWER_TIME))
         || agent_table.links.iter().any(|link| link.status == Status::OnProbation)
     {
-        probe_agents(context, agent_table);
+        probe_agents(agent_table);
     }
     let Some(&reference) = answer_times.iter().flatten().min() else { return };
     let limit = MIN_SLOW_ANSWER_TIME.max(reference * SLOW_ANSWER_FACTOR);
@@ -58,10 +57,9 @@ pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentT
 }
 
 /// Gives the next tick an answer time of every agent, also of those without inputs.
-fn probe_agents(context: &Context<'_>, agent_table: &mut AgentTable) {
+fn probe_agents(agent_table: &mut AgentTable) {
     for link in agent_table.links.iter_mut().filter(|link| link.status.is_responsive()) {
-        let version = link.channel.connection.map(|id| context.network.get_wire_version(id));
-        if version >= Some(FormatVersion::V2) {
+        if link.channel.connection.is_some() {
             link.channel.push_item(&FeedItem::Probe, Urgency::NeedsAnswer);
         }
     }

@@ -4,11 +4,7 @@ use std::time::Duration;
 
 use tailfold_service::Context;
 
-use tailfold_protocol::{
-    AppId, MonotonicTime, Role,
-    agent::{Placement, Spread},
-    version::FormatVersion,
-};
+use tailfold_protocol::{MonotonicTime, Role, agent::Placement};
 
 use crate::{
     AgentProposals, Dispatcher, ShardAccess, health::Status, router::TICK_INTERVAL,
@@ -29,12 +25,7 @@ impl Dispatcher {
             detect_slow_agents(context, &mut self.router.agent_table);
         }
         self.router.set_time(now);
-        // Version 1 leaders use all home agents, and version 1 agents report no utilization.
-        let has_spreads = state.active_version >= FormatVersion::V2;
-        if !has_spreads {
-            let apps = (0..state.deployments.len() as u32).map(AppId);
-            apps.for_each(|app| self.router.agent_table.set_spread(app, Spread::All));
-        } else if is_tick {
+        if is_tick {
             self.spread_controller.tick(now, state.deployments.len(), &mut self.router.agent_table);
         }
         let is_changed = self.router.agent_table.update_statuses(now);
@@ -69,7 +60,7 @@ impl Dispatcher {
             self.fragmentation_scanner.request_snapshots(state, durable_index, &mut self.router);
             self.router.backlogs.tick();
             self.balancer.balance_load(now, &mut self.router.agent_table);
-            self.replicate_placement(shard.proposals, has_spreads);
+            self.replicate_placement(shard.proposals);
         }
         let agent_table = &mut self.router.agent_table;
         let has_workloads = !state.workloads.is_empty();
@@ -107,12 +98,12 @@ impl Dispatcher {
         }
     }
 
-    fn replicate_placement(&mut self, proposals: &mut dyn AgentProposals, has_spreads: bool) {
+    fn replicate_placement(&mut self, proposals: &mut dyn AgentProposals) {
         let agent_table = &self.router.agent_table;
         let placement = Placement {
             agents: agent_table.list_lease_holders(),
             overrides: agent_table.overrides.clone(),
-            spreads: if has_spreads { agent_table.spreads.clone() } else { Default::default() },
+            spreads: agent_table.spreads.clone(),
         };
         if placement != self.proposed_placement {
             self.proposed_placement = placement.clone();

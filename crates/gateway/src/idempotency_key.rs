@@ -61,10 +61,11 @@ impl SpellingResolver {
         IdempotencyKey { unquoted, is_quoted }: IdempotencyKey,
     ) -> Result<Vec<u8>, Error> {
         let map = client.get_cluster_map();
-        let has_v1_gateways = map.active_version == FormatVersion::V1;
         let key_expiry = Timestamp(self.shard_time_us.load(Ordering::Relaxed))
             .saturating_sub(map.retention.idempotency_key_lifetime + LOOKUP_MARGIN);
-        if !has_v1_gateways && map.left_v1_at.is_none_or(|time| time < key_expiry) {
+        if map.active_version > FormatVersion::V1
+            && map.left_v1_at.is_none_or(|time| time < key_expiry)
+        {
             return Ok(unquoted);
         }
         // The request's own spelling comes first, because release 0.1 can have stored both.
@@ -82,8 +83,6 @@ impl SpellingResolver {
                 }
             }
         }
-        // A retry can reach a gateway that knows only the request's own spelling.
-        let [own_spelling, _] = spellings;
-        Ok(if has_v1_gateways { own_spelling } else { unquoted })
+        Ok(unquoted)
     }
 }

@@ -9,7 +9,6 @@ use tailfold_protocol::{
     memory::MemoryBudget,
     shard::ShardRequest,
     throttle::{Throttle, ThrottledResource},
-    version::FormatVersion,
 };
 
 use crate::request_limit::RequestLimit;
@@ -75,7 +74,7 @@ pub(crate) async fn report_throttles(client: Client, node: NodeId, throttles: Th
         metrics::gauge!("tailfold_memory_used_bytes").set(used_bytes.unwrap_or(0) as f64);
         let recent = std::mem::take(&mut *throttles.lock().expect("no panic holds the lock"));
         let map = client.get_cluster_map();
-        if !recent.is_empty() && map.active_version >= FormatVersion::V2 {
+        if !recent.is_empty() {
             let recent = recent.into_iter().map(|(resource, app, token)| Throttle {
                 resource,
                 app,

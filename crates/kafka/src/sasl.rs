@@ -9,7 +9,7 @@ use kafka_protocol::{
         SaslHandshakeResponse,
     },
 };
-use tailfold_protocol::{Error, access::Token, version::FormatVersion};
+use tailfold_protocol::{Error, access::Token};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{
@@ -75,11 +75,9 @@ async fn check_credentials(
 ) -> Result<Result<Caller, Refusal>, Error> {
     let password = message.splitn(3, |byte| *byte == 0).nth(2).unwrap_or_default();
     let token_hash = Token(String::from_utf8_lossy(password).trim().to_owned()).compute_hash();
-    let mut map = broker.client.get_cluster_map();
-    if !map.tokens.contains_key(&token_hash) {
-        map = (broker.refresh_map)().await?;
+    if !broker.client.get_cluster_map().tokens.contains_key(&token_hash) {
+        (broker.refresh_map)().await?;
     }
-    map.active_version.require(FormatVersion::V2, "the Kafka protocol")?;
     let caller = Caller::new(broker.clone(), token_hash);
     Ok(caller.map_err(|error| Refusal::new(ResponseError::SaslAuthenticationFailed, error)))
 }

@@ -4,6 +4,9 @@
 //! keep one to every log node's metadata lane, and that lane dials the log nodes and agents. Once
 //! all have one, the metadata group's leader activates the version. From then on every lane refuses
 //! nodes of an older version, but not clients.
+//!
+//! Lanes also refuse older nodes while version 1 is active. The group's majority then runs this
+//! release, so its leader activates version 2 at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +18,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     machine::Network,
     metadata::Change,
-    version::{FormatVersion, VersionStatus},
+    version::{FormatVersion, VERSION_1_ADVICE, VersionStatus},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -71,12 +74,12 @@ impl NodeVersions {
     #[inline]
     pub fn find_refusal(&self, map: &ClusterMap, connection: ConnectionId) -> Option<Error> {
         let node = self.outdated_connections.get(&connection)?;
-        (map.active_version == FormatVersion::LATEST)
-            .then(|| Error::Unavailable(describe_refusal(*node)))
+        describe_refusal(map, *node).map(Error::Unavailable)
     }
 
     /// Returns the connections to close because their nodes lack the active version. A gateway's
-    /// stays open, so that it can pass the cause of the refusal to its callers.
+    /// stays open, so that it can pass the cause of the refusal to its callers. In version 1 all do,
+    /// because a peer's map can show that `map` is out of date.
     pub fn take_refused_connections(
         &mut self,
         now: MonotonicTime,
@@ -84,14 +87,17 @@ impl NodeVersions {
         map: &ClusterMap,
     ) -> Vec<ConnectionId> {
         self.refusal_times.retain(|_, time| now < *time + REFUSAL_LIFETIME);
-        if self.outdated_connections.is_empty() || map.active_version < FormatVersion::LATEST {
+        if self.outdated_connections.is_empty() || map.active_version == FormatVersion::V2 {
             return Vec::new();
         }
         self.remove_closed_connections(network);
         for node in self.outdated_connections.values() {
             if self.refusal_times.insert(*node, now).is_none() {
-                tracing::error!("{}", describe_refusal(*node));
+                describe_refusal(map, *node).inspect(|refusal| tracing::error!("{refusal}"));
             }
+        }
+        if map.active_version == FormatVersion::V1 {
+            return Vec::new();
         }
         let closed = self.outdated_connections.extract_if(.., |_, node| node.role != Role::Gateway);
         closed.map(|(connection, _)| connection).collect()
@@ -115,6 +121,10 @@ impl NodeVersions {
             return None;
         }
         self.next_probe_at = now + PROBE_INTERVAL;
+        if map.active_version < FormatVersion::OLDEST_LIVE {
+            let version = FormatVersion::OLDEST_LIVE;
+            return Some(Change::ActivateVersion { version, map_version: map.version });
+        }
         self.remove_closed_connections(network);
         let mut pending: BTreeSet<_> = map.nodes.keys().copied().collect();
         for node in self.current_connections.values().chain([&own_node]) {
@@ -144,9 +154,13 @@ impl NodeVersions {
     }
 }
 
-fn describe_refusal(node: NodeId) -> String {
-    format!(
-        "{node} is refused because its release lacks format version {}, which is active; upgrade it",
-        FormatVersion::LATEST
-    )
+/// Returns why `node`, which runs release 0.2, is refused, if it is.
+fn describe_refusal(map: &ClusterMap, node: NodeId) -> Option<String> {
+    match map.active_version {
+        FormatVersion::V1 => Some(format!("{node} is refused while {VERSION_1_ADVICE}")),
+        FormatVersion::V2 => None,
+        version @ FormatVersion::V3 => Some(format!(
+            "{node} is refused because its release lacks format version {version}, which is active; upgrade it"
+        )),
+    }
 }

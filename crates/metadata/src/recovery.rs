@@ -40,7 +40,10 @@ impl Metadata {
         let (override_count, map) = (context.consensus.get_override_count(), context.cluster_map);
         let is_rewound =
             override_count != metadata.override_count || map.version > metadata.map.version;
-        if !is_rewound || self.has_unapplied_recovery || map.active_version < FormatVersion::V2 {
+        if !is_rewound
+            || self.has_unapplied_recovery
+            || map.active_version < FormatVersion::OLDEST_LIVE
+        {
             return false;
         }
         if override_count != metadata.override_count

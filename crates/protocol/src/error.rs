@@ -162,6 +162,7 @@ impl Error {
         }
     }
 
+    /// Returns what version 1 stores, as the result of a change, instead of a variant that it lacks.
     fn find_v1_substitute(&self) -> Option<Self> {
         match self {
             Self::WorkloadPaused { .. } => Some(Self::InvalidRequest(self.to_string())),

@@ -55,7 +55,7 @@ pub trait Network {
     fn is_established(&self, connection: ConnectionId) -> bool;
 
     /// Returns the highest version that both ends of `connection` support, or
-    /// [`FormatVersion::V1`] if it is not established.
+    /// [`FormatVersion::OLDEST_LIVE`] if it is not established.
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion;
 
     /// Returns the kernel's counts for `connection`, if it has any. Costs a system call.

@@ -21,6 +21,10 @@ use crate::{
     codec::{DecodeError, scope::Scope},
 };
 
+/// Why a node of this release refuses to run beside older ones, and what resolves it.
+pub const VERSION_1_ADVICE: &str = "format version 1 is active; complete the upgrade to release 0.2 \
+                                    first, or stop every node and start all with this release";
+
 /// A version of the wire protocol and of the stored formats. The default is the version of data
 /// that states none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
@@ -38,6 +42,8 @@ pub enum FormatVersion {
 impl FormatVersion {
     /// The version of new clusters, and of every encoding that stays in memory.
     pub const LATEST: Self = Self::V3;
+    /// The oldest version of a connection and of a new entry. Older data only opens and replays.
+    pub const OLDEST_LIVE: Self = Self::V2;
     /// The versions that this release reads and writes, oldest first.
     pub const SUPPORTED: [Self; 3] = [Self::V1, Self::V2, Self::V3];
 

@@ -27,7 +27,10 @@ pub fn check_request(
 ) -> Result<(), Error> {
     let map = context.cluster_map;
     let grant = session.find_grant(map)?;
-    if state.time == Timestamp(0) && state.active_version < map.active_version {
+    // A new shard and the data of release 0.1 are in version 1 until the leader's first entry.
+    if state.active_version < FormatVersion::OLDEST_LIVE
+        || (state.time == Timestamp(0) && state.active_version < map.active_version)
+    {
         return Err(build_activation_error(context));
     }
     // The metadata group removes an expired token, but it can be unavailable.
@@ -43,7 +46,7 @@ pub fn check_request(
         }
         ShardRequest::Append(append) => check_records(context, state, session, &append.records),
         ShardRequest::KafkaCommand(command) => {
-            check_kafka_access(state, session)?;
+            check_kafka_access(session)?;
             match &**command {
                 KafkaCommand::AppendPart(part) => {
                     check_records(context, state, session, &part.records)?;
@@ -65,7 +68,7 @@ pub fn check_request(
                 _ => Ok(()),
             }
         }
-        ShardRequest::KafkaQuery(_) => check_kafka_access(state, session),
+        ShardRequest::KafkaQuery(_) => check_kafka_access(session),
         ShardRequest::FindKeys(queries) => {
             Error::check_size("the batch", queries.get_size_bytes(), MAX_KEY_QUERY_BATCH_BYTES)?;
             queries.iter().try_for_each(|query| {
@@ -114,8 +117,7 @@ pub fn check_request(
             check_installation(context, state, wait.app)
         }
         ShardRequest::BeginEpoch => {
-            session.authorize_action(map, Action::Administer, Scope::Cluster)?;
-            state.active_version.require(FormatVersion::V2, "recording a recovery")
+            session.authorize_action(map, Action::Administer, Scope::Cluster)
         }
         ShardRequest::GetStatus => session.authorize_action(map, Action::Describe, Scope::Cluster),
         ShardRequest::AddCredit { .. } | ShardRequest::Unsubscribe { .. } => Ok(()),
@@ -180,11 +182,11 @@ fn select_action(query: &WorkloadQuery) -> Action {
 }
 
 /// A gateway has authorized its Kafka client's token.
-fn check_kafka_access(state: &ShardState, session: &Session) -> Result<(), Error> {
+fn check_kafka_access(session: &Session) -> Result<(), Error> {
     if session.peer.role != Role::Gateway {
         return Err(Error::PermissionDenied("only gateways send Kafka requests".into()));
     }
-    state.active_version.require(FormatVersion::V2, "the Kafka protocol")
+    Ok(())
 }
 
 fn check_records(
@@ -239,7 +241,6 @@ fn check_delivery(
     if session.peer.role != Role::Log {
         return Err(Error::PermissionDenied("only log nodes deliver messages".into()));
     }
-    state.active_version.require(FormatVersion::V2, "a message")?;
     check_installation(context, state, delivery.channel.receiver)?;
     for message in delivery.messages.iter() {
         let message = message?;
@@ -257,7 +258,6 @@ fn check_redrive(
 ) -> Result<(), Error> {
     let Redrive { app, key, inputs, .. } = redrive;
     authorize_application(context.cluster_map, session, Action::Administer, *app)?;
-    state.active_version.require(FormatVersion::V2, "a redrive")?;
     // A redrive dismisses each fault that it does not copy, which includes unknown kinds.
     if context.network.get_wire_version(session.connection) < state.active_version {
         return Err(Error::InvalidRequest(format!(

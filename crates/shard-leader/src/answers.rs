@@ -11,7 +11,6 @@ use tailfold_protocol::{
     origin::MAX_ORIGINS_PER_READ,
     records::{InputBatch, KeyQueryBatch, OutputBatch},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
-    version::FormatVersion,
 };
 use tailfold_shard_state::{ShardState, fingerprint_workload};
 use tailfold_storage::{Expiry, GroupStore, Query};
@@ -46,17 +45,6 @@ pub fn select_answer(
                 WorkloadRef::Key { app, key } => state.find_workload(*app, key),
                 WorkloadRef::Index(index) => state.get_workload(*index).map(|_| *index),
             };
-            // Every replay starts with this query, and one of version 1 would run skipped inputs.
-            if matches!(query, WorkloadQuery::SnapshotAtOrBefore { .. })
-                && index.is_some_and(|index| !state.workloads[index].list_skips().is_empty())
-                && describer.context.network.get_wire_version(read.requester.connection)
-                    == FormatVersion::V1
-            {
-                return Err(Error::InvalidRequest(
-                    "this client cannot replay a workload with skipped inputs; upgrade the client"
-                        .into(),
-                ));
-            }
             return select_workload_answer(describer, store, workload, index, query);
         }
         ShardRequest::FindKeys(queries) => return Ok(Answer::FindKeys(queries.clone())),

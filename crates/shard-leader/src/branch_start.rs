@@ -1,6 +1,6 @@
 //! Starts a leadership's branch of the history, and an epoch if an override preceded it.
 
-use tailfold_protocol::{Error, history::HistoryId, version::FormatVersion};
+use tailfold_protocol::{Error, history::HistoryId};
 use tailfold_service::Context;
 use tailfold_shard_state::{Command, ShardState};
 
@@ -20,7 +20,7 @@ impl BranchStart {
 
     /// Must run before the leader proposes a step or opens a producer session.
     pub fn poll(&mut self, context: &Context<'_>, state: &ShardState, proposals: &mut Proposals) {
-        let Some(nonce) = self.nonce.take_if(|_| state.active_version >= FormatVersion::V2) else {
+        let Some(nonce) = self.nonce.take() else {
             return;
         };
         proposals
@@ -33,8 +33,7 @@ impl BranchStart {
 
     /// Makes a client retry instead of receiving a `PositionLost` that cannot name the fork yet.
     pub fn defer_refusal(&self, state: &ShardState, error: Error) -> Error {
-        let is_pending = state.active_version >= FormatVersion::V2
-            && state.history.get_current_branch() == self.previous_branch;
+        let is_pending = state.history.get_current_branch() == self.previous_branch;
         match error {
             Error::PositionLost { .. } if is_pending => {
                 Error::Unavailable("the new leader has not committed its first command".into())

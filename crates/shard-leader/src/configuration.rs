@@ -54,8 +54,9 @@ impl ConfigurationSync {
         proposals: &mut Proposals,
     ) -> Option<MonotonicTime> {
         let map = context.cluster_map;
-        if map.active_version > state.active_version {
-            proposals.activate_version(map.active_version);
+        let version = map.active_version.max(FormatVersion::OLDEST_LIVE);
+        if version > state.active_version {
+            proposals.activate_version(version);
         }
         self.replicate_directory(context, state, proposals);
         let known_version = state.retention_map_version.max(self.proposed_retention_version);
@@ -107,14 +108,7 @@ impl ConfigurationSync {
         }
         if context.now.monotonic >= self.deadline {
             self.fetched_update = missing;
-            let request = match map.active_version {
-                FormatVersion::V1 => {
-                    MetadataRequest::GetDeployment { app, deployment: deployment + 1 }
-                }
-                FormatVersion::V2 | FormatVersion::V3 => {
-                    MetadataRequest::GetApplicationUpdate { app, deployment, directive }
-                }
-            };
+            let request = MetadataRequest::GetApplicationUpdate { app, deployment, directive };
             self.start_fetch(context, request);
         }
         Some(self.deadline)
@@ -128,9 +122,7 @@ impl ConfigurationSync {
     ) {
         let map = context.cluster_map;
         let compared = (map.version, context.stored_application_count);
-        if state.active_version < FormatVersion::V2
-            || std::mem::replace(&mut self.compared_directory, compared) == compared
-        {
+        if std::mem::replace(&mut self.compared_directory, compared) == compared {
             return;
         }
         let stored = map.applications.iter().take(context.stored_application_count);

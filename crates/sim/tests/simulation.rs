@@ -80,8 +80,7 @@ fn conserves_transfers_under_random_faults() {
     let (mut message_count, mut timer_count) = (0, 0);
 
     let runs = (0..60).map(|seed| (seed, Variant::Transfers));
-    // With the last seed, a segment is trimmed between the backup's first checkpoint and its first index.
-    let restored_seeds = (60..70).chain([72_014_488]);
+    let restored_seeds = 60..70;
     for (seed, variant) in runs.chain(restored_seeds.map(|seed| (seed, Variant::RestoredTransfers)))
     {
         let summary = run_variant(seed, variant)

@@ -110,7 +110,7 @@ impl Connection {
             is_flush_scheduled: false,
             is_deferrable: false,
             charged_bytes: 0,
-            wire_version: FormatVersion::V1,
+            wire_version: FormatVersion::OLDEST_LIVE,
             tls,
             decoder: FrameDecoder::default(),
             partial_record: Vec::new(),
@@ -203,11 +203,14 @@ impl Connection {
                 .decode_chunk(self.wire_version, chunk, |message| messages.push(message))?)
         });
         if self.phase == Phase::Handshaking {
-            self.wire_version = self.tls.get_wire_version();
+            let version = self.tls.find_wire_version();
+            self.wire_version = version.unwrap_or(self.wire_version);
             if let Some(chain @ [certificate, ..]) = self.tls.get_peer_chain() {
                 // The authorities can have changed since the handshake started.
                 credentials.verify_peer(chain)?;
-                self.phase = Phase::Established(credentials.identify_peer(certificate)?);
+                let peer = credentials.identify_peer(certificate)?;
+                version.ok_or(ConnectionError::UnsupportedRelease(peer))?;
+                self.phase = Phase::Established(peer);
                 if self.wire_version < FormatVersion::LATEST {
                     self.transcode_queue(messages)?;
                 }

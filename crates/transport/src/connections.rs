@@ -400,7 +400,7 @@ impl Network for Connections {
         self.connections
             .get(&id)
             .and_then(|connection| connection.get_wire_version())
-            .unwrap_or_default()
+            .unwrap_or(FormatVersion::OLDEST_LIVE)
     }
 
     fn read_segment_counts(&self, id: ConnectionId) -> Option<SegmentCounts> {

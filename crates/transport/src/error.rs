@@ -49,6 +49,8 @@ pub(crate) enum ConnectionError {
     Tls(#[from] rustls::Error),
     #[error("the certificate names no node of cluster {0}")]
     ForeignCertificate(String),
+    #[error("{0} runs release 0.1, which this release cannot talk to; upgrade it to 0.2 first")]
+    UnsupportedRelease(NodeId),
     #[error(transparent)]
     Frame(#[from] FrameError),
     #[error("the peer asked for lane {lane}, but lane_count={lane_count}")]

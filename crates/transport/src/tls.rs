@@ -2,7 +2,7 @@
 //! read and write.
 //!
 //! ALPN negotiates the wire version: both ends list `tailfold/N` for each version that they support,
-//! and the server selects the highest common one. Release 0.1 lists none, which means version 1.
+//! and the server selects the highest common one. Release 0.1 lists none, and is refused.
 
 use rustls::{
     client::UnbufferedClientConnection,
@@ -23,9 +23,16 @@ fn format_protocol_name(version: FormatVersion) -> Vec<u8> {
     format!("tailfold/{version}").into_bytes()
 }
 
+fn list_wire_versions() -> impl Iterator<Item = FormatVersion> {
+    FormatVersion::SUPPORTED
+        .into_iter()
+        .rev()
+        .filter(|version| *version >= FormatVersion::OLDEST_LIVE)
+}
+
 /// Returns the ALPN protocol names, most preferred first.
 pub(crate) fn list_protocol_names() -> Vec<Vec<u8>> {
-    FormatVersion::SUPPORTED.into_iter().rev().map(format_protocol_name).collect()
+    list_wire_versions().map(format_protocol_name).collect()
 }
 
 pub(crate) enum TlsSession {
@@ -63,11 +70,10 @@ impl TlsSession {
         })
     }
 
-    /// Returns the wire version. It is final once the peer's first handshake messages are processed.
-    pub(crate) fn get_wire_version(&self) -> FormatVersion {
-        let name = with_session!(self, session => session.alpn_protocol()).unwrap_or_default();
-        let mut versions = FormatVersion::SUPPORTED.into_iter();
-        versions.find(|version| format_protocol_name(*version) == name).unwrap_or_default()
+    /// Returns the wire version, once the peer's first handshake messages have named one.
+    pub(crate) fn find_wire_version(&self) -> Option<FormatVersion> {
+        let name = with_session!(self, session => session.alpn_protocol())?;
+        list_wire_versions().find(|version| format_protocol_name(*version) == name)
     }
 
     /// Processes the complete records in `incoming` and returns the number of bytes consumed.

@@ -126,9 +126,7 @@ class Appender:
         results = self._append_once(path, lines, producer)
         while failures := _find_failures(results):
             errors = [error for error in failures.values() if error.code != "producer_opened"]
-            if producer and producer.text == _NEW_PRODUCER and any(map(_is_unsupported, errors)):
-                lines, producer, errors = list(map(ensure_idempotency_key, lines)), None, []
-            elif producer and _can_replace_producer(errors):
+            if producer and _can_replace_producer(errors):
                 producer.text = _NEW_PRODUCER
                 errors = [error for error in errors if error.code != "producer_expired"]
             is_transient = all(error.is_transient for error in errors)
@@ -168,11 +166,6 @@ class Appender:
             else Receipt(line["offset"], _parse_timestamp(line["timestamp"]))
             for line in responses
         ]
-
-
-def _is_unsupported(error: TailfoldError) -> bool:
-    """Returns whether `error` is from a cluster whose upgrade from release 0.1 is incomplete."""
-    return error.code == "version_not_active" or "unknown field `producer`" in error.message
 
 
 def _can_replace_producer(errors: list[TailfoldError]) -> bool:

@@ -70,7 +70,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         FeedItem::Input { workload, input } => {
             scope.port.is_report_due = true;
             let Some(slot) = slots.find_slot(workload) else {
-                return scope.port.request_assignment(scope.network, workload);
+                return scope.port.request_assignment(workload);
             };
             if slot.handle_input(scope, &input) {
                 queues.mark_dirty(slot);
@@ -107,7 +107,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         }
         FeedItem::SnapshotRequest(workload) => {
             let Some(slot) = slots.find_slot(workload) else {
-                scope.port.request_assignment(scope.network, workload);
+                scope.port.request_assignment(workload);
                 scope.port.requested_assignments.insert(workload, true);
                 return;
             };
@@ -118,7 +118,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         FeedItem::Query(query) => {
             scope.port.is_report_due = true;
             let Some(slot) = slots.find_slot(query.workload) else {
-                scope.port.request_assignment(scope.network, query.workload);
+                scope.port.request_assignment(query.workload);
                 // The leader must repeat the assignment before the query.
                 scope.port.send_report(scope.network);
                 return crate::slot::send_reply(scope, &query, None);

@@ -17,7 +17,6 @@ use tailfold_protocol::{
     step::Position,
     throttle::ThrottledResource,
     time::select_earliest,
-    version::FormatVersion,
 };
 
 use self::{
@@ -263,11 +262,10 @@ impl Shard {
     /// Reports `utilization`, the applications in `busy`, and those that this shard throttles.
     pub fn report_utilization(
         &mut self,
-        network: &dyn Network,
         utilization: Utilization,
         busy: &[(AppId, Option<ThrottledResource>)],
     ) {
-        if self.has_leader && network.get_wire_version(self.port.main) >= FormatVersion::V2 {
+        if self.has_leader {
             self.port.push_notice(Notice::Utilization(utilization));
             let throttles =
                 self.queues.list_throttles().map(|(app, resource)| (app, Some(resource)));

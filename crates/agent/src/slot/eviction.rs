@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::{AppId, InputOffset, version::FormatVersion};
+use tailfold_protocol::{AppId, InputOffset};
 
 use super::{InstanceState, Slot};
 use crate::{
@@ -95,12 +95,7 @@ impl Slot {
             None => {
                 pressure > Pressure::None || idle_duration >= RELEASED_TIMEOUT.min(idle_timeout)
             }
-            // A leader of version 1 does not repeat an assignment on request.
-            Some(_) => {
-                is_surplus
-                    && self.is_idle()
-                    && scope.network.get_wire_version(scope.port.main) >= FormatVersion::V2
-            }
+            Some(_) => is_surplus && self.is_idle(),
         };
         let is_evicted = match self.is_idle() {
             true => is_surplus || idle_duration >= idle_timeout,

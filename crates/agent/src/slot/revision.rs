@@ -5,7 +5,6 @@ use std::time::Duration;
 use tailfold_protocol::{
     DeploymentId, InputOffset,
     agent::{Assignment, Notice},
-    version::FormatVersion,
 };
 
 use super::{InstanceState, Slot, WakeCondition};
@@ -47,15 +46,8 @@ impl Slot {
         if self.committed.offset >= self.input_tail {
             return WakeCondition::Event;
         }
-        if scope.network.get_wire_version(scope.port.main) >= FormatVersion::V2 {
-            let (workload, revision) = (self.index, self.revision);
-            scope.port.push_notice(Notice::InvalidModule {
-                workload,
-                revision,
-                deployment,
-                reason,
-            });
-        }
+        let (workload, revision) = (self.index, self.revision);
+        scope.port.push_notice(Notice::InvalidModule { workload, revision, deployment, reason });
         self.retry_at = scope.now + INVALID_MODULE_NOTICE_INTERVAL;
         WakeCondition::Retry
     }

@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_client::{Client, Start, SubscribeOptions};
 use tailfold_protocol::{
     AppId, Role, Timestamp, deployment::GuestLimits, records::KeyedOutputBatch,
-    text::parse_duration, version::FormatVersion,
+    text::parse_duration,
 };
 use tokio::{
     sync::SetOnce,
@@ -259,10 +259,7 @@ impl Recorder {
             clients.spawn(http_clients::read_logs(open("http-reader"), gateways.clone()));
             clients.spawn(http_clients::query_states(open("http-auditor"), gateways));
         }
-        let map = client.get_cluster_map();
-        if map.active_version >= FormatVersion::V2
-            && let [Ok(producer), Ok(consumer)] = [access; 2].map(KafkaGateways::new)
-        {
+        if let [Ok(producer), Ok(consumer)] = [access; 2].map(KafkaGateways::new) {
             subscribers.push(kafka_clients::SUBSCRIBER.to_owned());
             let session = open(kafka_clients::SUBSCRIBER);
             subscriptions.spawn(kafka_clients::follow_outputs(session, consumer, kafka_offsets));

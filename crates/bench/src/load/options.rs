@@ -288,7 +288,7 @@ pub struct ClusterOptions {
     /// Sets a value in every node's configuration, such as dispatch.takeover_policy=lease_only
     #[arg(long, value_name = "SECTION.NAME=VALUE", value_parser = parse_tuning)]
     pub tuning: Vec<Tuning>,
-    /// Start the nodes with this executable of release 0.1, for `--fault rolling-upgrade`
+    /// Start the nodes with this executable of release 0.2, for `--fault rolling-upgrade`
     #[arg(long, value_name = "BINARY", required_if_eq("fault", "rolling-upgrade"))]
     pub upgrade_from: Option<PathBuf>,
     /// An empty directory in which the cluster's files are kept [default: a temporary directory]

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use tailfold_client::{Client, ClientConfig, block_on};
 use tailfold_cluster::JoinFile;
-use tailfold_protocol::{NodeId, Role, metadata::Change, version::FormatVersion};
+use tailfold_protocol::{NodeId, Role, metadata::Change};
 use tailfold_transport::NodeConfig;
 
 use super::serve;
@@ -78,7 +78,6 @@ fn register_agent(config: &NodeConfig) -> anyhow::Result<()> {
     let (client, NodeConfig { id, advertised_address: address, zone, .. }) =
         (start_client(config)?, config);
     let map = block_on(client.fetch_cluster_map())?;
-    map.active_version.require(FormatVersion::V2, "joining an agent")?;
     if let Some(info) = map.nodes.get(id) {
         ensure!(
             info.address == *address,

@@ -3,7 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use tailfold_protocol::Role;
+use tailfold_client::{Client, ClientConfig, block_on};
+use tailfold_protocol::{
+    Role,
+    version::{FormatVersion, VERSION_1_ADVICE},
+};
 use tailfold_storage::fs::FAULT_FILE_VARIABLE;
 use tailfold_transport::{
     CLOCK_OFFSET_VARIABLE, NodeConfig, credentials::permits_fault_injection, files,
@@ -53,6 +57,22 @@ fn check_fault_injection(config: &NodeConfig) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Keeps a node out of a cluster that can still contain nodes of release 0.1.
+fn wait_for_live_version(config: &NodeConfig) -> anyhow::Result<()> {
+    if config.load_cluster_map()?.active_version >= FormatVersion::OLDEST_LIVE {
+        return Ok(());
+    }
+    let client = Client::start(ClientConfig::from_node(config)?)?;
+    let mut known_version = 0;
+    while let map = block_on(client.wait_for_cluster_map(known_version))
+        && map.active_version < FormatVersion::OLDEST_LIVE
+    {
+        tracing::error!("{} does not join while {VERSION_1_ADVICE}", config.id);
+        known_version = map.version;
+    }
+    Ok(())
+}
+
 pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let (id, role) = (config.id, config.id.role);
     check_fault_injection(&config)?;
@@ -61,6 +81,9 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         tailfold_metrics::install_exporter(&config, address).with_context(|| {
             format!("cannot listen on {address}; stop the process that uses it, or configure another address")
         })?;
+    }
+    if matches!(role, Role::Agent | Role::Gateway) {
+        wait_for_live_version(&config)?;
     }
     match role {
         Role::Log => {

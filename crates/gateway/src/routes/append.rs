@@ -15,7 +15,6 @@ use tailfold_protocol::{
     limits::MAX_RECORD_BYTES,
     records::AppendRecord,
     text::{parse_duration, strip_byte_order_mark},
-    version::FormatVersion,
 };
 
 use super::{calls::Calls, openapi::Binary, streams::create_lines_response};
@@ -174,16 +173,12 @@ pub(super) async fn append_lines(
         };
         let calls = wait.map(|wait| Calls { app, keys, wait, encoding: parameters.encoding });
         let producer = parameters.producer.as_deref().map(str::parse).transpose()?;
-        if producer.is_some() {
-            let version = caller.gateway.client.get_cluster_map().active_version;
-            version.require(FormatVersion::V2, "`producer`")?;
-            if batch.len() > MAX_PRODUCER_RECORD_COUNT {
-                let message = format!(
-                    "the request has {} records, and with `producer` limit={MAX_PRODUCER_RECORD_COUNT}",
-                    batch.len()
-                );
-                return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
-            }
+        if producer.is_some() && batch.len() > MAX_PRODUCER_RECORD_COUNT {
+            let message = format!(
+                "the request has {} records, and with `producer` limit={MAX_PRODUCER_RECORD_COUNT}",
+                batch.len()
+            );
+            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
         }
         Ok((caller, batch, body, calls, producer))
     };

@@ -81,7 +81,10 @@ impl Lane {
         peer: NodeId,
         message: Message,
     ) {
-        if let Some(error) = self.versions.find_refusal(&self.state.info.map, connection) {
+        let is_newer_map = matches!(&message, Message::ClusterMap(map) if map.active_version > self.state.info.map.active_version);
+        if let Some(error) = self.versions.find_refusal(&self.state.info.map, connection)
+            && !is_newer_map
+        {
             if let Message::Request { id, .. } = message {
                 network.send(connection, &Message::Response { id, result: Err(error) });
             }

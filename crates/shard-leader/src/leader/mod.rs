@@ -309,8 +309,7 @@ impl Leader {
             max_kafka_producer_count: (state.active_version >= FormatVersion::V3)
                 .then_some(self.isolation.config.max_kafka_producers_per_application),
         };
-        if state.active_version >= FormatVersion::V2
-            && !state.deployments.is_empty()
+        if !state.deployments.is_empty()
             && self.proposed_workload_limit.replace(limit) != Some(limit)
         {
             self.proposals.push_command(Command::SetWorkloadLimit(limit));

@@ -1,11 +1,10 @@
 //! A leader's reactions to the entries that it applies.
 
 use tailfold_protocol::{
-    AppId, Error, NodeId, OutputSequence, Timestamp, WorkloadIndex,
-    records::{AppendOutcome, InputRecord, OutputRecord},
+    AppId, NodeId, OutputSequence, Timestamp, WorkloadIndex,
+    records::{InputRecord, OutputRecord},
     shard::ShardResponse,
     step::{Step, StepVerdict},
-    version::FormatVersion,
 };
 use tailfold_service::Context;
 use tailfold_shard_state::{
@@ -112,25 +111,12 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
             CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),
         };
         match (self.leader.proposals.pop_waiter(), response) {
-            (Waiter::Request(requester), Some(mut response)) => {
-                if self.context.network.get_wire_version(requester.connection) == FormatVersion::V1
-                {
-                    response = response.and_then(check_v1_outcomes);
-                }
+            (Waiter::Request(requester), Some(response)) => {
                 requester.send_shard_result(self.context, response);
             }
             (Waiter::Read(read), None) => self.leader.reads.push_ready(read),
             (Waiter::Nobody, None) => {}
             _ => unreachable!("results arrive in the order of their waiters"),
         }
-    }
-}
-
-/// A version 1 client cannot learn that only some records of its batch were refused.
-fn check_v1_outcomes(response: ShardResponse) -> Result<ShardResponse, Error> {
-    let ShardResponse::Appended(result) = &response else { return Ok(response) };
-    match result.outcomes.iter().find(|outcome| matches!(outcome, AppendOutcome::Refused(_))) {
-        Some(AppendOutcome::Refused(refusal)) => Err(Error::OutcomeUnknown(refusal.to_string())),
-        _ => Ok(response),
     }
 }

@@ -7,7 +7,6 @@ use tailfold_protocol::{
     live_query::MAX_ARGUMENT_BYTES,
     message::Request,
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
-    version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::{Command, ShardState};
@@ -47,7 +46,6 @@ impl Leader {
         match request {
             ShardRequest::OpenProducer => push_append(Command::OpenProducer)?,
             ShardRequest::OpenPortableProducer { secret } => {
-                state.active_version.require(FormatVersion::V2, "a producer over HTTP")?;
                 push_append(Command::OpenPortableProducer { secret })?
             }
             ShardRequest::Append(append) => push_append(Command::Append(append))?,

@@ -274,10 +274,7 @@ impl Proposals {
                     (entry.len(), content.serial_append_bytes > 0);
                 self.unapplied_entries.push_back(UnappliedEntry { size_bytes, has_serial_append });
                 self.appends.record_proposed_entry();
-                context.consensus.propose_entry(match self.version {
-                    FormatVersion::V1 => entry.into(),
-                    FormatVersion::V2 | FormatVersion::V3 => compress_entry(entry),
-                });
+                context.consensus.propose_entry(compress_entry(entry));
             }
             if content.is_full {
                 self.due_at = now;
@@ -369,7 +366,7 @@ impl Proposals {
         let causes = commands.iter().filter_map(Command::get_cause_time);
         let time = causes.fold(time, |time, cause| time.max(Timestamp(cause.0 + 1)));
         self.speculative_inputs.begin_entry(state, time);
-        self.version = self.version.max(state.active_version);
+        self.version = self.version.max(state.active_version).max(FormatVersion::OLDEST_LIVE);
         let mut entry = Vec::with_capacity(commands.iter().map(Command::estimate_size_bytes).sum());
         write_version_marker(self.version, &mut entry);
         encode_into(&time, &mut entry);
@@ -379,16 +376,10 @@ impl Proposals {
                 deployment.created_at = self.speculative_inputs.get_entry_time();
             }
             let encoded = match &command {
-                // In version 1 each replica repeats the lookup.
-                Command::RetriedAppend { append, .. } if self.version == FormatVersion::V1 => {
-                    &Command::Append(append.clone())
-                }
-                Command::Steps { agent, steps } if self.version >= FormatVersion::V2 => {
-                    &Command::ShortenedSteps {
-                        agent: *agent,
-                        steps: shorten_steps(&state.workloads, steps),
-                    }
-                }
+                Command::Steps { agent, steps } => &Command::ShortenedSteps {
+                    agent: *agent,
+                    steps: shorten_steps(&state.workloads, steps),
+                },
                 command => command,
             };
             encode_into_in(self.version, encoded, &mut entry)

@@ -391,7 +391,7 @@ impl Network for LoopNetwork<'_> {
         if self.is_established(connection) {
             self.network.endpoints[connection.0 as usize].wire_version
         } else {
-            FormatVersion::V2
+            FormatVersion::OLDEST_LIVE
         }
     }
 

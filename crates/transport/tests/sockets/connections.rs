@@ -101,12 +101,13 @@ fn send_raw_bytes(
         .unwrap();
     let certificates = vec![CertificateDer::from_pem_file(&identity).unwrap()];
     let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let config = rustls::ClientConfig::builder_with_provider(provider.into())
+    let mut config = rustls::ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .unwrap()
         .with_root_certificates(roots)
         .with_client_auth_cert(certificates, PrivateKeyDer::from_pem_file(&identity).unwrap())
         .unwrap();
+    config.alpn_protocols = vec![b"tailfold/3".into()];
     let session =
         rustls::ClientConnection::new(config.into(), "log-0.test.tailfold".try_into().unwrap());
     let mut socket = TcpStream::connect(&server.address).unwrap();

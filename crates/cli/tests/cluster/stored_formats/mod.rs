@@ -220,8 +220,8 @@ async fn check_cluster(
     };
     for Exchange { request, response } in expected.exchanges {
         let mut actual = fetch_stable_values(cluster, &request).await?;
-        // The administration log of an older fixture has gained that record.
-        actual.pop_if(is_activation);
+        // The administration log of an older fixture has gained those records.
+        while actual.pop_if(is_activation).is_some() {}
         let [actual, expected] = [actual, response].map(Value::from);
         ensure!(is_compatible(&actual, &expected), "{request:?}: {actual}, expected {expected}");
     }
