@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Checks an upgrade from the executable of release 0.1 to another one, as an operator performs it.
+"""Upgrades a cluster of release 0.1 through 0.2 to a new executable, as an operator does.
 
-The old executable creates a cluster with an archive, and records answers, an export and a cursor.
-The nodes are then upgraded one at a time, with a rollback and a replaced disk on the way. After the
-activation, both executables must give the recorded answers, and old nodes must be refused.
-`tailfold bench --fault rolling-upgrade` covers the same upgrade under load.
+Release 0.1 creates a cluster with an archive, and records answers, an export and a cursor. Each
+upgrade replaces one node at a time, under a load that checks every output. The second has a rollback
+and a replaced disk on the way. The new executable must refuse to skip release 0.2, and must refuse
+its nodes after the activation. Both must then give the recorded answers.
 """
 
 import argparse
@@ -15,8 +15,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -58,18 +61,20 @@ def check_fields(description: str, actual: object, expected: object) -> None:
 class Cluster:
     """A local cluster whose nodes can run different executables."""
 
-    def __init__(self, directory: Path, old: Path, new: Path) -> None:
-        self.directory, self.old, self.new = directory, old, new
+    def __init__(self, directory: Path, clients: list[Path]) -> None:
+        self.directory = directory
+        self.clients = clients
+        """The executables that every node accepts, oldest first."""
         self.nodes_directory = directory / "tailfold-data/nodes"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.payment_count = 0
 
-    def create_nodes(self) -> None:
+    def create_nodes(self, binary: Path, base_port: int) -> None:
         (self.directory / "archive").mkdir()
         options = f"dev --shards 2 --archive-after 1s --archive-url file://{self.directory}/archive"
-        options += f" --base-port {random.randrange(20_000, 30_000)}"
+        options += f" --base-port {base_port}"
         self.processes["dev"] = subprocess.Popen(
-            [self.old, *options.split()], cwd=self.directory, stdout=subprocess.DEVNULL
+            [binary, *options.split()], cwd=self.directory, stdout=subprocess.DEVNULL
         )
         wait_until("dev is ready", self.nodes_directory.with_name("cluster.json").exists)
         self.stop_node("dev")
@@ -78,7 +83,7 @@ class Cluster:
                 config.write('\n[tuning.replication]\nseal_interval = "1s"\n')
                 config.write("min_log_tail_bytes = 0\nmax_log_tail_bytes = 65536\n")
         for node in NODES:
-            self.start_node(node, self.old)
+            self.start_node(node, binary)
         self.wait_until_healthy()
 
     def stop_node(self, node: str) -> None:
@@ -104,8 +109,11 @@ class Cluster:
     def replace_binary(self, node: str, binary: Path) -> None:
         self.start_node(node, binary)
         self.wait_until_healthy()
-        self.append_payments(self.old)
-        self.append_payments(self.new)
+        for client in self.clients:
+            self.append_payments(client)
+
+    def wait_for_log_line(self, node: str, text: str) -> None:
+        wait_until(f"{node} logs {text!r}", lambda: text in self.read_log(node))
 
     def read_log(self, node: str) -> str:
         return (self.nodes_directory / node / "node.log").read_text()
@@ -126,7 +134,7 @@ class Cluster:
         return values
 
     def fetch_status(self) -> dict[str, Any]:
-        return dict(self.run_command(self.new, "status")[0])
+        return dict(self.run_command(self.clients[-1], "status")[0])
 
     def wait_until_healthy(self) -> None:
         wait_until("the cluster is healthy", lambda: self.fetch_status()["is_healthy"])
@@ -148,24 +156,55 @@ class Cluster:
         last_output = f"read {APP} {KEY} --from {self.payment_count - 1}"
         wait_until("the payments are processed", lambda: self.run_command(binary, last_output))
 
-    def run_load(self, binary: Path) -> None:
-        """Deploys the executable's own guest, and checks each output of a short load."""
-        guest = "ledger" if binary == self.old else "digest"
-        options = f"--guest {guest} --workloads 200 --rate 5000 --duration 1s --warmup 0s"
+    def run_load(self, binary: Path, guest: str, duration_s: int = 1) -> None:
+        """Deploys the executable's own `guest`, and checks each output of a load."""
+        options = f"--guest {guest} --workloads 200 --rate 2000 --duration {duration_s}s --warmup 0s"
         self.run_command(binary, f"bench --cluster tailfold-data {options}")
 
-    def advance_archive(self) -> bool:
+    @contextmanager
+    def keep_load(self, binary: Path, guest: str) -> Iterator[None]:
+        is_stopping = threading.Event()
+
+        def repeat_load() -> None:
+            while not is_stopping.is_set():
+                self.run_load(binary, guest, duration_s=5)
+
+        with ThreadPoolExecutor(1) as pool:
+            load = pool.submit(repeat_load)
+            try:
+                yield
+            finally:
+                is_stopping.set()
+            load.result()
+
+    def advance_archive(self, binary: Path) -> bool:
         """Writes the later records that end a segment. Returns whether each shard archived one."""
-        self.run_load(self.old)
+        self.run_load(binary, "ledger")
         return all(any(self.directory.glob(f"archive/*/shard-{i}/*.segment")) for i in range(2))
 
 
-def upgrade_nodes(cluster: Cluster) -> None:
-    old, new = cluster.old, cluster.new
+def upgrade_to_release_0_2(cluster: Cluster, old: Path, new: Path) -> None:
+    cluster.start_node("log-2", new)
+    cluster.wait_for_log_line("log-2", "runs release 0.1")
+    for node in ["log-2", "gateway-0", "agent-0", "log-0", "log-1", "agent-1"]:
+        cluster.replace_binary(node, old)
+
+    print("starting new nodes while version 1 is active", flush=True)
+    cluster.wait_for_version_field("pending_nodes", ["agent-2"])
+    for node in ["log-2", "agent-0", "gateway-0"]:
+        cluster.start_node(node, new)
+        cluster.wait_for_log_line(node, "while format version 1 is active")
+        cluster.replace_binary(node, old)
+    check_fields("status", cluster.fetch_status(), {"format_version": {"active": 1}})
+    cluster.replace_binary("agent-2", old)
+    cluster.wait_for_version_field("active", 2)
+
+
+def upgrade_to_new_release(cluster: Cluster, old: Path, new: Path) -> None:
     cluster.wait_for_version_field("pending_nodes", LOG_NODES)
     for node in ["gateway-0", "agent-0", *LOG_NODES]:
         cluster.replace_binary(node, new)
-    cluster.run_load(new)
+    cluster.run_load(new, "digest")
 
     print("rolling back one log node, and another with an empty disk", flush=True)
     cluster.replace_binary("log-0", old)
@@ -180,43 +219,45 @@ def upgrade_nodes(cluster: Cluster) -> None:
     cluster.wait_for_version_field("pending_nodes", ["agent-2", "gateway-0"])
     cluster.replace_binary("agent-2", new)
     cluster.wait_for_version_field("pending_nodes", ["gateway-0"])
-    check_fields("status", cluster.fetch_status(), {"format_version": {"active": 1}})
+    check_fields("status", cluster.fetch_status(), {"format_version": {"active": 2}})
     cluster.replace_binary("gateway-0", new)
-    cluster.wait_for_version_field("active", 2)
+    cluster.wait_for_version_field("active", 3)
     admin_log = json.dumps(cluster.run_command(old, "admin-log"))
-    check_fields("activations in the log", admin_log.count("activated format version 2"), 1)
+    check_fields("activations in the log", admin_log.count("activated format version 3"), 1)
 
 
-def check_old_nodes_are_refused(cluster: Cluster) -> None:
+def check_old_nodes_are_refused(cluster: Cluster, old: Path, new: Path) -> None:
     for node in ["log-2", "agent-0", "gateway-0"]:
-        cluster.start_node(node, cluster.old)
-    wait_until("log-2 refuses its data", lambda: "format version 2" in cluster.read_log("log-2"))
+        cluster.start_node(node, old)
+    cluster.wait_for_log_line("log-2", "format version 3")
     cluster.stop_node("log-2")
-    # The marks have version 2 too, so the old release would exit before a peer can refuse it.
     cluster.delete_marks("log-2")
     shutil.rmtree(cluster.nodes_directory / "log-2/data")
-    cluster.start_node("log-2", cluster.old)
+    cluster.start_node("log-2", old)
     cluster.wait_for_version_field("refused_nodes", ["log-2", "agent-0", "gateway-0"])
-    cluster.append_payments(cluster.old)
+    cluster.append_payments(old)
     for node in ["log-2", "agent-0", "gateway-0"]:
-        cluster.start_node(node, cluster.new)
+        cluster.start_node(node, new)
     cluster.wait_until_healthy()
 
 
-def check_upgrade(cluster: Cluster) -> None:
-    old, new = cluster.old, cluster.new
-    print("recording the answers of the old release", flush=True)
-    cluster.create_nodes()
-    cluster.run_load(old)
-    cluster.append_payments(old)
-    wait_until("a segment is archived", cluster.advance_archive)
-    answers = {command: cluster.run_command(old, command) for command in RECORDED_COMMANDS}
-    cluster.run_command(old, f"export {APP} {KEY} before.tfx")
+def check_upgrade(cluster: Cluster, oldest: Path, old: Path, new: Path) -> None:
+    print("recording the answers of release 0.1", flush=True)
+    cluster.run_load(oldest, "ledger")
+    cluster.append_payments(oldest)
+    wait_until("a segment is archived", lambda: cluster.advance_archive(oldest))
+    answers = {command: cluster.run_command(oldest, command) for command in RECORDED_COMMANDS}
+    cluster.run_command(oldest, f"export {APP} {KEY} before.tfx")
     subscribe = f"subscribe {APP} --key-prefix {KEY} --no-follow --cursor-file"
-    cluster.run_command(old, f"{subscribe} before.cursor")
+    cluster.run_command(oldest, f"{subscribe} before.cursor")
 
-    print("upgrading", flush=True)
-    upgrade_nodes(cluster)
+    print("upgrading to release 0.2", flush=True)
+    with cluster.keep_load(old, "digest"):
+        upgrade_to_release_0_2(cluster, old, new)
+    print("upgrading to the new release", flush=True)
+    cluster.clients = [old, new]
+    with cluster.keep_load(old, "fraud"):
+        upgrade_to_new_release(cluster, old, new)
 
     for binary in [old, new]:
         print(f"using {binary} as a client", flush=True)
@@ -233,7 +274,7 @@ def check_upgrade(cluster: Cluster) -> None:
             cluster.run_command(verifier, "verify --file after.tfx")
         cluster.run_command(binary, f"verify {APP}")
         cluster.run_command(binary, "status --check")
-        cluster.run_load(binary)
+        cluster.run_load(binary, "digest")
 
     deployments = json.dumps(cluster.run_command(old, f"deployments {APP}"))
     check_fields("deployments of an unchanged module", deployments.count("module_hash"), 1)
@@ -248,19 +289,20 @@ def check_upgrade(cluster: Cluster) -> None:
     check_fields("the old client's replay of a new deployment is refused", is_refused, True)
 
     print("starting old nodes after the activation", flush=True)
-    check_old_nodes_are_refused(cluster)
+    check_old_nodes_are_refused(cluster, old, new)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old_binary", type=Path)
-    parser.add_argument("new_binary", type=Path)
+    parser.add_argument("binaries", type=Path, nargs=3, help="of 0.1, 0.2 and the new release")
+    parser.add_argument("--base-port", type=int, default=random.randrange(20_000, 30_000))
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="tailfold-upgrade-") as directory:
-        old, new = arguments.old_binary.resolve(), arguments.new_binary.resolve()
-        cluster = Cluster(Path(directory), old, new)
+        oldest, old, new = (binary.resolve() for binary in arguments.binaries)
+        cluster = Cluster(Path(directory), clients=[oldest, old])
         try:
-            check_upgrade(cluster)
+            cluster.create_nodes(oldest, arguments.base_port)
+            check_upgrade(cluster, oldest, old, new)
         except SystemExit:
             for node in filter(cluster.processes.__contains__, NODES):
                 print(node, *cluster.read_log(node).splitlines()[-6:], sep="\n  ", file=sys.stderr)

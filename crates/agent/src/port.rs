@@ -1,6 +1,9 @@
 //! An agent's two connections to a shard's leader, and the report that it is about to send.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use tailfold_protocol::{
     ConnectionId, GroupId, MonotonicTime, Timestamp, WorkloadIndex,
@@ -93,8 +96,8 @@ impl Port {
     /// Asks for an assignment that was evicted.
     #[cold]
     pub fn request_assignment(&mut self, workload: WorkloadIndex) {
-        if !self.requested_assignments.contains_key(&workload) {
-            self.requested_assignments.insert(workload, false);
+        if let Entry::Vacant(entry) = self.requested_assignments.entry(workload) {
+            entry.insert(false);
             self.push_notice(Notice::AssignmentNeeded(workload));
         }
     }

@@ -23,9 +23,23 @@ const THREE_REPLICAS: GroupModel = GroupModel {
     spare_count: 0,
     unreliable_count: 1,
     restarting_count: 1,
+    lagging_count: 0,
+    has_paired_nodes: false,
     budget: BUDGET,
     checks_liveness: false,
     defect: None,
+};
+const FIVE_REPLICAS: GroupModel = GroupModel {
+    voter_count: 5,
+    lagging_count: 2,
+    has_paired_nodes: true,
+    budget: Budget { elections: 1, restarts: 1, images: 0, ..BUDGET },
+    ..THREE_REPLICAS
+};
+const MEMBERSHIP_CHANGES: GroupModel = GroupModel {
+    spare_count: 1,
+    budget: Budget { membership_changes: 1, ..FIVE_REPLICAS.budget },
+    ..THREE_REPLICAS
 };
 
 /// Explores every state, or up to the first counterexample.
@@ -67,6 +81,22 @@ fn resumes_from_every_state() {
 }
 
 #[test]
+fn holds_for_five_replicas() {
+    explore_states(FIVE_REPLICAS).assert_properties();
+}
+
+#[test]
+fn holds_across_membership_changes() {
+    explore_states(MEMBERSHIP_CHANGES).assert_properties();
+}
+
+#[test]
+#[ignore = "explores tens of millions of states"]
+fn holds_for_five_independent_replicas() {
+    explore_states(GroupModel { has_paired_nodes: false, ..FIVE_REPLICAS }).assert_properties();
+}
+
+#[test]
 #[ignore = "explores 68 million states"]
 fn holds_within_larger_bounds() {
     assert_correct(Budget { proposals: 1, ..BUDGET });
@@ -95,7 +125,7 @@ fn holds_on_random_paths_with_faults_of_every_node() {
             voter_count,
             spare_count: 1,
             unreliable_count: voter_count,
-            restarting_count: voter_count,
+            restarting_count: voter_count + 1,
             budget,
             ..THREE_REPLICAS
         };

@@ -15,7 +15,7 @@ fn format_node(node: NodeId) -> char {
     char::from(b'a' + node.index as u8)
 }
 
-fn format_id(id: ReplicaId) -> String {
+pub fn format_id(id: ReplicaId) -> String {
     let (process, draw) = (id.incarnation / IDS_PER_PROCESS, id.incarnation % IDS_PER_PROCESS);
     let primes = "'".repeat(if process == 0 { 0 } else { draw as usize });
     format!("{}{process}{primes}", format_node(id.get_node()))

@@ -52,6 +52,11 @@ pub struct GroupModel {
     pub unreliable_count: usize,
     /// The first nodes can restart. At least `unreliable_count`.
     pub restarting_count: usize,
+    /// The reliable followers that lack the last committed entry at the start.
+    pub lagging_count: usize,
+    /// Whether a message reaches both or neither of the two voters before the last. Only the first of
+    /// them campaigns.
+    pub has_paired_nodes: bool,
     pub budget: Budget,
     pub checks_liveness: bool,
     pub defect: Option<Defect>,
@@ -164,6 +169,10 @@ impl State {
 }
 
 impl GroupModel {
+    fn find_pair(&self) -> Option<[usize; 2]> {
+        self.has_paired_nodes.then(|| [self.voter_count - 3, self.voter_count - 2])
+    }
+
     fn list_membership_changes(&self, group: &Group, leader: usize, actions: &mut Vec<Action>) {
         let membership = group.get_raft(leader).get_membership();
         for member in (0..group.hosts.len()).filter(|member| *member != leader) {
@@ -253,6 +262,12 @@ impl Model for GroupModel {
                 (0..self.unreliable_count)
                     .for_each(|node| group.update_host(node, Host::capture_image));
             }
+            if self.lagging_count > 0 {
+                let last_voter = self.voter_count - 1;
+                let current_nodes = (0..last_voter - self.lagging_count).chain([last_voter]);
+                group.propose_entry(leader);
+                group.deliver_all(&Vec::from_iter(current_nodes));
+            }
             let mut state = State { group, budget: self.budget, delayed_reply: None };
             state.close_connections();
             state
@@ -289,7 +304,17 @@ impl Model for GroupModel {
                 self.list_membership_changes(group, node, actions);
             }
         }
-        actions.retain(|action| budget.charge(action).is_some());
+        actions.retain(|action| match *action {
+            Action::Campaign(node) if self.find_pair().is_some_and(|pair| pair[1] == node) => false,
+            Action::Exchange { sender, recipient, .. }
+                if self
+                    .find_pair()
+                    .is_some_and(|pair| pair[0] != sender && pair[1] == recipient) =>
+            {
+                false
+            }
+            _ => budget.charge(action).is_some(),
+        });
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
@@ -303,6 +328,10 @@ impl Model for GroupModel {
             }
             Action::Exchange { sender, recipient, delays_reply } => {
                 state.exchange_messages(sender, recipient, delays_reply)?;
+                if let Some([_, second]) = self.find_pair().filter(|[first, _]| *first == recipient)
+                {
+                    state.exchange_messages(sender, second, false)?;
+                }
             }
             Action::DeliverDelayedReply => {
                 let (link, messages) = state.delayed_reply.take()?;

@@ -10,6 +10,7 @@
 //! | `campaign NODE`, `propose NODE`, `heartbeat NODE`, `compact NODE` | Calls the method of that name |
 //! | `read NODE id=N`, `transfer LEADER NODE` | Requests a read barrier or a leadership transfer |
 //! | `change LEADER NODE role=learner\|voter\|removed` | Proposes a membership |
+//! | `promotable LEADER` | Prints whether each learner may get a vote |
 //! | `send FROM TO` | Delivers the queued messages of one link |
 //! | `deliver [NODES]` | Delivers messages among the nodes until none is left |
 //! | `tick [NODES] count=N` | Ticks the nodes, and delivers the messages among them |
@@ -27,7 +28,7 @@ use goldenscript::{Command, Runner};
 use tailfold_consensus::RaftNode;
 
 use crate::{
-    format::{format_status, take_trace_lines},
+    format::{format_id, format_status, take_trace_lines},
     group::{Group, MemberRole, issue_stop_token},
     host::{DiskSource, Host, MarkSource, get_node_id},
 };
@@ -130,6 +131,19 @@ impl Runner for ScenarioRunner {
             ("generation", &[node]) => {
                 let generation = parse_number("number")? as u64;
                 group.update_host(node, |host| host.restart_in_generation(generation));
+            }
+            ("promotable", &[leader]) => {
+                let raft = group.get_raft(leader);
+                let learners = raft
+                    .list_followers()
+                    .filter(|follower| raft.get_membership().learners.contains(&follower.replica));
+                lines.extend(learners.map(|learner| {
+                    format!(
+                        "{} promotable={}",
+                        format_id(learner.replica),
+                        learner.has_stored_membership
+                    )
+                }));
             }
             ("status", _) => nodes.iter().for_each(|node| {
                 group.update_raft(*node, |raft| {
