@@ -202,6 +202,11 @@ impl Simulation {
                     (application.is_paused, application.paused_workload_count) = (false, 0);
                 }
             }
+            let archive = self.world.config.archive.as_ref();
+            if archive.is_some_and(|bucket| bucket.lock_faults().blocks_copies) {
+                // That fault outlasts the round, and the backup cannot be complete meanwhile.
+                observations.backup = Ok(None);
+            }
             let ClusterReport { is_healthy, problems, .. } = ClusterReport::new(observations);
             if is_healthy {
                 return Ok(());

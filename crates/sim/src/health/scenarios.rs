@@ -285,7 +285,6 @@ impl Scenario {
             let host = simulation.world.get_host(node);
             host.disk.set_capacity_bytes(None);
             (host.is_disk_full, host.added_write_latency) = (false, Duration::ZERO);
-            host.clock_offset_us = 0;
             simulation.world.resume_process(node);
             simulation.start_node(node)?;
         }
