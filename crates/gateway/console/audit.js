@@ -106,6 +106,9 @@ function createState({ app, key, timezone }, workload, state, inputTime) {
     createElement("p", {}, createLink("workload", { app, key, timezone }, `${app} / ${key}`)),
     state.time && createElement("p", {}, `At ${formatTime(state.time, timezone)}`),
     inputTime && createNote(`Its ${state.offset > 0 ? "last" : "first"} input was at `, createElement("time", {}, inputTime)),
+    state.fired_timer_count > 0 && createNote(`Timers that fired since that input and are included: ${formatCount(state.fired_timer_count)}`),
+    state.unfired_timer_count > 0 && createElement("p.notice.warning", {},
+      `Timers that were due by then and are not included: ${formatCount(state.unfired_timer_count)}`),
     (waitingCount > 0 || workload.pause) && createElement("p.notice.warning", {},
       `Saved inputs that wait to be processed: ${formatCount(waitingCount)}. `, workload.problems[0]?.cause),
     state.offset > 0 && [

@@ -12,20 +12,25 @@ const SEARCH_WINDOW_SIZE = 500_000;
 
 /** Returns `[kind, label, text]` for each fact about an explained input. The page and the CSV file share them. */
 export function listFacts(input, timezone) {
-  const { timer, message, redrive } = { ...input.cause, ...input.origin };
+  const { timer, message, redrive, redrive_timers, dismiss_timers } = { ...input.cause, ...input.origin };
   const formatValue = (value) => (value === undefined ? "absent" : formatJson(value));
   const describeEffect = ({ send, set_timer, cancel_timer }) =>
     send ? ["Message", `to ${send.app}/${send.key}${send.received_as == null ? "" : ` as input ${send.received_as}`} ${formatPayload(send)[0]}`.trim(), formatPayload(send)[1]]
     : set_timer ? ["Timer", "set", `Timer ${formatJson(set_timer.timer_id)} for ${formatTime(set_timer.deadline, timezone)}`]
     : ["Timer", "cancelled", `Timer ${formatJson(cancel_timer.timer_id)}`];
   return [
+    ...(input.timers ?? []).flatMap((fired) => listFacts(fired, timezone)),
+    input.omitted_timer_count && ["Timer", "omitted", `${formatCount(input.omitted_timer_count)} more timers fired before this input`],
     ...input.migrations.map(({ deployment, failure }) =>
       ["Upgrade", "", failure == null ? `Migrated to deployment ${deployment}` : `Migration to deployment ${deployment} failed: ${failure}`]),
     timer && ["Cause", input.is_cancelled ? "cancelled" : "",
-      `Timer ${formatJson(timer.timer_id)}, set by input ${timer.set_by} for ${formatTime(timer.deadline, timezone)}`],
+      `Timer ${formatJson(timer.timer_id)}, set${timer.set_by == null ? "" : ` by input ${timer.set_by}`} for ${formatTime(timer.deadline, timezone)}`],
+    redrive_timers && ["Cause", "", `Redrive of the timers that faulted at input ${redrive_timers.faulted_at}`],
+    dismiss_timers && ["Cause", "", `Dismissal of the timers that faulted before input ${dismiss_timers.end}`],
+    input.restored_time && ["Cause", "restore", `Precedes the timers that became due after the restored time, ${formatTime(input.restored_time, timezone)}`],
     message && ["Cause", "", `Message from input ${message.sent_by} of ${message.app}/${message.key}`],
     redrive && ["Cause", "", `Redrive of input ${redrive.original_offset}`],
-    !timer && ["Input", ...formatPayload(input)],
+    (!input.cause || message) && ["Input", ...formatPayload(input)],
     ...input.outputs.map((output) =>
       output.rejected ? ["Rejection", "", input.rejection_detail ?? output.rejected.reason] : ["Output", ...formatPayload(output)]),
     ...(input.effects ?? []).map(describeEffect),

@@ -6,16 +6,18 @@ use crate::{Outputs, Rejection, Workload};
 
 /// A workload that sets timers. Export it with `export_workload!(State, timers)`.
 pub trait TimerHandler: Workload {
-    /// Folds a due timer into the state, with the same rules as [`Workload::apply`].
+    /// Folds a due timer into the state, with the same rules as [`Workload::apply`]. An error is an
+    /// open fault, because no producer receives it.
     fn handle_timer(&mut self, timer: Timer, outputs: &mut Outputs) -> Result<(), Rejection>;
 }
 
-/// The input that a due timer became.
+/// A due timer. It precedes every input that is stamped at or after its deadline.
 #[derive(Clone, Copy, Debug)]
 pub struct Timer {
     pub id: u64,
+    /// The offset of the next input. It depends on processing lag, and several timers can share it.
     pub offset: u64,
-    /// Microseconds since the Unix epoch. At least the timer's deadline.
+    /// Microseconds since the Unix epoch: the deadline, or the workload's last time if that is later.
     pub timestamp_us: i64,
 }
 

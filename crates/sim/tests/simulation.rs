@@ -76,21 +76,39 @@ fn an_old_disk_and_a_lagging_replica_form_no_majority() {
 }
 
 #[test]
-fn conserves_transfers_under_random_faults() {
-    let (mut message_count, mut timer_count) = (0, 0);
-
+fn conserves_transfers_and_orders_timers_under_random_faults() {
+    let mut counts = std::collections::BTreeMap::<_, u64>::new();
     let runs = (0..60).map(|seed| (seed, Variant::Transfers));
+    let runs = runs.chain((70..90).map(|seed| (seed, Variant::UpgradedTransfers)));
     let restored_seeds = 60..70;
     for (seed, variant) in runs.chain(restored_seeds.map(|seed| (seed, Variant::RestoredTransfers)))
     {
         let summary = run_variant(seed, variant)
             .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
-        message_count += summary.counts["delivered messages"];
-        timer_count += summary.counts["fired timers"];
+        summary
+            .counts
+            .into_iter()
+            .for_each(|(name, count)| *counts.entry(name).or_default() += count);
     }
+    for (name, min_count) in [
+        ("delivered messages", 1000),
+        ("fired timers", 1000),
+        ("timers before their own input", 1000),
+        ("inputs before a due timer", 0),
+        ("boundaries among timers", 0),
+        ("skipped timers", 0),
+    ] {
+        assert!(counts[name] > min_count, "{name}: {}", counts[name]);
+    }
+}
+
+#[test]
+fn finds_results_that_depend_on_lag_under_the_rules_of_version_2() {
+    let violations = (0..10).filter_map(|seed| run_variant(seed, Variant::UnorderedTimers).err());
+    let details: Vec<_> = violations.map(|violation| violation.detail).collect();
     assert!(
-        message_count > 1000 && timer_count > 1000,
-        "message_count={message_count}, timer_count={timer_count}"
+        !details.is_empty() && details.iter().all(|text| text.ends_with("depend on lag")),
+        "{details:?}"
     );
 }
 

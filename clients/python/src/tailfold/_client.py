@@ -30,6 +30,7 @@ from ._types import (
     State,
     WorkloadInfo,
     parse_exact_json,
+    parse_fault,
     parse_input,
     parse_output,
 )
@@ -178,7 +179,7 @@ class Client:
         """Yields the open faults or, with `scan_history`, all inside the audit horizon."""
         path = _build_path(app, None, "/rejections", key=key, all=scan_history)
         for lines in self._transport.stream_lines(path):
-            yield from (Fault(*(line[name] for name in Fault._fields)) for line in lines)
+            yield from map(parse_fault, lines)
 
     def redrive(self, app: str, key: str | None = None, *, scan_history: bool = False) -> int:
         """Appends the input of each open fault again, once. Returns their number.

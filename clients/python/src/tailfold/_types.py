@@ -40,9 +40,7 @@ class Input(_InputFields):
     cause: dict[str, Any] | None = None
 
 
-class Output(NamedTuple):
-    """One output. If the guest rejected the input, `data` is None and `rejection` is the reason."""
-
+class _OutputFields(NamedTuple):
     key: str
     offset: int
     input_offset: int
@@ -50,17 +48,31 @@ class Output(NamedTuple):
     rejection: str | None
 
 
-class Fault(NamedTuple):
-    """A rejected input that needs an operator.
+class Output(_OutputFields):
+    """One output. If the guest rejected the input, `data` is None and `rejection` is the reason.
 
-    `is_open` is false once it is redriven or dismissed.
+    `timer_id` is set if the output is that of a timer which preceded the input, and is not an item
+    of the tuple.
     """
 
+    timer_id: int | None = None
+
+
+class _FaultFields(NamedTuple):
     key: str
     input_offset: int
-    kind: Literal["limit", "trap", "panic", "skip", "message", "redrive", "expired"]
+    kind: Literal["limit", "trap", "panic", "skip", "message", "redrive", "timer", "expired"]
     reason: str
     is_open: bool
+
+
+class Fault(_FaultFields):
+    """A rejected input or timer that needs an operator.
+
+    `is_open` is false once it is redriven or dismissed. `timer_id` is as in `Output`.
+    """
+
+    timer_id: int | None = None
 
 
 class Pause(NamedTuple):
@@ -157,5 +169,15 @@ def parse_input(line: dict[str, Any]) -> Input:
 
 def parse_output(key: str, line: dict[str, Any]) -> Output:
     if "rejected" in line:
-        return Output(key, line["offset"], line["input_offset"], None, line["rejected"]["reason"])
-    return Output(key, line["offset"], line["input_offset"], a2b_base64(line["data"]), None)
+        output = Output(key, line["offset"], line["input_offset"], None, line["rejected"]["reason"])
+    else:
+        output = Output(key, line["offset"], line["input_offset"], a2b_base64(line["data"]), None)
+    if "timer_id" in line:
+        output.timer_id = line["timer_id"]
+    return output
+
+
+def parse_fault(line: dict[str, Any]) -> Fault:
+    fault = Fault(*(line[name] for name in Fault._fields))
+    fault.timer_id = line.get("timer_id")
+    return fault

@@ -10,6 +10,7 @@ mod rejection;
 mod sdk;
 mod snapshot;
 mod state_loss;
+mod timers;
 mod validation;
 
 use std::sync::LazyLock;

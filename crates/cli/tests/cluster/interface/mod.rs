@@ -25,4 +25,5 @@ mod repeated_appends;
 mod restore_pause;
 mod rewinds;
 mod state_changes;
+mod timers;
 mod workloads;

@@ -1,0 +1,185 @@
+//! Timers that are due while the inputs behind them wait, through the command line and HTTP.
+
+use serde_json::{Value, json};
+
+use super::fixture::{Fixture, Reply};
+use crate::support::wait_until;
+
+const PATH: &str = "/v1/apps/shop/workloads/a";
+
+fn build_module(is_broken: bool) -> String {
+    include_str!("timers.wat").replace("IS_BROKEN", &u8::from(is_broken).to_string())
+}
+
+async fn call_workload(fixture: &Fixture, letter: char, query: &str) -> Value {
+    let request = fixture.build_request(&format!("POST {PATH}/inputs?{query}"));
+    let request = request.header("Idempotency-Key", letter.to_string());
+    Reply::fetch(request.body(letter.to_string())).await.parse_json()
+}
+
+/// Saves `letters` before an agent sees the first, and returns their receipts.
+async fn start_backlog(options: &str, letters: &str) -> (Fixture, Vec<Value>) {
+    let (fixture, mut receipts) = (Fixture::start().await, Vec::new());
+    fixture.send(&format!("PUT /v1/apps/shop?{options}"), build_module(true)).await.parse_json();
+    fixture.run_checked("pause shop").await;
+    for letter in letters.chars() {
+        receipts.push(call_workload(&fixture, letter, "").await);
+    }
+    fixture.run_checked("resume shop").await;
+    (fixture, receipts)
+}
+
+/// Returns the timer id and the text of each output, once all saved inputs are processed.
+async fn read_outputs(fixture: &Fixture) -> Value {
+    fixture.run_checked("state shop a").await;
+    let outputs = fixture.get(&format!("{PATH}/outputs?encoding=text")).await.parse_lines();
+    outputs.iter().map(|output| json!([output["timer_id"], output["text"]])).collect()
+}
+
+/// Returns the offset, the timer id and the kind of each open fault.
+async fn list_faults(fixture: &Fixture) -> Value {
+    let faults = fixture.get("/v1/apps/shop/rejections").await.parse_lines();
+    let get_fields =
+        |fault: &Value| json!([fault["input_offset"], fault["timer_id"], fault["kind"]]);
+    faults.iter().map(get_fields).collect()
+}
+
+async fn wait_for_pause(fixture: &Fixture, reason_start: &str) {
+    let is_paused = async || {
+        let reason = &fixture.get(PATH).await.parse_json()["pause"]["reason"];
+        reason.as_str().is_some_and(|reason| reason.starts_with(reason_start))
+    };
+    wait_until("the workload pauses", is_paused).await.unwrap();
+}
+
+/// Returns the state one microsecond after the input of `receipt`.
+async fn fetch_state_after(fixture: &Fixture, receipt: &Value) -> Value {
+    let time: jiff::Timestamp = receipt["timestamp"].as_str().unwrap().parse().unwrap();
+    let time = time + jiff::SignedDuration::from_micros(1);
+    fixture.get(&format!("{PATH}/state?time={time}")).await.parse_json()
+}
+
+async fn verify_history(fixture: &Fixture) {
+    for command in ["verify shop", "export shop a a.export", "verify --file a.export"] {
+        fixture.run_checked(command).await;
+    }
+}
+
+#[tokio::test]
+async fn a_timer_precedes_a_later_input_in_every_view_of_the_history() {
+    let (fixture, receipts) = start_backlog("", "ac").await;
+    let outputs = &call_workload(&fixture, 'c', "wait=30s&encoding=text").await["outputs"];
+    assert_eq!(*outputs, json!([{"offset": 1, "input_offset": 1, "text": "declined"}]));
+    assert_eq!(read_outputs(&fixture).await, json!([[1, "expired"], [null, "declined"]]));
+    assert_eq!(fixture.get(&format!("{PATH}/query")).await.parse_json()["state"], 1);
+
+    let time = receipts[0]["timestamp"].as_str().unwrap();
+    assert_eq!(fixture.get(&format!("{PATH}/state?time={time}")).await.parse_json()["state"], 0);
+    let state = fetch_state_after(&fixture, &receipts[0]).await;
+    assert_eq!(
+        json!([state["offset"], state["fired_timer_count"], state["state"]]),
+        json!([1, 1, 1])
+    );
+    let time = state["time"].as_str().unwrap();
+    let states = fixture.get(&format!("/v1/apps/shop/states?time={time}")).await.parse_lines();
+    assert_eq!(states[0]["digest"], state["digest"]);
+
+    let explained =
+        &fixture.get(&format!("{PATH}/explain?offset=1")).await.parse_json()["inputs"][0];
+    let timer = &explained["timers"][0];
+    assert_eq!(timer["cause"], json!({"timer": {"timer_id": 1, "deadline": time, "set_by": 0}}));
+    assert_eq!(
+        json!([timer["handler_time"], timer["outputs"][0]["data"]]),
+        json!([time, "expired"])
+    );
+    assert_eq!(
+        json!([explained["outputs"][0]["data"], explained["changes"]]),
+        json!(["declined", []])
+    );
+    assert!(fixture.run_checked("explain shop a").await.contains("timer before input 1"));
+    verify_history(&fixture).await;
+    fixture.write_file("fixed.wat", build_module(false));
+    let report = fixture.run_checked("deploy shop fixed.wat --dry-run").await;
+    assert!(report.contains("0 have other outputs"), "{report}");
+}
+
+#[tokio::test]
+async fn timers_with_more_outputs_than_one_step_precede_one_input() {
+    let (fixture, _) = start_backlog("", "rc").await;
+    let outputs = &call_workload(&fixture, 'c', "wait=30s&encoding=text").await["outputs"];
+    assert_eq!(*outputs, json!([{"offset": 30_000, "input_offset": 1, "text": "captured"}]));
+    let last = fixture.get(&format!("{PATH}/outputs?from=29999&limit=1")).await.parse_json();
+    assert_eq!(last["timer_id"], u64::MAX);
+    let explained =
+        &fixture.get(&format!("{PATH}/explain?offset=1")).await.parse_json()["inputs"][0];
+    let omitted_count = explained["omitted_timer_count"].as_u64().unwrap_or(0) as usize;
+    assert_eq!(explained["timers"].as_array().unwrap().len() + omitted_count, 30_000);
+    assert_eq!(explained["outputs"][0]["data"], "captured");
+    verify_history(&fixture).await;
+    fixture.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn a_timer_and_the_input_behind_it_are_skipped_and_redriven_separately() {
+    let (fixture, receipts) = start_backlog("on_trap=pause", "txc").await;
+    wait_for_pause(&fixture, "timer 2, which precedes the input, faulted").await;
+    let state = fetch_state_after(&fixture, &receipts[0]).await;
+    assert_eq!(state["unfired_timer_count"], 1);
+    fixture.run_checked("resume shop a --skip-input").await;
+    wait_for_pause(&fixture, "trap").await;
+    assert_eq!(list_faults(&fixture).await, json!([[1, 2, "skip"]]));
+    fixture.run_checked("verify shop").await;
+    fixture.run_checked("resume shop a --skip-input").await;
+    assert_eq!(read_outputs(&fixture).await, json!([[2, null], [null, null], [null, "captured"]]));
+    assert_eq!(list_faults(&fixture).await, json!([[1, 2, "skip"], [1, null, "skip"]]));
+
+    fixture.send("PUT /v1/apps/shop", build_module(false)).await.parse_json();
+    tokio::join!(fixture.run_checked("redrive shop"), fixture.run_checked("redrive shop"));
+    let outputs = read_outputs(&fixture).await;
+    assert_eq!(outputs.as_array().unwrap()[3..], [json!([2, "repaired"]), json!([null, "x"])]);
+    let outputs = &call_workload(&fixture, 'x', "wait=30s&encoding=text").await["outputs"];
+    assert_eq!(outputs[0]["text"], "x");
+    verify_history(&fixture).await;
+    fixture.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn a_deployment_ends_a_timer_s_pause_after_the_timers_that_had_fired() {
+    let (fixture, _) = start_backlog("on_trap=pause", "").await;
+    fixture.run_checked("pause shop").await;
+    // One request gives both inputs one timestamp, so both timers precede the third input.
+    fixture.run_command("append shop a", "a\nt\n").await.get_text();
+    call_workload(&fixture, 'c', "").await;
+    fixture.run_checked("resume shop").await;
+    wait_for_pause(&fixture, "timer 2").await;
+    fixture.send("PUT /v1/apps/shop", build_module(false)).await.parse_json();
+    assert_eq!(
+        read_outputs(&fixture).await,
+        json!([[1, "expired"], [2, "repaired"], [null, "declined"]])
+    );
+    verify_history(&fixture).await;
+}
+
+#[tokio::test]
+async fn a_handler_s_error_is_a_fault_whose_redrive_or_dismissal_leaves_the_input_alone() {
+    let (fixture, _) = start_backlog("", "ec").await;
+    assert_eq!(read_outputs(&fixture).await, json!([[3, null], [null, "captured"]]));
+    assert_eq!(list_faults(&fixture).await, json!([[1, 3, "timer"]]));
+    let listing = fixture.run_checked("rejections shop").await;
+    assert!(
+        listing.contains("timer 3 before input 1: the timer's handler failed: no"),
+        "{listing}"
+    );
+
+    fixture.run_checked("redrive shop").await;
+    assert_eq!(read_outputs(&fixture).await, json!([[3, null], [null, "captured"], [3, null]]));
+    let outputs = &call_workload(&fixture, 'c', "wait=30s&encoding=text").await["outputs"];
+    assert_eq!(*outputs, json!([{"offset": 1, "input_offset": 1, "text": "captured"}]));
+    assert!(fixture.run_checked("rejections shop --dismiss").await.contains("Dismissed 1"));
+    assert!(fixture.run_checked("redrive shop --all").await.contains("Redrove 0"));
+    assert_eq!(read_outputs(&fixture).await.as_array().unwrap().len(), 3);
+    let inputs = fixture.get(&format!("{PATH}/inputs")).await.parse_lines();
+    assert!(inputs.iter().any(|input| input["cause"]["dismiss_timers"].is_object()), "{inputs:?}");
+    verify_history(&fixture).await;
+    fixture.wait_until_healthy().await;
+}
