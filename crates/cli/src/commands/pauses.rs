@@ -32,7 +32,7 @@ pub struct ResumeArguments {
     /// inputs. Other pauses remain
     #[arg(long, conflicts_with_all = ["app", "skip_input"])]
     all: bool,
-    /// Reject the input at which the workload is paused. Without a key, reject each input whose
+    /// Reject the input or timer at which the workload is paused. Without a key, reject each one whose
     /// fault caused a pause
     #[arg(long)]
     skip_input: bool,
