@@ -40,6 +40,7 @@ impl InputRun {
             let mut remainder = &self.batch.0[self.head..];
             let input: InputRecord<'_> =
                 decode_prefix(&mut remainder).expect("a run is well-formed");
+            assert_eq!(input.offset, self.start, "the offsets of a run are not consecutive");
             if input.offset == offset {
                 return Some(input);
             }
@@ -100,6 +101,7 @@ impl InputQueue {
                 return Some(run);
             }
         }
+        assert!(!self.runs.is_empty() || self.size_bytes == 0, "an empty queue has a size");
         None
     }
 

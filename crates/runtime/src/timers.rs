@@ -206,7 +206,7 @@ impl PendingTimers {
         let (time, timer_id) = match first.filter(|first| first.0 <= get_due_time(input)) {
             Some(first) => first,
             None => match input.cause.decode().ok()?? {
-                InputCause::RedriveTimers { faulted_at, .. } => {
+                InputCause::RedriveTimers { faulted_at, .. } if faulted_at < input.offset => {
                     (input.timestamp, table.find_first(Trigger::Redrive(faulted_at))?.1)
                 }
                 _ => return None,

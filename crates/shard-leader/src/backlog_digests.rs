@@ -53,15 +53,17 @@ impl Backlog {
         self.first_offset + self.digests.len() as u64
     }
 
-    /// Removes and sums the digests of `inputs` if all have been read.
-    fn take_digest(&mut self, inputs: &Range<InputOffset>) -> Option<InputDigest> {
-        if self.first_offset != inputs.start {
-            (self.first_offset, self.digests) = (inputs.start, VecDeque::new());
+    /// Discards the digests before `inputs`, and sums theirs if all have been read. The next step
+    /// can read the last of `inputs` again.
+    fn find_digest(&mut self, inputs: &Range<InputOffset>) -> Option<InputDigest> {
+        if (self.first_offset..self.get_read_offset()).contains(&inputs.start) {
+            self.digests.drain(..(inputs.start.0 - self.first_offset.0) as usize);
+        } else {
+            self.digests = VecDeque::new();
         }
-        (self.get_read_offset() >= inputs.end).then(|| {
-            self.first_offset = inputs.end;
-            self.digests.drain(..(inputs.end.0 - inputs.start.0) as usize).sum()
-        })
+        self.first_offset = inputs.start;
+        let count = (inputs.end.0 - inputs.start.0) as usize;
+        (self.digests.len() >= count).then(|| self.digests.range(..count).copied().sum())
     }
 }
 
@@ -189,7 +191,7 @@ impl BacklogDigests {
                 None
             } else if inputs.end > workload.input_tail {
                 return self.delay_backlog(index, context.now.monotonic + COMMIT_CHECK_INTERVAL);
-            } else if let Some(digest) = backlog.take_digest(&inputs) {
+            } else if let Some(digest) = backlog.find_digest(&inputs) {
                 Some(digest)
             } else {
                 let from = backlog.get_read_offset();

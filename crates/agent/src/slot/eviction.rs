@@ -15,6 +15,8 @@ use crate::{
 const RELEASED_TIMEOUT: Duration = Duration::from_secs(30);
 /// The engine's structures and the uncommitted results of one instance.
 const INSTANCE_OVERHEAD_BYTES: usize = 4 << 10;
+/// The entries of one pending timer in both of its indexes.
+const TIMER_BYTES: usize = 128;
 
 /// A memory of this size is mostly stack, shared constants and unused heap.
 const SPARSE_MEMORY_BYTES: usize = 256 << 10;
@@ -57,7 +59,8 @@ impl Slot {
     pub(super) fn account_bytes(&mut self, scope: &mut Scope<'_>) {
         let (instance_bytes, result_bytes) = match &self.instance {
             InstanceState::Present(instance) => (
-                estimate_resident_bytes(instance.workload.get_memory_bytes()),
+                estimate_resident_bytes(instance.workload.get_memory_bytes())
+                    + instance.workload.get_timers().get_count() * TIMER_BYTES,
                 instance.results.get_size_bytes() * usize::from(self.is_owner()),
             ),
             // A job cannot trim the results, whose committed part must not hold back other slots.
@@ -66,6 +69,13 @@ impl Slot {
             InstanceState::Absent => (0, 0),
         };
         let (usage, input_bytes) = (scope.usage.get_mut(self.app), self.inputs.get_size_bytes());
+        assert!(
+            usage.result_bytes >= self.accounted_result_bytes
+                && usage.input_bytes >= self.footprint.input_bytes,
+            "the usage of application {} omits workload {}",
+            self.app,
+            self.index
+        );
         usage.result_bytes = usage.result_bytes + result_bytes - self.accounted_result_bytes;
         self.accounted_result_bytes = result_bytes;
         let footprint = Footprint { slot_bytes: SLOT_BYTES, instance_bytes, input_bytes };

@@ -38,6 +38,10 @@ impl Slot {
         + 'static,
     ) {
         let (shard, workload, flow) = (scope.port.shard, self.index, self.get_flow_key(tier));
+        assert!(
+            matches!(self.instance, InstanceState::Absent | InstanceState::Restoring(_)),
+            "workload {workload} already has an instance or a job"
+        );
         let job_id = scope.host.allocate_job_id();
         self.instance =
             InstanceState::InJob { job_id, end, committed_at_start: self.committed.offset };

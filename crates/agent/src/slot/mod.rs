@@ -246,6 +246,7 @@ impl Slot {
         } else if self.role.is_some() {
             self.release(scope);
         }
+        assert!(self.role.is_none(), "workload {} is assigned without a leader", self.index);
     }
 
     /// Returns whether the slot has more to do than trimming its results.
@@ -332,6 +333,12 @@ impl Slot {
         }
         let is_owner = self.is_owner();
         if let InstanceState::Present(instance) = &mut self.instance {
+            // A trim discards the positions that a committed one must still be compared with.
+            assert!(
+                self.unverified.as_ref().is_none_or(|next| next.get_point() > instance.get_point()),
+                "workload {} has reached a committed position without a comparison",
+                self.index
+            );
             instance.results.trim(self.committed);
             let (results, port) = (&instance.results, &mut *scope.port);
             let start = self.committed.max(results.get_start());

@@ -132,6 +132,7 @@ impl Slot {
 
     pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {
         self.snapshot.is_encoding = false;
+        assert_eq!(snapshot.manifest.position.timer_count, 0, "the snapshot is among timers");
         scope.host.metrics.snapshots.increment(1);
         scope.uploader.push_snapshot(self.app, self.index, snapshot);
     }

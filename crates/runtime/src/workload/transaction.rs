@@ -21,6 +21,8 @@ use crate::{
 
 /// A rejection unwinds the guest and copies pages, which takes as long as this much gas.
 const ROLLBACK_GAS: u64 = 10_000;
+/// Keeps `Position::timer_count` in range: later timers fault, so they set no others.
+const MAX_TIMERS_PER_INPUT: u32 = 1 << 31;
 
 /// The result of a transaction, apart from its outputs and effects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -224,10 +226,13 @@ impl Workload {
             Some(InputCause::Timer { timer_id, deadline, .. })
                 if is_due_timer || self.timers.is_fired_by_input(timer_id, deadline) =>
             {
-                if self.program.has_timer_handler() {
+                let fault = if !self.program.has_timer_handler() {
+                    Fault::Trap("the module does not export `handle_timer`")
+                } else if timer_index >= Some(MAX_TIMERS_PER_INPUT) {
+                    Fault::Trap("2147483648 timers have fired before one input")
+                } else {
                     return Handler::Timer(timer_id);
-                }
-                let fault = Fault::Trap("the module does not export `handle_timer`");
+                };
                 Handler::Host { rejection: Some(fault.to_string()) }
             }
             Some(
@@ -250,8 +255,7 @@ impl Workload {
         position.chain_hash = chain::hash_link(&call.transcript);
         if let Some(timer) = timer {
             position.chain_hash = chain::hash_timer(&position.chain_hash, &timer, &self.effects);
-            position.timer_count =
-                position.timer_count.checked_add(1).expect("under 2^32 timers precede an input");
+            position.timer_count += 1;
             outcome.has_timer_changes = true;
             if outcome.is_rejected {
                 self.timers.record_fault(&timer, input.offset);

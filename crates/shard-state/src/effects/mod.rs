@@ -122,7 +122,7 @@ impl ShardState {
                 Effect::Send { app: receiver, key, data } => {
                     let message_index =
                         if next_message.0 == input_index { next_message.1 } else { 0 };
-                    next_message = (input_index, message_index + 1);
+                    next_message = (input_index, message_index.wrapping_add(1));
                     let sender = InputCause::Message {
                         app: &deployment.app_name,
                         key: &workload.key,
