@@ -8,9 +8,7 @@ use tailfold_client::Client;
 use tailfold_protocol::{DeploymentId, Error, InputOffset, release::Releases, shard::WorkloadInfo};
 
 use super::{
-    DryRunReport,
-    latest_state::LatestState,
-    list_deployments,
+    DryRunReport, list_deployments,
     plan::{Plan, locate_state},
 };
 use crate::{
@@ -102,10 +100,9 @@ async fn predict_pause(
 ) -> Result<(DryRunReport, bool), AuditError> {
     let deployments = plan.list_earlier_deployments().to_vec();
     let history = History::from_description(auditor, source, info, deployments);
-    let path = plan.load_path(&history, history.range.end).await?;
-    let (key, target) = (source.key.clone(), plan.candidate.clone());
-    let job = history.prepare_replay().await?.add_step(move |replay| {
-        let state = LatestState::new(key, replay.workload, &path)?;
+    let job = history.prepare_replay().await?.add_step(|replay| Ok((replay, ())));
+    let target = plan.candidate.clone();
+    let job = plan.prepare_latest_state(&history, job).await?.add_step(move |(state, ())| {
         Ok((state.get_running_deployment(), state.check_migration(&target, false)?))
     });
     let (running, report) = job.run_steps(auditor).await?;

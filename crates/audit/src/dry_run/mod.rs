@@ -33,7 +33,6 @@ pub use self::{
     },
 };
 use self::{
-    latest_state::LatestState,
     plan::{Plan, locate_state},
     trial::Trial,
 };
@@ -196,12 +195,11 @@ async fn check_workload(
     {
         return Ok(DryRunReport { compared_workload_count: 1, ..report });
     }
-    let path = plan.load_path(&history, end).await?;
-    let (key, candidate) = (source.key.clone(), plan.candidate.clone());
-    let job = Trial::prepare_replay(plan, &history).await?.add_step(move |trial| {
-        let (workload, replay) = trial.finish_replay()?;
-        Ok((replay, LatestState::new(key, workload, &path)?.check_migration(&candidate, true)?))
-    });
+    let job =
+        Trial::prepare_replay(plan, &history).await?.add_step(|trial| Ok(trial.finish_replay()?));
+    let candidate = plan.candidate.clone();
+    let job = (plan.prepare_latest_state(&history, job).await?)
+        .add_step(move |(state, replay)| Ok((replay, state.check_migration(&candidate, true)?)));
     let (mut replay, migration) = job.run_steps(auditor).await?;
 
     let (_, running) = locate_state(history.initial_deployment, &history.boundaries, end);

@@ -1,14 +1,15 @@
 //! A candidate deployment, and the migrations through which a workload's state would reach it.
 
 use tailfold_protocol::{
-    DeploymentId, InputOffset,
+    DeploymentId, InputOffset, Timestamp,
     deployment::{Boundary, Deployment, MigrationVerdict},
     release::Releases,
 };
 use tailfold_runtime::{Program, RuntimeError};
 use tokio::sync::OnceCell;
 
-use crate::{AuditError, history::History};
+use super::latest_state::LatestState;
+use crate::{AuditError, deferred_job::DeferredJob, history::History, replay::Replay};
 
 /// What the workloads of one scan share.
 pub struct Plan {
@@ -37,8 +38,8 @@ impl Plan {
         &self.deployments[..self.programs.len()]
     }
 
-    /// Returns the programs that the state before input `offset` migrates through on its way to the
-    /// candidate, which is not among them.
+    /// Returns the programs through which a state reaches the candidate, which is not among them.
+    /// The state has passed the committed boundaries up to and including those at input `offset`.
     pub async fn load_path(
         &self,
         history: &History,
@@ -55,6 +56,25 @@ impl Plan {
             programs.extend(self.load_valid_program(history, id).await?);
         }
         Ok(programs)
+    }
+
+    /// Continues the replay of `job`, which has processed the last input of `history`, up to the
+    /// migration to the candidate.
+    pub async fn prepare_latest_state<T: Send + 'static>(
+        &self,
+        history: &History,
+        mut job: DeferredJob<(Replay, T)>,
+    ) -> Result<DeferredJob<(LatestState, T)>, AuditError> {
+        if history.committed.timer_count > 0 {
+            let (replay, result) = job.run_steps(&history.auditor).await?;
+            let replay = history.fire_timers(replay, Timestamp(i64::MAX)).await?;
+            job = DeferredJob::new(|| Ok((replay, result)));
+        }
+        let path = self.load_path(history, history.range.end).await?;
+        let key = history.source.key.clone();
+        Ok(job.add_step(move |(replay, result)| {
+            Ok((LatestState::new(key, replay.workload, &path)?, result))
+        }))
     }
 
     /// Returns `None` for a module that no node can start. It holds no state, and must not prevent
@@ -74,14 +94,16 @@ impl Plan {
     }
 }
 
-/// Returns the last deployment that the state before input `offset` has passed, and the one whose
-/// module holds it.
+/// Returns the deployment of the last committed boundary at or before input `offset`, and the one
+/// whose module runs after it.
 pub fn locate_state(
     initial: DeploymentId,
     boundaries: &[Boundary],
     offset: InputOffset,
 ) -> (DeploymentId, DeploymentId) {
-    let passed = boundaries.iter().take_while(|boundary| boundary.input_offset < offset);
+    let passed = boundaries
+        .iter()
+        .take_while(|boundary| boundary.input_offset <= offset && boundary.verdict.is_some());
     passed.fold((initial, initial), |(_, running), Boundary { deployment, verdict, .. }| {
         let has_migrated = *verdict == Some(MigrationVerdict::Migrated);
         (*deployment, if has_migrated { *deployment } else { running })

@@ -50,8 +50,7 @@ impl Trial {
         let offsets = upgrades.chain([range.start]).filter(|offset| range.contains(offset));
         let mut paths = BTreeMap::new();
         for offset in BTreeSet::from_iter(offsets) {
-            // The migrations at `offset` run before the candidate takes the state.
-            paths.insert(offset, plan.load_path(history, offset + 1).await?);
+            paths.insert(offset, plan.load_path(history, offset).await?);
         }
         let (key, program) = (history.source.key.clone(), plan.candidate.clone());
         let job = history.prepare_replay().await?.add_step(move |baseline| {
@@ -67,11 +66,11 @@ impl Trial {
     }
 
     /// Returns the real state at the end of the period, and the findings about its inputs.
-    pub fn finish_replay(self) -> Result<(Workload, DryRunReport), RuntimeError> {
+    pub fn finish_replay(self) -> Result<(Replay, DryRunReport), RuntimeError> {
         if let Candidate::Running(candidate) = self.candidate {
             candidate.workload.recycle_instance()?;
         }
-        Ok((self.baseline.workload, self.report))
+        Ok((self.baseline, self.report))
     }
 
     fn fold_span(&mut self, span: &Span) -> Result<(), AuditError> {
@@ -133,8 +132,12 @@ impl Trial {
             return Ok(());
         }
         let (committed, outputs) = (baseline.list_outputs(), candidate.list_outputs());
-        let was_rejected = committed.iter().any(|output| matches!(output, Output::Rejected { .. }));
-        let fault = outputs.iter().filter(|_| !was_rejected).find_map(|output| match output {
+        // The outputs include those of the timers before the input.
+        let [committed_count, rejection_count] = [&committed, &outputs].map(|outputs| {
+            outputs.iter().filter(|output| matches!(output, Output::Rejected { .. })).count()
+        });
+        let has_new_rejection = rejection_count > committed_count;
+        let fault = outputs.iter().filter(|_| has_new_rejection).find_map(|output| match output {
             Output::Rejected { reason } => Some((FaultKind::from_reason(reason)?, reason.clone())),
             _ => None,
         });

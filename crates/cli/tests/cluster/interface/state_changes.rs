@@ -136,3 +136,29 @@ async fn the_dry_run_crosses_deployments_and_a_state_change_allows_no_trap() {
     let report = fixture.send("POST /v1/apps/bank/promote?allow_new_traps=true", "").await;
     assert_eq!(report.parse_json()["allows_state_change"], false);
 }
+
+#[tokio::test]
+async fn the_forecast_includes_the_timers_that_fired_before_a_pause() {
+    // Timer 1 writes the second field, and timer 2 traps.
+    let items = r#"(import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+        (func (export "handle_timer") (param i64 i64 i64)
+          (if (i64.eq (local.get 0) (i64.const 2)) (then unreachable))
+          (i32.store8 (i32.const 1) (i32.const 116)))
+        (memory"#;
+    let set_timers = "(call $set_timer (i64.const 1) (local.get 2))
+        (call $set_timer (i64.const 2) (local.get 2)) (call $emit_state))";
+    let module = build_module("0-", 9).replace("(memory", items);
+    let fixture = Fixture::start_narrow_bank().await;
+    fixture.write_file("timers.wat", module.replace("(call $emit_state))", set_timers));
+    fixture.run_checked("deploy bank timers.wat --on-trap pause").await;
+    fixture.append_amounts("a", "1").await;
+    assert_eq!(fixture.wait_for_pause("a").await, json!([1, "trap"]));
+
+    let report = fixture.send("POST /v1/apps/bank/rollback", "").await.parse_json();
+    let findings = report["forecast"]["findings"].to_string();
+    assert!(findings.contains("1t") && findings.contains("1 timers are pending"), "{report}");
+    assert_eq!(fixture.wait_for_pause("a").await, json!([1, "state_change"]));
+    fixture.run_checked("deploy bank timers.wat --canary-key a --on-trap reject").await;
+    fixture.run_checked("state bank a").await;
+    fixture.run_checked("verify bank").await;
+}
