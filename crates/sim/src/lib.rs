@@ -160,6 +160,7 @@ fn summarize_run(
         ("timers before their own input", transfers.order_counts.early_timer_count),
         ("inputs before a due timer", transfers.order_counts.deferring_input_count),
         ("boundaries among timers", transfers.order_counts.divided_boundary_count),
+        ("redriven timers", transfers.order_counts.redriven_timer_count),
         ("skipped timers", transfers.order_counts.skipped_timer_count),
         ("tasks", world.step_count),
     ];

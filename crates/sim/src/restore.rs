@@ -170,6 +170,8 @@ impl Simulation {
         if self.profile.variant.has_payments() {
             map.start_restore_pause(restore.config.time);
             self.payments.record_restore(restore.config.time);
+        } else if self.profile.variant.has_transfers() {
+            map.start_restore_pause(restore.config.time);
         }
         config.initial_map = map.into();
         (config.restore, self.restores.initial_objects) = (Some(restore.config), objects);
@@ -219,6 +221,8 @@ impl Simulation {
         agents.chain(Traffic::CLIENTS).try_for_each(|node| self.start_node(node))?;
         if self.profile.variant.has_payments() {
             self.run_restore_pause()?;
+        } else if self.profile.variant.has_transfers() {
+            self.run_paused_transfers()?;
         }
         // This node has not copied its files when the operator deletes the source.
         let mut absent_node = None;
@@ -230,10 +234,6 @@ impl Simulation {
             self.get_bucket().lock_faults().failing_source_reads = 0..0;
         }
         self.require_progress()?;
-        if self.profile.variant.has_transfers() {
-            // The restored time can precede the first deployment.
-            self.deploy_transfers()?;
-        }
         if let Some(node) = absent_node {
             self.traffic.next_operation_at = Some(self.world.scheduler.now);
             self.get_bucket().lock_faults().blocks_copies = false;

@@ -37,7 +37,7 @@ pub struct Simulation {
     pub kafka: Option<KafkaClients>,
     pub payments: crate::payments::Payments,
     pub restores: crate::restore::Restores,
-    pub transfers: crate::transfers::TransferResults,
+    pub transfers: crate::transfers::Transfers,
 }
 
 impl Simulation {

@@ -94,7 +94,9 @@ fn conserves_transfers_and_orders_timers_under_random_faults() {
         ("delivered messages", 1000),
         ("fired timers", 1000),
         ("timers before their own input", 1000),
+        ("inputs before a due timer", 0),
         ("boundaries among timers", 0),
+        ("redriven timers", 0),
         ("skipped timers", 0),
     ] {
         assert!(counts[name] > min_count, "{name}: {}", counts[name]);

@@ -150,7 +150,7 @@ impl Simulation {
         self.start_node(CLIENT_NODE)
     }
 
-    fn spawn_client_task<F>(
+    pub fn spawn_client_task<F>(
         &mut self,
         start_task: impl FnOnce(Client) -> F,
     ) -> JoinHandle<F::Output>

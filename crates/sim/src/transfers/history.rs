@@ -32,6 +32,7 @@ pub struct OrderCounts {
     /// The migrations between two timers, or between a timer and its input.
     pub divided_boundary_count: u64,
     pub skipped_timer_count: u64,
+    pub redriven_timer_count: u64,
 }
 
 struct StoredHistory {
@@ -190,6 +191,7 @@ impl Simulation {
         let counts = &mut self.transfers.order_counts;
         counts.compared_output_count += actual.len() as u64;
         counts.early_timer_count += reference.early_timer_count;
+        counts.redriven_timer_count += reference.redriven_timer_count;
         counts.deferring_input_count += reference.deferring_input_count;
         counts.divided_boundary_count +=
             info.boundaries.iter().filter(|boundary| boundary.timer_count > 0).count() as u64;

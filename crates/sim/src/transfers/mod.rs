@@ -7,7 +7,10 @@ mod reference;
 use std::{sync::LazyLock, time::Duration};
 
 use rand::RngExt;
-use tailfold_client::core::{Recipient, ShardAppend};
+use tailfold_client::{
+    FaultSelection,
+    core::{Recipient, ShardAppend},
+};
 use tailfold_protocol::{
     AppId, Error, GroupId, NodeId,
     deployment::GuestLimits,
@@ -24,6 +27,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::PreparedModule;
 use tailfold_transfer_guest::{self as guest, APP_NAME, FAILING_TIMER_ID, Totals, format_key};
+use tokio::task::JoinHandle;
 
 use crate::{
     check::{Violation, ensure, fail},
@@ -34,13 +38,16 @@ use crate::{
 
 const APP: AppId = AppId(1);
 const ACCOUNT_COUNT: usize = 6;
+const PAUSED_OPERATION_COUNT: usize = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// What the checks of the transfers found.
+/// The operator's tasks, and what the checks of the transfers found.
 #[derive(Default)]
-pub struct TransferResults {
+pub struct Transfers {
     pub totals: Totals,
     pub order_counts: history::OrderCounts,
+    /// The redrives and dismissals since the last verification.
+    tasks: Vec<JoinHandle<()>>,
 }
 
 fn build_directive(key: Option<String>, action: DirectiveAction) -> Change {
@@ -110,6 +117,7 @@ static MODULES: LazyLock<[PreparedModule; 2]> = LazyLock::new(|| {
 
 impl Simulation {
     pub fn deploy_transfers(&mut self) -> Result<(), Violation> {
+        self.start_node(crate::kafka::CLIENT_NODE)?;
         let request = self.build_change_request(build_deployment(0, FaultAction::Reject));
         self.require_response(GroupId::METADATA, request).map(drop)
     }
@@ -131,6 +139,8 @@ impl Simulation {
             let change = draw_change(&mut scheduler.random);
             let request = self.build_change_request(change);
             return self.submit_change(request);
+        } else if scheduler.random.random_bool(0.02) {
+            return self.start_fault_closure();
         }
         let (client, random) = (scheduler.draw_item(&Traffic::CLIENTS), &mut scheduler.random);
         let (account, record_count) =
@@ -162,6 +172,31 @@ impl Simulation {
                 },
             );
         }
+    }
+
+    /// Saves inputs during the pause of a restored cluster, and ends that pause.
+    pub fn run_paused_transfers(&mut self) -> Result<(), Violation> {
+        // The restored time can precede the first deployment.
+        self.deploy_transfers()?;
+        for _ in 0..PAUSED_OPERATION_COUNT {
+            self.start_transfer_operation();
+            self.run_for(POLL_INTERVAL / 4)?;
+        }
+        let request = self.build_change_request(Change::EndRestorePause);
+        self.require_response(GroupId::METADATA, request).map(drop)
+    }
+
+    /// Redrives or dismisses the open faults. Each redriven input or timer traps again.
+    fn start_fault_closure(&mut self) {
+        let is_dismissal = self.world.scheduler.random.random_bool(0.2);
+        let task = self.spawn_client_task(async move |client| {
+            let selection = &FaultSelection::default();
+            drop(match is_dismissal {
+                true => client.dismiss_faults(APP_NAME, selection, None).await,
+                false => client.redrive_faults(APP_NAME, selection, None).await,
+            })
+        });
+        self.transfers.tasks.push(task);
     }
 
     pub fn fetch_totals(&mut self) -> Result<(Totals, EffectStatus), Violation> {
@@ -198,6 +233,10 @@ impl Simulation {
 
     /// Requires that every timer fires, that every message arrives, and that the shards then hold neither.
     pub fn verify_transfers(&mut self) -> Result<(), Violation> {
+        let are_finished =
+            |simulation: &Self| simulation.transfers.tasks.iter().all(JoinHandle::is_finished);
+        let have_finished = self.run_until(4 * MAX_STALL, are_finished)?;
+        ensure!(have_finished, Liveness, "a redrive or a dismissal of transfers does not end");
         for change in [
             build_deployment(0, FaultAction::Reject),
             build_directive(None, DirectiveAction::Resume),
@@ -218,7 +257,7 @@ impl Simulation {
                 && totals.is_settled()
                 && status == EffectStatus::default()
             {
-                self.transfers = TransferResults { totals, ..TransferResults::default() };
+                self.transfers = Transfers { totals, ..Transfers::default() };
                 return (0..ACCOUNT_COUNT)
                     .try_for_each(|index| self.verify_order(&format_key(index)));
             }

@@ -58,7 +58,10 @@ pub struct Reference {
     pub early_timer_count: u64,
     /// The inputs that a restored cluster's pause put before a due timer.
     pub deferring_input_count: u64,
+    pub redriven_timer_count: u64,
     release: Release,
+    /// The offset at which the failing timer waits for a redrive.
+    faulted_at: Option<u64>,
     /// The deadline of each timer, and whether it fires in the order of times.
     timers: BTreeMap<u64, (i64, bool)>,
     time_us: i64,
@@ -73,7 +76,9 @@ impl Reference {
             outputs: Vec::new(),
             early_timer_count: 0,
             deferring_input_count: 0,
+            redriven_timer_count: 0,
             release,
+            faulted_at: None,
             timers: BTreeMap::new(),
             time_us: 0,
             remaining_repetition_count: 0,
@@ -111,15 +116,28 @@ impl Reference {
             self.fire_timer(timer_id, time_us, true);
             fired_count += 1;
         }
-        if let Some(InputCause::Timer { timer_id, deadline, .. }) = cause {
-            if self.timers.get(&timer_id.0) == Some(&(deadline.0, false)) {
-                self.fire_timer(timer_id.0, input.timestamp.0, false);
+        match cause {
+            Some(InputCause::Timer { timer_id, deadline, .. }) => {
+                if self.timers.get(&timer_id.0) == Some(&(deadline.0, false)) {
+                    self.fire_timer(timer_id.0, input.timestamp.0, false);
+                }
             }
-            return;
+            Some(InputCause::RedriveTimers { faulted_at, .. }) => {
+                if self.faulted_at == Some(faulted_at.0) {
+                    self.redriven_timer_count += 1;
+                    self.fire_timer(FAILING_TIMER_ID.cast_unsigned(), input.timestamp.0, true);
+                }
+            }
+            Some(InputCause::DismissTimers { end }) => {
+                self.faulted_at.take_if(|offset| *offset < end.0);
+            }
+            None | Some(InputCause::Message { .. }) => {
+                self.early_timer_count += u64::from(fired_count);
+                self.deferring_input_count +=
+                    u64::from(self.find_due_timer(input.timestamp.0).is_some());
+                self.apply_request(input, cause.is_some());
+            }
         }
-        self.early_timer_count += u64::from(fired_count);
-        self.deferring_input_count += u64::from(self.find_due_timer(input.timestamp.0).is_some());
-        self.apply_request(input, cause.is_some());
     }
 
     /// Returns the handler's time and the id of the first timer that is due by `due_us`.
@@ -134,7 +152,10 @@ impl Reference {
         let output_timer_id = is_ordered.then_some(timer_id);
         if timer_id == FAILING_TIMER_ID.cast_unsigned() {
             // Under the rules of version 2, a timer that faults stays pending.
-            self.timers.retain(|id, _| *id != timer_id || !is_ordered);
+            if is_ordered {
+                self.timers.remove(&timer_id);
+                self.faulted_at = Some(self.input_offset);
+            }
             return self.push_output(output_timer_id, None);
         }
         self.timers.remove(&timer_id);
@@ -176,6 +197,7 @@ impl Reference {
     }
 
     fn set_timer(&mut self, timer_id: i64, deadline_us: i64) {
+        self.faulted_at.take_if(|_| timer_id == FAILING_TIMER_ID);
         self.timers
             .insert(timer_id.cast_unsigned(), (deadline_us, self.release.has_ordered_timers));
     }
