@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants each of several bugs in a copy of the consensus crate, and requires a test to fail on it."""
+"""Plants bugs in copies of the consensus crate, and requires a named test to fail on each."""
 
 import json
 import os
@@ -17,7 +17,6 @@ CLEAN_STOP_MODEL = "checks::holds_for_a_clean_stop"
 RECOVERY_MODEL = "checks::holds_for_a_recovery_and_a_return_to_an_earlier_host"
 FIVE_REPLICA_MODEL = "checks::holds_for_five_replicas"
 MEMBERSHIP_MODEL = "checks::holds_across_membership_changes"
-RANDOM_PATHS = "checks::holds_on_random_paths_with_faults_of_every_node"
 SCENARIOS = "scenarios::scenario_files_match_their_expected_output"
 
 
@@ -60,6 +59,13 @@ BUGS = [
         "election.rs",
         "log.find_quorum_value(|replica|",
         "crate::log::find_majority_value(log.get_committed_membership(), |replica|",
+        SCENARIOS,
+    ),
+    Bug(
+        "count-a-learner-as-a-voter",
+        "log.rs",
+        "membership.voters.iter().map(|voter| get_value(*voter))",
+        "membership.list_members().map(&get_value)",
         MEMBERSHIP_MODEL,
     ),
     Bug(
@@ -74,7 +80,7 @@ BUGS = [
         "restart.rs",
         "self.clean_stop = CleanStop::default();",
         "(self.clean_stop, self.voting.vote) = Default::default();",
-        RANDOM_PATHS,
+        SCENARIOS,
     ),
     Bug(
         "redeem-a-token-twice",
@@ -157,12 +163,16 @@ def create_workspace(bugs: list[Bug]) -> None:
     shutil.copy(ROOT / "Cargo.lock", WORKSPACE)
     manifest = (ROOT / "Cargo.toml").read_text()
     header = '[workspace]\nmembers = ["crates/*"]\nresolver = "3"\n\n'
-    (WORKSPACE / "Cargo.toml").write_text(header + manifest[manifest.index("[workspace.package]") :])
+    (WORKSPACE / "Cargo.toml").write_text(
+        header + manifest[manifest.index("[workspace.package]") :]
+    )
     for bug in bugs:
         package = shutil.copytree(ROOT / "crates/consensus", WORKSPACE / "crates" / bug.name)
         replace_once(package / "src" / bug.file, bug.original, bug.replacement)
         replace_once(package / "Cargo.toml", '"tailfold-consensus"', f'"{bug.name}"')
-        replace_once(package / "Cargo.toml", "[lints]", '[lib]\nname = "tailfold_consensus"\n[lints]')
+        replace_once(
+            package / "Cargo.toml", "[lints]", '[lib]\nname = "tailfold_consensus"\n[lints]'
+        )
 
 
 def build_tests() -> dict[str, str]:

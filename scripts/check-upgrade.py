@@ -2,9 +2,9 @@
 """Upgrades a cluster of release 0.1 through 0.2 to a new executable, as an operator does.
 
 Release 0.1 creates a cluster with an archive, and records answers, an export and a cursor. Each
-upgrade replaces one node at a time, under a load that checks every output. The second has a rollback
-and a replaced disk on the way. The new executable must refuse to skip release 0.2, and must refuse
-its nodes after the activation. Both must then give the recorded answers.
+upgrade replaces one node at a time, under a load that checks every output. The second has a
+rollback and a replaced disk on the way. The new executable must refuse to skip release 0.2, and
+must refuse its nodes after the activation. Both must then give the recorded answers.
 """
 
 import argparse
@@ -158,7 +158,9 @@ class Cluster:
 
     def run_load(self, binary: Path, guest: str, duration_s: int = 1) -> None:
         """Deploys the executable's own `guest`, and checks each output of a load."""
-        options = f"--guest {guest} --workloads 200 --rate 2000 --duration {duration_s}s --warmup 0s"
+        options = (
+            f"--guest {guest} --workloads 200 --rate 2000 --duration {duration_s}s --warmup 0s"
+        )
         self.run_command(binary, f"bench --cluster tailfold-data {options}")
 
     @contextmanager

@@ -21,6 +21,7 @@ const BUDGET: Budget = Budget {
 const THREE_REPLICAS: GroupModel = GroupModel {
     voter_count: 3,
     spare_count: 0,
+    has_learners: false,
     unreliable_count: 1,
     restarting_count: 1,
     lagging_count: 0,
@@ -38,6 +39,7 @@ const FIVE_REPLICAS: GroupModel = GroupModel {
 };
 const MEMBERSHIP_CHANGES: GroupModel = GroupModel {
     spare_count: 1,
+    has_learners: true,
     budget: Budget { membership_changes: 1, ..FIVE_REPLICAS.budget },
     ..THREE_REPLICAS
 };
@@ -92,19 +94,24 @@ fn holds_across_membership_changes() {
 
 #[test]
 #[ignore = "explores tens of millions of states"]
+fn holds_across_the_replacement_of_a_voter() {
+    let budget = Budget { membership_changes: 2, ..MEMBERSHIP_CHANGES.budget };
+    explore_states(GroupModel { budget, ..MEMBERSHIP_CHANGES }).assert_properties();
+}
+
+#[test]
+#[ignore = "explores tens of millions of states"]
 fn holds_for_five_independent_replicas() {
     explore_states(GroupModel { has_paired_nodes: false, ..FIVE_REPLICAS }).assert_properties();
 }
 
 #[test]
-#[ignore = "explores 68 million states"]
+#[ignore = "explores tens of millions of states"]
 fn holds_within_larger_bounds() {
     assert_correct(Budget { proposals: 1, ..BUDGET });
     let budget = Budget { elections: 1, proposals: 1, delays: 1, ..BUDGET };
     explore_states(GroupModel { restarting_count: 3, budget, ..THREE_REPLICAS })
         .assert_properties();
-    let budget = Budget { elections: 1, membership_changes: 2, restarts: 1, ..BUDGET };
-    explore_states(GroupModel { spare_count: 1, budget, ..THREE_REPLICAS }).assert_properties();
 }
 
 #[test]

@@ -48,6 +48,8 @@ pub struct Budget {
 pub struct GroupModel {
     pub voter_count: usize,
     pub spare_count: usize,
+    /// Whether the spares start as learners that can be promoted.
+    pub has_learners: bool,
     /// The first nodes are the unreliable ones.
     pub unreliable_count: usize,
     /// The first nodes can restart. At least `unreliable_count`.
@@ -258,6 +260,15 @@ impl Model for GroupModel {
             let mut group = Group::new(self.voter_count, self.voter_count + self.spare_count);
             group.update_raft(leader, |raft| raft.campaign());
             group.deliver_all(&Vec::from_iter(0..self.voter_count));
+            let nodes = Vec::from_iter(0..group.hosts.len());
+            for &spare in nodes[self.voter_count..].iter().filter(|_| self.has_learners) {
+                group.change_membership(leader, spare, MemberRole::Learner);
+                // The spare asks for a checkpoint, installs it, and then catches up.
+                for _ in 0..3 {
+                    group.update_raft(leader, |raft| raft.request_heartbeats());
+                    group.deliver_all(&nodes);
+                }
+            }
             if self.budget.images == 0 {
                 (0..self.unreliable_count)
                     .for_each(|node| group.update_host(node, Host::capture_image));
