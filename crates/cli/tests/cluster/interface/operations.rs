@@ -117,6 +117,21 @@ async fn status_explains_a_stall_without_agents() {
 }
 
 #[tokio::test]
+async fn the_first_status_request_sees_a_new_wait_in_a_large_shard() {
+    let mut fixture = Fixture::start().await;
+    let lines: String = (0..20_000).map(|index| format!("{{\"key\":\"k{index}\"}}\n")).collect();
+    fixture.run_command("append echo --key-field key", &lines).await.get_text();
+    fixture.wait_until_processed().await;
+    let agents = fixture.cluster.list_nodes(Role::Agent);
+    agents.iter().for_each(|agent| fixture.cluster.kill_node(*agent).unwrap());
+    fixture.append("a").await;
+    let status = fixture.run_command("status --json", "").await.parse_json();
+    assert_eq!(status["totals"]["workload_count"], 20_001);
+    let wait = &status["waits"][0];
+    assert!(wait["kind"] == "input" && wait["subject"] == "m1", "{status}");
+}
+
+#[tokio::test]
 async fn status_reports_a_frozen_or_dead_agent_or_gateway_until_it_is_removed() {
     let mut fixture = Fixture::start().await;
     let wait_for_status = async |fixture: &Fixture, expected_status, expected_text: &str| {
