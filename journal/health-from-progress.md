@@ -19,7 +19,8 @@ The shard kept only the time of a workload's last progress.
 | Marks on the leader, or in each replica's memory | A restarted node leads again within seconds, and would report nothing for 15 s. Rolling restarts consult the check at exactly that moment |
 | **Ranges in the workload's replicated row** | 16 bytes in each row, and a comparison for each input and each step. Only a workload whose inputs wait without a gap for 0.5 s allocates |
 
-These were argued, not built. Old ranges merge, so a day's backlog has fewer than 100 of them. The field needs format version 3.
+The first three were argued, not built. In one profile of a dev build at 250,000 inputs/s on a busy machine, the functions that contain the
+new code had 1.5% of all samples, their earlier work included. Old ranges merge, so a day's backlog has fewer than 100 of them. The field needs format version 3.
 
 ## Clock corrections
 
