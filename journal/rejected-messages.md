@@ -28,6 +28,7 @@ traps. Instead the shard refuses a redrive from an older client, because a redri
 | The guest rejects a redriven input | `redrive` reported success and the fault was closed | An open fault. The fold does not know that an input is a copy, so the shard classifies it from the ledger |
 | An open fault passes the horizon | `status` counted it, `rejections` listed nothing, and Python's `redrive` closed it silently | Listed as `expired`; Python warns |
 | A retried call after a redrive | Returned `rejected` although the merchant was credited | Returns the last copy's outputs |
+| A message that was rejected under 0.2 | Nothing listed it | `rejections --all` reads the cause of each rejected input, and `redrive --all` appends it again |
 | A skipped message | An open fault | Unchanged |
 | An unknown application, or a quota | Stays in the outbox and fails `status --check` | Unchanged |
 | More than 64 ranges of faults | Ranges merge, and none is dropped | Unchanged |

@@ -15,7 +15,7 @@ use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset,
     codec::encode_value,
     effect::{EncodedCause, InputCause, TimerId},
-    fault::{FaultKind, FaultRange},
+    fault::{FaultKind, FaultRange, format_message_prefix},
     metadata::Change,
     origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive},
     pause::Incident,
@@ -51,7 +51,8 @@ pub struct FaultSelection {
     /// `None` selects every workload.
     pub key: Option<String>,
     /// Reads whole output logs instead of the ranges with open faults. That also finds closed
-    /// faults, and those that were committed in format version 1, which kept no ranges.
+    /// faults, those that were committed in format version 1, which kept no ranges, and the
+    /// messages and copies that were rejected under a deployment from before format version 3.
     pub scans_history: bool,
 }
 
@@ -93,14 +94,16 @@ impl FaultScanner {
 
     /// Returns one entry for all open faults that can no longer be read.
     fn find_expired_faults(&self) -> Option<Fault> {
-        let input_offset = self.info.open_faults.first()?.start;
-        (input_offset < self.first_offset).then(|| Fault {
+        let (input_offset, first_offset) =
+            (self.info.open_faults.first()?.start, self.first_offset);
+        (input_offset < first_offset).then(|| Fault {
             key: self.info.key.clone(),
             input_offset,
-timer_id: None, kind: FaultKind::Expired,
+            timer_id: None,
+            kind: FaultKind::Expired,
             reason: format!(
-                "the faults before input {} are past the audit horizon; a redrive closes them without appending their inputs",
-                self.first_offset
+                "the faults before input {first_offset} are past the audit horizon; a redrive \
+                 closes them without appending their inputs"
             ),
             is_open: true,
         })
@@ -111,44 +114,71 @@ timer_id: None, kind: FaultKind::Expired,
         &self,
         rejections: &[(InputOffset, Option<TimerId>, &str)],
     ) -> Result<Vec<Fault>, Error> {
-        let WorkloadInfo { app, key, closed_fault_offset, open_faults, .. } = &self.info;
-        let mut deliberate =
+        let WorkloadInfo { key, closed_fault_offset, untracked_fault_range, .. } = &self.info;
+        let deliberate =
             rejections.iter().filter(|(.., reason)| FaultKind::from_reason(reason).is_none());
-        let has_redrive_faults =
-            FaultKind::Redrive.exists_in(self.client.get_cluster_map().active_version);
-        let origins = match deliberate.next().filter(|_| has_redrive_faults) {
-            Some((first, ..)) => {
-                let last = deliberate.next_back().map_or(first, |(last, ..)| last);
-                self.client.read_origins(*app, key, *first..*last + 1).await?
-            }
-            None => BTreeMap::new(),
-        };
-        let find_fault =
-            |&(input_offset, timer_id, reason): &(InputOffset, Option<TimerId>, &str)| {
-                let is_closed = input_offset < *closed_fault_offset;
-                let (kind, reason, is_open) = match FaultKind::from_reason(reason) {
-                    Some(kind) => {
-                        let is_untracked = self.info.untracked_fault_range.contains(&input_offset);
-                        (kind, reason.to_owned(), !is_closed || is_untracked)
-                    }
-                    // Under the rules of version 2, the rejection of a copy is no fault.
-                    None if !is_closed
-                        && !FaultRange::contains_offset(open_faults, input_offset) =>
-                    {
-                        return None;
-                    }
-                    None => {
-                        let InputOrigin::Redrive { original_offset } =
-                            origins.get(&input_offset)?;
-                        let reason = format!(
-                            "the redrive of input {original_offset} was rejected: {reason}"
-                        );
-                        (FaultKind::Redrive, reason, !is_closed)
-                    }
-                };
-                Some(Fault { key: key.clone(), input_offset, timer_id, kind, reason, is_open })
+        let offsets: Vec<_> = deliberate.map(|(offset, ..)| *offset).collect();
+        let mut prefixes = self.describe_caused_inputs(&offsets).await?;
+        let find_fault = |&(input_offset, timer_id, reason): &(InputOffset, _, &str)| {
+            let (kind, prefix) = match FaultKind::from_reason(reason) {
+                Some(kind) => (kind, String::new()),
+                None => prefixes.remove(&input_offset)?,
             };
+            let is_open = input_offset >= *closed_fault_offset
+                || untracked_fault_range.contains(&input_offset);
+            Some(Fault {
+                key: key.clone(),
+                input_offset,
+                timer_id,
+                kind,
+                reason: prefix + reason,
+                is_open,
+            })
+        };
         Ok(rejections.iter().filter_map(find_fault).collect())
+    }
+
+    /// Returns a kind and a prefix for the reason of each input at `offsets` whose rejection no
+    /// producer receives, although its reason is the guest's own: a copy or, under a deployment
+    /// from before format version 3, a message. Only a scan of the history finds the latter.
+    async fn describe_caused_inputs(
+        &self,
+        mut offsets: &[InputOffset],
+    ) -> Result<BTreeMap<InputOffset, (FaultKind, String)>, Error> {
+        let (WorkloadInfo { app, key, .. }, mut prefixes) = (&self.info, BTreeMap::new());
+        let Some((first, last)) = offsets.first().zip(offsets.last()) else { return Ok(prefixes) };
+        for (offset, origin) in self.client.read_origins(*app, key, *first..*last + 1).await? {
+            let InputOrigin::Redrive { original_offset } = origin;
+            let prefix = format!("the redrive of input {original_offset} was rejected: ");
+            prefixes.insert(offset, (FaultKind::Redrive, prefix));
+        }
+        while self.scans_history && !offsets.is_empty() {
+            for input in self.read_near_inputs(offsets, |offset| *offset).await?.iter() {
+                let InputRecord { offset, cause, .. } = input?;
+                offsets = &offsets[offsets.partition_point(|other| *other <= offset)..];
+                if let Some(prefix) = cause.decode()?.and_then(format_message_prefix) {
+                    prefixes.insert(offset, (FaultKind::Message, prefix));
+                }
+            }
+        }
+        Ok(prefixes)
+    }
+
+    /// Reads at least the input of the first of `items`, which ascend, and those that are near it.
+    async fn read_near_inputs<T>(
+        &self,
+        items: &[T],
+        get_offset: impl Fn(&T) -> InputOffset,
+    ) -> Result<InputBatch, Error> {
+        let (WorkloadInfo { app, key, .. }, from) = (&self.info, get_offset(&items[0]));
+        let near_count =
+            items.partition_point(|item| get_offset(item) < from + MAX_INPUTS_PER_READ);
+        let limit = (get_offset(&items[near_count - 1]).0 - from.0 + 1) as u32;
+        let inputs = self.client.read_inputs(*app, key, from, limit).await?;
+        match inputs.is_empty() {
+            true => Err(Error::NotFound(format!("input {from} of workload {key:?}"))),
+            false => Ok(inputs),
+        }
     }
 
     /// Returns all faults at the next few offsets, or none at the end.
@@ -200,8 +230,9 @@ timer_id: None, kind: FaultKind::Expired,
             && !faults.is_empty()
         {
             let mut open: Vec<_> = faults.into_iter().filter(|fault| fault.is_open).collect();
-            let tracked =
-                open.iter().filter(|fault| fault.input_offset >= self.info.closed_fault_offset);
+            let tracked = open.iter().filter(|fault| {
+                FaultRange::contains_offset(&self.info.open_faults, fault.input_offset)
+            });
             expired_count = expired_count.saturating_sub(tracked.count() as u64);
             // The faults of timers stay open until the input that they precede is processed.
             open.retain(|fault| fault.input_offset < self.info.position.next_input_offset);
@@ -219,13 +250,10 @@ timer_id: None, kind: FaultKind::Expired,
     }
 
     async fn redrive_inputs(&self, mut faults: &[Fault]) -> Result<usize, Error> {
-        let (WorkloadInfo { app, key, .. }, mut copy_count) = (&self.info, 0);
+        let mut copy_count = 0;
         while let Some(from) = faults.first().map(|fault| fault.input_offset) {
-            let near_count =
-                faults.partition_point(|fault| fault.input_offset < from + MAX_INPUTS_PER_READ);
-            let limit = (faults[near_count - 1].input_offset.0 - from.0 + 1) as u32;
             let (mut batch, mut end) = (InputBatch::default(), from);
-            for input in self.client.read_inputs(*app, key, from, limit).await?.iter() {
+            for input in self.read_near_inputs(faults, |fault| fault.input_offset).await?.iter() {
                 let input = input?;
                 let count = faults.partition_point(|fault| fault.input_offset <= input.offset);
                 if count == 0
@@ -247,9 +275,7 @@ timer_id: None, kind: FaultKind::Expired,
                 }
                 (faults, end) = (&faults[count..], input.offset + 1);
             }
-            if batch.is_empty() {
-                return Err(Error::NotFound(format!("input {from} of workload {key:?}")));
-            }
+            assert!(!batch.is_empty(), "the read starts with the faulted input {from}");
             copy_count += self.send_redrive(batch, end).await?;
         }
         Ok(copy_count)

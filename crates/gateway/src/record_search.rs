@@ -5,8 +5,9 @@ use tailfold_protocol::key_search::KeySearch;
 
 use crate::error::ApiError;
 
-/// Matches a text in any letter case, also where a JSON string has it as escapes. A positive integer also matches its 8 little-endian
-/// bytes, and `hex:` followed by digits matches those bytes.
+/// Matches a text in any letter case, also where a JSON string has it as escapes. A positive
+/// integer also matches its 8 little-endian bytes, and `hex:` followed by digits matches those
+/// bytes.
 pub(crate) struct RecordSearch {
     text: KeySearch,
     bytes: Option<Finder<'static>>,

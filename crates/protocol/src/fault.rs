@@ -6,13 +6,13 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, InputOffset, version::FormatVersion};
+use crate::{Error, InputOffset, effect::InputCause, version::FormatVersion};
 
 /// Starts the reason of an input that an operator skipped.
 pub const SKIP_REASON: &str = "skipped by an operator";
 
 /// From sandbox version 3, starts the reason of a message that its receiver rejected.
-pub const MESSAGE_REJECTION_PREFIX: &str = "the receiver rejected the message from ";
+const MESSAGE_REJECTION_PREFIX: &str = "the receiver rejected the message from ";
 
 /// From sandbox version 3, starts the reason of a timer whose handler returned an error.
 pub const TIMER_REJECTION_PREFIX: &str = "the timer's handler failed: ";
@@ -24,6 +24,12 @@ const LIMIT_PREFIXES: [&str; 5] = [
     "output size limit exceeded: limit_bytes=",
     "output count limit exceeded: limit=",
 ];
+
+/// Returns what precedes the guest's reason for rejecting an input with `cause`, if it is a message.
+pub fn format_message_prefix(cause: InputCause<'_>) -> Option<String> {
+    let InputCause::Message { app, key, sent_by, .. } = cause else { return None };
+    Some(format!("{MESSAGE_REJECTION_PREFIX}input {sent_by} of {app}/{key}: "))
+}
 
 /// Why a rejection needs an operator: the guest did not decide it, or no producer receives it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

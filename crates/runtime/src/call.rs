@@ -13,7 +13,7 @@ use tailfold_module::format::{HOST_MODULE, HostFunction};
 use tailfold_module::undo::ARENA_BYTES;
 use tailfold_protocol::{
     effect::InputCause,
-    fault::{FaultKind, MESSAGE_REJECTION_PREFIX, TIMER_REJECTION_PREFIX},
+    fault::{FaultKind, TIMER_REJECTION_PREFIX, format_message_prefix},
     version::FormatVersion,
 };
 use wasmtime::{Caller, Engine, Linker, ResourceLimiter, Trap};
@@ -101,10 +101,10 @@ impl Fault {
         let Self::Abort(reason) = self else { return self.to_string() };
         match (FaultKind::from_reason_in(sandbox_version, reason), cause) {
             (Some(FaultKind::Panic), _) => reason.clone(),
-            (_, Some(InputCause::Message { app, key, sent_by, .. }))
+            (_, Some(cause @ InputCause::Message { .. }))
                 if sandbox_version >= FormatVersion::V3 =>
             {
-                format!("{MESSAGE_REJECTION_PREFIX}input {sent_by} of {app}/{key}: {reason}")
+                format_message_prefix(cause).expect("the cause is a message") + reason
             }
             (_, Some(InputCause::Timer { .. })) if sandbox_version >= FormatVersion::V3 => {
                 format!("{TIMER_REJECTION_PREFIX}{reason}")

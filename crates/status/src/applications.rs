@@ -196,7 +196,8 @@ pub(super) fn diagnose_faults(app_name: &str, open_count: u64) -> Option<Problem
     (open_count > 0).then(|| {
         Problem::new(
             format!(
-                "{open_count} inputs of {app_name} were rejected by a fault, or are rejected messages or redrives."
+                "{open_count} inputs of {app_name} were rejected by a fault, or are \
+                 rejected messages or redrives."
             ),
             format!(
                 "List them with `tailfold rejections {app_name}`. After a fix, run `tailfold \
@@ -247,7 +248,8 @@ pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> 
 pub(super) fn diagnose_restore_pause(status: &ClusterStatus) -> Option<Problem> {
     let restored_time = status.shards.iter().flatten().find_map(|shard| shard.restore_pause)?;
     let cause = format!(
-        "The cluster was restored to {restored_time} and is paused: it saves appends, and processes no input or timer."
+        "The cluster was restored to {restored_time} and is paused: it saves appends, and \
+         processes no input or timer."
     );
     Some(Problem::new(cause, RESUME_ACTION))
 }

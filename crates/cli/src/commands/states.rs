@@ -78,7 +78,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     ensure!(
         failed_count == 0,
-        "the output is incomplete: the states of {failed_count} workloads are missing, of the {} at {time}{scope}",
+        "the output is incomplete: the states of {failed_count} workloads are missing, of the {} \
+         at {time}{scope}",
         state_count + failed_count
     );
     print_note(&match state_count {

@@ -167,7 +167,7 @@ impl From<FaultParameters> for FaultSelection {
     }
 }
 
-/// List the faults: inputs that a limit, a trap, a panic or a skip rejected, and rejected messages and redrives
+/// List the faults: the rejections that need an operator
 #[utoipa::path(
     get, path = "/v1/apps/{app}/rejections", tag = "applications", params(AppPath, FaultParameters),
     responses((status = 200, body = String, content_type = "application/x-ndjson", description = "One line for each fault: key, input_offset, kind, reason, is_open"))

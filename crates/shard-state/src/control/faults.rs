@@ -163,7 +163,9 @@ impl FaultLedger {
         let mut closed_count = self.close_faults(original_offset);
         let contains_original = |range: &&mut FaultRange| range.start == original_offset;
         if let Some(range) = self.open_ranges.first_mut().filter(contains_original) {
-            let fault_count = fault_count.min(range.fault_count);
+            // A redrive can copy a rejection that is not counted, and a range ends with a fault.
+            let later_count = u64::from(original_offset + 1 < range.end);
+            let fault_count = fault_count.min(range.fault_count.saturating_sub(later_count));
             range.fault_count -= fault_count;
             closed_count += fault_count;
         }
@@ -197,6 +199,16 @@ impl FaultLedger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_of_uncounted_rejections_leave_the_last_fault_of_a_range_open() {
+        let range = FaultRange { start: InputOffset(0), end: InputOffset(9), fault_count: 2 };
+        let mut ledger = FaultLedger { open_ranges: vec![range], ..FaultLedger::new() };
+        let closed_counts = [0, 3, 4, 8].map(|original| {
+            ledger.record_copy(InputOffset(10 + original), InputOffset(original), Timestamp(0))
+        });
+        assert_eq!((closed_counts, ledger.list_open()), ([1, 0, 0, 1], &[][..]));
+    }
 
     #[test]
     fn follows_a_chain_of_copies() {

@@ -16,7 +16,7 @@ use tailfold_protocol::{
 use crate::{apply::ApplyObserver, state::ShardState, workload::Workload};
 
 impl ShardState {
-    /// Applies an imposed pause or its application's withdrawals to a workload for which a step has arrived.
+    /// Applies an imposed pause or a withdrawal to a workload for which a step has arrived.
     #[inline]
     pub(crate) fn update_revision(
         &mut self,

@@ -1,11 +1,16 @@
 //! Rejections that no producer receives: those of messages and of redriven inputs.
 
+use futures_util::TryStreamExt;
 use serde_json::{Value, json};
+use tailfold_client::{Client, FaultSelection};
+use tailfold_cluster::{LocalCluster, LocalOptions};
+use tailfold_protocol::{Role, fault::FaultKind, version::FormatVersion};
 
 use super::{
     effects::FORWARDER,
     fixture::{Fixture, Reply},
 };
+use crate::support::{BINARY, acquire_cluster_permit, run_json_command, wait_until};
 
 /// Rejects its inputs below the offset `FIRST_ACCEPTED` with their data as the reason, and traps
 /// on those below `FIRST_HANDLED`. Emits the sender of any other input.
@@ -23,12 +28,18 @@ const RECEIVER: &str = r#"(module
       unreachable))
     (call $emit (i32.const 512) (call $read_sender (i32.const 512)))))"#;
 
+fn build_receiver(first_handled: u64, first_accepted: u64) -> String {
+    RECEIVER
+        .replace("FIRST_HANDLED", &first_handled.to_string())
+        .replace("FIRST_ACCEPTED", &first_accepted.to_string())
+}
+
 async fn start_receiver(first_handled: u64, first_accepted: u64) -> Fixture {
     let fixture = Fixture::start().await;
-    let module = RECEIVER
-        .replace("FIRST_HANDLED", &first_handled.to_string())
-        .replace("FIRST_ACCEPTED", &first_accepted.to_string());
-    fixture.send("PUT /v1/apps/sink", module).await.parse_json();
+    fixture
+        .send("PUT /v1/apps/sink", build_receiver(first_handled, first_accepted))
+        .await
+        .parse_json();
     fixture
 }
 
@@ -103,4 +114,49 @@ async fn a_rejected_copy_is_a_fault_and_a_retry_returns_the_last_copy() {
     assert_eq!(history.lines().count(), 2, "{history}");
     assert!(history.contains("input 2 (closed): the redrive of input 0 was rejected: no funds"));
     fixture.wait_until_healthy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_finds_and_redrives_messages_rejected_in_format_version_2() -> anyhow::Result<()> {
+    let (_permit, directory) = (acquire_cluster_permit().await, tempfile::tempdir()?);
+    let mut options = LocalOptions::new(BINARY);
+    (options.settings.shard_count, options.settings.format_version) = (2, FormatVersion::V2);
+    let path = directory.path().display();
+    let mut cluster = LocalCluster::open(&directory.path().join("cluster"), options)?;
+    // The gateway never starts, which prevents the activation of version 3.
+    for node in [Role::Log, Role::Agent].map(|role| cluster.list_nodes(role)).concat() {
+        cluster.start_node(node, &[])?;
+    }
+    cluster.wait_until_ready()?;
+    std::fs::write(directory.path().join("sink.wat"), build_receiver(0, 3))?;
+    std::fs::write(directory.path().join("source.wat"), FORWARDER)?;
+    for command in [
+        format!("deploy sink {path}/sink.wat"),
+        format!("deploy source {path}/source.wat --send-to sink"),
+        "append sink a --data declined".into(),
+        "append source a --data closed".into(),
+    ] {
+        run_json_command(&format!("{command} --cluster {path}/cluster")).await?;
+    }
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let app = client.find_application("sink").await?;
+    let is_processed = async || {
+        let info = client.describe_workload(app, "a").await;
+        info.is_ok_and(|info| info.is_some_and(|info| info.position.next_input_offset.0 == 3))
+    };
+    wait_until("the messages are processed", is_processed).await?;
+    assert_eq!(client.describe_application(app).await?.open_fault_count, 0);
+
+    let selection = FaultSelection { key: None, scans_history: true };
+    for (is_open, expected_count) in [(true, 2), (false, 0)] {
+        let faults: Vec<_> = client.list_faults(app, &selection).await?.try_concat().await?;
+        let actual = faults.iter().map(|fault| (fault.input_offset.0, fault.kind, fault.is_open));
+        assert!(
+            actual.eq([1, 2].map(|offset| (offset, FaultKind::Message, is_open))),
+            "{faults:?}"
+        );
+        let summary = client.redrive_faults("sink", &selection, None).await?;
+        assert_eq!((summary.input_count, summary.expired_count), (expected_count, 0));
+    }
+    Ok(())
 }
