@@ -1,7 +1,5 @@
 //! Errors, classified by whether the connection continues.
 
-use std::ops::Range;
-
 use kafka_protocol::{ResponseError, messages::ApiKey, protocol::StrBytes};
 use tailfold_protocol::Error;
 
@@ -11,17 +9,17 @@ use tailfold_protocol::Error;
 pub struct Refusal {
     pub code: ResponseError,
     pub message: String,
-    /// The records of a produced batch that caused it.
-    pub record_indexes: Range<u32>,
+    /// The record of a produced batch that caused it.
+    pub record_index: Option<u32>,
 }
 
 impl Refusal {
     pub(crate) fn new(code: ResponseError, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), record_indexes: 0..0 }
+        Self { code, message: message.to_string(), record_index: None }
     }
 
-    pub(crate) fn with_records(self, record_indexes: Range<u32>) -> Self {
-        Self { record_indexes, ..self }
+    pub(crate) fn with_record_index(self, index: u32) -> Self {
+        Self { record_index: Some(index), ..self }
     }
 
     /// Clients treat this code as fatal in every response that can follow a transactional id.

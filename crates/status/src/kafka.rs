@@ -11,18 +11,26 @@ pub(super) fn diagnose_producers(status: &ClusterStatus) -> Vec<Problem> {
     let map = &status.cluster_map;
     let warnings = || status.shards.iter().flatten().map(|shard| &shard.producer_warnings);
     // Only administrators and gateways receive the tokens.
-    let has_right = |name: &str| {
+    let may_have_right = |name: &str, is_allowed: bool| {
         let mut grants = map.tokens.values();
         map.tokens.is_empty()
-            || grants.any(|grant| grant.name == name && grant.allows_non_idempotent())
+            || grants.any(|grant| grant.name == name && grant.allows_non_idempotent() == is_allowed)
     };
+    let mut problems = Vec::new();
     let appends = warnings().flat_map(|warnings| &warnings.non_idempotent_appends);
-    let mut problems = Vec::from_iter(appends.filter(|(name, _)| has_right(name)).map(|(name, time)| {
-        Problem::new(
+    for (name, time) in appends.filter(|(name, _)| may_have_right(name, true)) {
+        problems.push(Problem::new(
             format!("A Kafka producer without idempotence appended with the token {name} at {time}. Its retries can save records twice."),
             format!("Set enable.idempotence=true in its producers, then run `tailfold token update {name} --allow-non-idempotent=false`."),
-        )
-    }));
+        ));
+    }
+    let refusals = warnings().flat_map(|warnings| &warnings.non_idempotent_refusals);
+    for (name, time) in refusals.filter(|(name, _)| may_have_right(name, false)) {
+        problems.push(Problem::new(
+            format!("A Kafka producer with the token {name} was refused at {time}, because it is not idempotent."),
+            "Set enable.idempotence=true in the producer.",
+        ));
+    }
     let mut conflicts = BTreeMap::<AppId, Vec<&KeyConflicts>>::new();
     for (app, shard_conflicts) in warnings().flat_map(|warnings| &warnings.key_conflicts) {
         conflicts.entry(*app).or_default().push(shard_conflicts);

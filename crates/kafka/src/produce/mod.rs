@@ -33,9 +33,6 @@ use crate::{
     records::BatchHeader,
 };
 
-/// Bounds the size of a response. A client fails the batch's other records without their cause.
-const MAX_RECORD_ERROR_COUNT: usize = 100;
-
 type PendingAppend = BoxFuture<'static, Result<(), Refusal>>;
 type PendingPartition = (i32, Result<PendingAppend, Refusal>);
 
@@ -132,9 +129,9 @@ impl PendingProduce {
                     Err(refusal) if !self.has_response => return Err(refusal.into()),
                     Err(refusal) => {
                         partition.error_code = refusal.report_code();
-                        let indexes = refusal.record_indexes.clone().take(MAX_RECORD_ERROR_COUNT);
+                        let record_index = refusal.record_index;
                         partition.error_message = refusal.into_message();
-                        partition.record_errors = Vec::from_iter(indexes.map(|index| {
+                        partition.record_errors = Vec::from_iter(record_index.map(|index| {
                             BatchIndexAndErrorMessage::default()
                                 .with_batch_index(index as i32)
                                 .with_batch_index_error_message(partition.error_message.clone())

@@ -1,6 +1,6 @@
 //! Appends the batches that have no producer id, if their token allows it.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use futures_util::FutureExt;
 use kafka_protocol::ResponseError;
@@ -26,10 +26,36 @@ const WARNING_SHARD: GroupId = GroupId(0);
 #[derive(Default)]
 pub(super) struct NonIdempotentProducers {
     producers: HashMap<AppId, Producer>,
-    warned_at: Option<Instant>,
+    /// Whether the token had the right at the last warning, and the time of that warning.
+    last_warning: Option<(bool, Instant)>,
 }
 
 impl NonIdempotentProducers {
+    fn check_right(&mut self, caller: &Caller) -> Result<(), Refusal> {
+        let (is_allowed, token_name) = (caller.allows_non_idempotent(), &caller.grant.name);
+        let is_recorded = |(was_allowed, time): (bool, Instant)| {
+            was_allowed == is_allowed && time.elapsed() < WARNING_INTERVAL
+        };
+        if !self.last_warning.is_some_and(is_recorded) {
+            self.last_warning = Some((is_allowed, Instant::now()));
+            let warning = if is_allowed {
+                ProducerWarning::NonIdempotentAppend
+            } else {
+                tracing::warn!(token_name, "refused a Kafka producer without enable.idempotence");
+                ProducerWarning::NonIdempotentRefusal
+            };
+            send_warning(&caller.broker, warning(token_name.clone()));
+        }
+        if is_allowed {
+            return Ok(());
+        }
+        let message = format!(
+            "set enable.idempotence=true, because a retry could save a record twice; or run \
+             `tailfold token update {token_name} --allow-non-idempotent`"
+        );
+        Err(Refusal::new(ResponseError::PolicyViolation, message))
+    }
+
     pub async fn start_append(
         &mut self,
         caller: &Caller,
@@ -46,19 +72,7 @@ impl NonIdempotentProducers {
             );
             records.push(record)
         })?;
-        if !caller.allows_non_idempotent() {
-            let message = format!(
-                "set enable.idempotence=true, because a retry could save this record twice; or run \
-                 `tailfold token update {} --allow-non-idempotent`",
-                caller.grant.name
-            );
-            return Err(Refusal::new(ResponseError::InvalidRecord, message)
-                .with_records(0..records.len() as u32));
-        }
-        if self.warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
-            self.warned_at = Some(Instant::now());
-            send_warning(&broker, ProducerWarning::NonIdempotentAppend(caller.grant.name.clone()));
-        }
+        self.check_right(caller)?;
         let producer = self.producers.entry(app).or_insert_with(|| broker.client.create_producer());
         if producer.has_failed() {
             *producer = broker.client.create_producer();
@@ -80,7 +94,7 @@ impl NonIdempotentProducers {
 }
 
 /// Does not wait for the shard, which the batch need not depend on.
-fn send_warning(broker: &Arc<Broker>, warning: ProducerWarning) {
+fn send_warning(broker: &Broker, warning: ProducerWarning) {
     if broker.client.get_cluster_map().active_version >= FormatVersion::V3 {
         drop(broker.send_command(WARNING_SHARD, KafkaCommand::RecordWarning(warning)));
     }

@@ -117,7 +117,7 @@ impl<'a> InputBatch<'a> {
                     _ => ResponseError::InvalidRecord,
                 };
                 Refusal::new(code, format!("record {index} of the batch: {error}"))
-                    .with_records(index..index + 1)
+                    .with_record_index(index)
             })
         })
     }

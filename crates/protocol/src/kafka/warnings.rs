@@ -14,6 +14,8 @@ const MAX_CONFLICT_COUNT: usize = 16;
 pub enum ProducerWarning {
     /// A producer without idempotence has appended with the token that has this name.
     NonIdempotentAppend(String),
+    /// The same, but the token lacks the right. Most clients do not show the error's message.
+    NonIdempotentRefusal(String),
     KeyConflict(AppId, KeyConflict),
 }
 
@@ -39,6 +41,8 @@ pub struct KeyConflicts {
 pub struct ProducerWarnings {
     /// The time of the last recorded append without idempotence, by token name.
     pub non_idempotent_appends: BTreeMap<String, Timestamp>,
+    /// The same for the refused ones.
+    pub non_idempotent_refusals: BTreeMap<String, Timestamp>,
     pub key_conflicts: BTreeMap<AppId, KeyConflicts>,
 }
 
@@ -47,6 +51,9 @@ impl ProducerWarnings {
         match warning {
             ProducerWarning::NonIdempotentAppend(token_name) => {
                 self.non_idempotent_appends.insert(token_name, time);
+            }
+            ProducerWarning::NonIdempotentRefusal(token_name) => {
+                self.non_idempotent_refusals.insert(token_name, time);
             }
             ProducerWarning::KeyConflict(app, conflict) => {
                 let conflicts = self.key_conflicts.entry(app).or_default();
@@ -62,10 +69,11 @@ impl ProducerWarnings {
     pub fn expire_warnings(&mut self, time: Timestamp) {
         let start = time.saturating_sub(WARNING_LIFETIME);
         self.non_idempotent_appends.retain(|_, last_at| *last_at >= start);
+        self.non_idempotent_refusals.retain(|_, last_at| *last_at >= start);
         self.key_conflicts.retain(|_, conflicts| conflicts.last_at >= start);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.non_idempotent_appends.is_empty() && self.key_conflicts.is_empty()
+        *self == Self::default()
     }
 }

@@ -70,6 +70,9 @@ pub struct Transport {
     context: ClientContext,
     request_timeout: Duration,
     links: [Link; 2],
+    /// Whether each link loses all requests until it is closed.
+    is_stalled: [bool; 2],
+    stall_probability: f64,
     /// The index of the gateway that the last metadata response named as the leader.
     pub leader: usize,
 }
@@ -78,7 +81,16 @@ impl Transport {
     pub fn new(context: &ClientContext) -> Self {
         let request_timeout = Duration::from_secs(context.draw_item(&[1, 3, 30]));
         let leader = context.draw_item(&[0, 1]);
-        Self { context: context.clone(), request_timeout, links: Default::default(), leader }
+        let (links, is_stalled) = Default::default();
+        let stall_probability = context.draw_item(&[0.0, 0.0, 0.01, 0.05]);
+        Self {
+            context: context.clone(),
+            request_timeout,
+            links,
+            is_stalled,
+            stall_probability,
+            leader,
+        }
     }
 
     /// Returns whether the leader's connection can take a request. Opens it if it is closed.
@@ -95,8 +107,12 @@ impl Transport {
         let Link::Open(connection, attempts) = &mut self.links[self.leader] else {
             unreachable!("prepare_send returned true");
         };
-        // The next poll detects a closed connection.
-        let _ = connection.send_request(PRODUCE_VERSION, request).now_or_never();
+        self.is_stalled[self.leader] |=
+            self.context.is_active() && self.context.draw_bool(self.stall_probability);
+        if !self.is_stalled[self.leader] {
+            // The next poll detects a closed connection.
+            let _ = connection.send_request(PRODUCE_VERSION, request).now_or_never();
+        }
         attempts.push_back((attempt, Instant::now() + self.request_timeout));
     }
 
@@ -134,6 +150,7 @@ impl Transport {
     }
 
     pub fn close_link(&mut self, index: usize) -> Vec<Outcome> {
+        self.is_stalled[index] = false;
         let Link::Open(_, attempts) = std::mem::take(&mut self.links[index]) else {
             return Vec::new();
         };

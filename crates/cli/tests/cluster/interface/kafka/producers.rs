@@ -145,17 +145,18 @@ async fn a_producer_without_idempotence_needs_the_right() {
     let mut peer = Peer::connect_as(&fixture, "legacy --role producer").await;
     for peer in [&mut Peer::connect(&fixture).await, &mut peer] {
         let response = peer.send_batch("echo", batch.clone()).await;
-        assert_eq!(parse_code(response.error_code), Err(InvalidRecord));
+        assert_eq!(parse_code(response.error_code), Err(PolicyViolation));
         assert!(response.error_message.unwrap().contains("enable.idempotence"));
     }
     assert_input_count(&fixture, 0).await;
 
-    for (is_allowed, expected) in [(true, Ok(())), (false, Err(InvalidRecord))] {
+    for (is_allowed, expected) in [(true, Ok(())), (false, Err(PolicyViolation))] {
         let command = format!("token update legacy --allow-non-idempotent={is_allowed}");
         fixture.run_command(&command, "").await.get_text();
         let has_result = async || peer.produce_batch("echo", batch.clone()).await == expected;
         wait_until("the open connection has the right", has_result).await.unwrap();
-        let is_reported = async || has_warning(&fixture, "token legacy").await == is_allowed;
+        let is_reported =
+            async || has_warning(&fixture, "appended with the token legacy").await == is_allowed;
         wait_until("the status follows the right", is_reported).await.unwrap();
     }
 }
