@@ -56,6 +56,9 @@ pub struct PartHeader {
     /// The sequence at which the stream continued after its state had expired, or 0.
     #[serde(default, with = "since_v3")]
     pub start: u64,
+    /// The latest `expired_through` of the reports from which the pipeline started.
+    #[serde(default, with = "since_v3")]
+    pub expired_through: Option<Timestamp>,
 }
 
 /// What a shard does with a part that it does not refuse.
@@ -97,7 +100,7 @@ impl StreamState {
 
     /// Records the part if the verdict is `Save`.
     pub fn accept_part(&mut self, header: &PartHeader) -> Result<PartVerdict, Error> {
-        let PartHeader { epoch, batch, record_count, predecessor_end, complete_end, start } =
+        let PartHeader { epoch, batch, record_count, predecessor_end, complete_end, start, .. } =
             *header;
         self.raise_epoch(epoch);
         let saved_end = self.get_saved_end().max(complete_end);
@@ -179,6 +182,7 @@ pub struct Pipeline {
     next_sequence: u64,
     complete_end: u64,
     start: u64,
+    expired_through: Option<Timestamp>,
     /// The end of the last batch of which an earlier pipeline saved a part.
     resumed_saved_end: u64,
     part_ends: BTreeMap<GroupId, u64>,
@@ -228,6 +232,7 @@ impl Pipeline {
             next_sequence: first,
             complete_end: complete_end.max(first),
             start,
+            expired_through: reports.iter().filter_map(|report| report.expired_through).max(),
             resumed_saved_end: saved_end,
             part_ends: BTreeMap::new(),
         })
@@ -247,8 +252,16 @@ impl Pipeline {
 
     pub fn add_part(&mut self, batch: BatchId, shard: GroupId, record_count: u32) -> PartHeader {
         let predecessor_end = self.part_ends.insert(shard, batch.end).unwrap_or(0);
-        let Self { epoch, complete_end, start, .. } = *self;
-        PartHeader { epoch, batch, record_count, predecessor_end, complete_end, start }
+        let Self { epoch, complete_end, start, expired_through, .. } = *self;
+        PartHeader {
+            epoch,
+            batch,
+            record_count,
+            predecessor_end,
+            complete_end,
+            start,
+            expired_through,
+        }
     }
 
     /// Records that every part of every batch before `end` is saved.

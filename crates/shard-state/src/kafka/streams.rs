@@ -49,6 +49,10 @@ struct Stream {
 }
 
 impl Stream {
+    fn has_history(&self) -> bool {
+        self.has_received_part || self.state.get_saved_end() > 0
+    }
+
     fn is_idle_for(&self, duration: Duration, time: Timestamp) -> bool {
         time.duration_since(self.last_active_at) >= duration
     }
@@ -98,7 +102,7 @@ impl Streams {
         let mut report = StreamReport { expired_through, evicted_through, ..Default::default() };
         if let Some(stream) = self.by_id.get(&id) {
             report.state = stream.state.clone();
-            if stream.has_received_part || stream.state.get_saved_end() > 0 {
+            if stream.has_history() {
                 report.last_active_at = stream.last_active_at;
             }
         }
@@ -111,6 +115,13 @@ impl Streams {
         header: &PartHeader,
         rules: &StreamRules,
     ) -> Result<PartVerdict, Error> {
+        // A frozen gateway can hold a part until the state that shows its retry is removed.
+        if rules.version >= FormatVersion::V3
+            && self.expired_through > header.expired_through
+            && !self.by_id.get(&id).is_some_and(Stream::has_history)
+        {
+            return Err(Error::ProducerExpired);
+        }
         let stream = self.open_stream(id, rules)?;
         stream.last_active_at = rules.time;
         stream.has_received_part = rules.version >= FormatVersion::V3;
@@ -119,7 +130,7 @@ impl Streams {
 
     /// Returns the state of a stream that cannot have expired by `time`.
     pub fn find_active_stream(&self, id: StreamId, time: Timestamp) -> Option<&StreamState> {
-        let stream = self.by_id.get(&id)?;
+        let stream = self.by_id.get(&id).filter(|stream| stream.has_history())?;
         (!stream.is_idle_for(MIN_STREAM_LIFETIME, time)).then_some(&stream.state)
     }
 
@@ -167,7 +178,7 @@ impl Streams {
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::kafka::KafkaProducerId;
+    use tailfold_protocol::kafka::{KafkaProducerId, sequences::BatchId};
 
     use super::*;
 
@@ -202,6 +213,24 @@ mod tests {
             assert_eq!(streams.expired_through, Some(build_rules(Duration::ZERO).time));
             assert_eq!(streams.evicted_through, None);
         }
+    }
+
+    #[test]
+    fn refuses_a_part_whose_pipeline_started_before_the_stream_was_removed() {
+        let (mut streams, rules) = (Streams::default(), build_rules(Duration::ZERO));
+        let header = PartHeader {
+            epoch: 0,
+            batch: BatchId { first: 0, end: 1, checksum: 0 },
+            record_count: 1,
+            predecessor_end: 0,
+            complete_end: 0,
+            start: 0,
+            expired_through: None,
+        };
+        assert_eq!(streams.accept_part(build_id(0), &header, &rules), Ok(PartVerdict::Save));
+        let rules = build_rules(HORIZON);
+        streams.expire_streams(&rules);
+        assert_eq!(streams.accept_part(build_id(0), &header, &rules), Err(Error::ProducerExpired));
     }
 
     #[test]

@@ -295,7 +295,7 @@ impl Application {
             {
                 self.record_transmission(&attempt.records, producer.transport.leader);
                 let request = build_request(&self.ledger.lock(), &attempt);
-                producer.transport.send_attempt(attempt, &request);
+                producer.transport.send_attempt(attempt, request);
             }
         }
         let Producer { pending_record_count, last_error, .. } = producer;

@@ -12,15 +12,18 @@ use kafka_protocol::{
     records::{self, Compression, RecordBatchEncoder, RecordEncodeOptions, TimestampType},
 };
 use tailfold_kafka::records::IDEMPOTENCY_KEY_HEADER;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     ledger::{Ledger, RecordKind},
     rules::{Attempt, MAX_IN_FLIGHT_COUNT},
 };
-use crate::kafka::{ClientContext, GATEWAYS, PRODUCER_APPS, connection::Connection};
+use crate::kafka::{
+    ClientContext, GATEWAYS, PRODUCER_APPS, connection::Connection, runtime::POLL_INTERVAL,
+};
 
 const PRODUCE_VERSION: i16 = 8;
+const MAX_REQUEST_DELAY: Duration = Duration::from_secs(20);
 
 /// The result of an attempt, and the message of its error.
 pub type Outcome = (Attempt, Result<(), ResponseError>, String);
@@ -66,12 +69,19 @@ enum Link {
     Open(Connection, VecDeque<(Attempt, Instant)>),
 }
 
+/// What an open connection stops delivering.
+#[derive(Clone)]
+enum Stall {
+    /// They reach the gateway after the producer has closed the connection, as after a freeze.
+    Requests(Vec<ProduceRequest>),
+    Responses,
+}
+
 pub struct Transport {
     context: ClientContext,
     request_timeout: Duration,
     links: [Link; 2],
-    /// Whether each link loses all requests until it is closed.
-    is_stalled: [bool; 2],
+    stalls: [Option<Stall>; 2],
     stall_probability: f64,
     /// The index of the gateway that the last metadata response named as the leader.
     pub leader: usize,
@@ -81,16 +91,9 @@ impl Transport {
     pub fn new(context: &ClientContext) -> Self {
         let request_timeout = Duration::from_secs(context.draw_item(&[1, 3, 30]));
         let leader = context.draw_item(&[0, 1]);
-        let (links, is_stalled) = Default::default();
+        let (links, stalls) = Default::default();
         let stall_probability = context.draw_item(&[0.0, 0.0, 0.01, 0.05]);
-        Self {
-            context: context.clone(),
-            request_timeout,
-            links,
-            is_stalled,
-            stall_probability,
-            leader,
-        }
+        Self { context: context.clone(), request_timeout, links, stalls, stall_probability, leader }
     }
 
     /// Returns whether the leader's connection can take a request. Opens it if it is closed.
@@ -103,15 +106,20 @@ impl Transport {
         matches!(link, Link::Open(_, attempts) if attempts.len() < MAX_IN_FLIGHT_COUNT)
     }
 
-    pub fn send_attempt(&mut self, attempt: Attempt, request: &ProduceRequest) {
+    pub fn send_attempt(&mut self, attempt: Attempt, request: ProduceRequest) {
         let Link::Open(connection, attempts) = &mut self.links[self.leader] else {
             unreachable!("prepare_send returned true");
         };
-        self.is_stalled[self.leader] |=
-            self.context.is_active() && self.context.draw_bool(self.stall_probability);
-        if !self.is_stalled[self.leader] {
+        let stall = &mut self.stalls[self.leader];
+        if self.context.is_active() && self.context.draw_bool(self.stall_probability) {
+            stall.get_or_insert(
+                self.context.draw_item(&[Stall::Responses, Stall::Requests(Vec::new())]),
+            );
+        }
+        match stall {
+            Some(Stall::Requests(requests)) => requests.push(request),
             // The next poll detects a closed connection.
-            let _ = connection.send_request(PRODUCE_VERSION, request).now_or_never();
+            _ => drop(connection.send_request(PRODUCE_VERSION, &request).now_or_never()),
         }
         attempts.push_back((attempt, Instant::now() + self.request_timeout));
     }
@@ -131,8 +139,13 @@ impl Transport {
             },
             Link::Open(connection, attempts) => {
                 let is_overdue = attempts.front().is_some_and(|(_, time)| *time <= Instant::now());
-                match connection.receive_response::<ProduceRequest>(PRODUCE_VERSION).now_or_never()
-                {
+                let response = match self.stalls[index] {
+                    Some(Stall::Responses) => None,
+                    _ => connection
+                        .receive_response::<ProduceRequest>(PRODUCE_VERSION)
+                        .now_or_never(),
+                };
+                match response {
                     Some(Ok(response)) => {
                         let partition = &response.responses[0].partition_responses[0];
                         let error = ResponseError::try_from_code(partition.error_code);
@@ -150,10 +163,21 @@ impl Transport {
     }
 
     pub fn close_link(&mut self, index: usize) -> Vec<Outcome> {
-        self.is_stalled[index] = false;
-        let Link::Open(_, attempts) = std::mem::take(&mut self.links[index]) else {
+        let stall = self.stalls[index].take();
+        let Link::Open(mut connection, attempts) = std::mem::take(&mut self.links[index]) else {
             return Vec::new();
         };
+        if let Some(Stall::Requests(requests)) = stall {
+            let delay = self.context.draw_duration(POLL_INTERVAL, MAX_REQUEST_DELAY);
+            self.context.spawn_task(async move {
+                sleep(delay).await;
+                for request in &requests {
+                    let _ = connection.send_request(PRODUCE_VERSION, request).await;
+                }
+                sleep(delay).await;
+                Ok(())
+            });
+        }
         let fail = |(attempt, _)| (attempt, Err(ResponseError::NetworkException), String::new());
         attempts.into_iter().map(fail).collect()
     }
