@@ -17,6 +17,7 @@ use tailfold_protocol::{
     records::{AppendBatch, InputRecord, hash_payload},
     relay::{Delivery, InboundChannel},
     shard::Append,
+    version::FormatVersion,
 };
 
 use crate::{
@@ -186,6 +187,8 @@ impl SpeculativeInputs {
                     &append.records
                 })
             }
+            // Version 2 refuses a whole part at the workload quota.
+            ProposedAppend::Kafka(_) if state.active_version < FormatVersion::V3 => None,
             ProposedAppend::Kafka(part) => {
                 self.kafka_streams.predict_part(&state.kafka, part, time).then_some(&part.records)
             }
