@@ -14,11 +14,11 @@ cd "$directory/accounts"
 
 cargo add --quiet regex@1
 check='assert!(regex::Regex::new(r"(?i)^[\\w.+-]{1,64}@\\w+\\.\\w{2,}$")?.is_match("a@example.com"));'
-sed --in-place "/let transfer: Transfer/a $check" src/lib.rs
+sed --in-place "/let transfer: Transfer/a $check let _fee = transfer.amount * 290;" src/lib.rs
 cargo build --quiet --release --target wasm32-unknown-unknown
 output=$("$tailfold" run "$CARGO_TARGET_DIR/wasm32-unknown-unknown/release/accounts.wasm" inputs.jsonl)
 grep --quiet '"balance":75' <<<"$output" || { echo "unexpected outputs: $output" >&2 && exit 1; }
 
 echo '{"amount": 9223372036854775807}' >>inputs.jsonl
 output=$("$tailfold" run "$CARGO_TARGET_DIR/wasm32-unknown-unknown/release/accounts.wasm" inputs.jsonl 2>&1 || true)
-grep --quiet 'attempt to add with overflow' <<<"$output" || { echo "no overflow in: $output" >&2 && exit 1; }
+grep --quiet 'attempt to multiply with overflow' <<<"$output" || { echo "no overflow in: $output" >&2 && exit 1; }

@@ -13,10 +13,10 @@ struct Transfer {
 }
 
 impl Workload for Account {
-    /// An error, a panic or an integer overflow rejects the input and undoes its changes.
+    /// An error or a panic rejects the input and undoes its changes.
     fn apply(&mut self, input: Input<'_>, outputs: &mut Outputs) -> Result<(), Rejection> {
         let transfer: Transfer = input.parse_json()?;
-        self.balance += transfer.amount;
+        self.balance = self.balance.checked_add(transfer.amount).expect("the balance overflowed");
         if self.balance < 0 {
             return Err(Rejection::new("insufficient balance"));
         }
