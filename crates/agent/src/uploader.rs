@@ -143,19 +143,10 @@ impl Uploader {
         self.0.entry(app).or_default().push_snapshot(workload, snapshot);
     }
 
-    /// A leader of version 1 names no `app`, so its chunk counts for any application.
-    pub fn record_stored_chunk(
-        &mut self,
-        now: MonotonicTime,
-        app: Option<AppId>,
-        mut size_bytes: usize,
-    ) {
-        for (_, uploads) in
-            self.0.iter_mut().filter(|(other, _)| app.is_none_or(|app| app == **other))
-        {
-            let stored_bytes = size_bytes.min(uploads.unstored_bytes);
-            uploads.unstored_bytes -= stored_bytes;
-            (uploads.progress_at, size_bytes) = (now, size_bytes - stored_bytes);
+    pub fn record_stored_chunk(&mut self, now: MonotonicTime, app: AppId, size_bytes: usize) {
+        if let Some(uploads) = self.0.get_mut(&app) {
+            uploads.unstored_bytes = uploads.unstored_bytes.saturating_sub(size_bytes);
+            uploads.progress_at = now;
         }
     }
 

@@ -12,8 +12,7 @@ use tailfold_protocol::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Has only sequences. It is written while no position has a history, so that gateways of release
-/// 0.1 accept it during an upgrade.
+/// The format of release 0.1, which has only sequences.
 const FORMAT_WITHOUT_HISTORY: u8 = 1;
 const FORMAT_WITH_HISTORY: u8 = 2;
 
@@ -100,11 +99,7 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = if self.histories.is_empty() {
-            codec::encode_value(&(FORMAT_WITHOUT_HISTORY, self.scope, &self.positions))
-        } else {
-            codec::encode_value(&(FORMAT_WITH_HISTORY, self))
-        };
+        let mut bytes = codec::encode_value(&(FORMAT_WITH_HISTORY, self));
         bytes.extend(compute_checksum(&bytes));
         formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
     }

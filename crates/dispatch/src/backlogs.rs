@@ -12,8 +12,8 @@ pub(crate) const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
 
 #[derive(Clone, Copy, Default)]
 struct Backlog {
-    /// The sum of `backlog_count` over the routes that are not stalled, and over those that are.
-    counts: [u64; 2],
+    /// The waiting inputs of the workloads that are not stalled.
+    input_count: u64,
     /// The cost of the recent inputs, which halves at each tick.
     input_cost: u64,
     /// Whether an agent has named the application since the last update of `admission`.
@@ -21,18 +21,11 @@ struct Backlog {
     admission: Admission,
 }
 
-impl Backlog {
-    fn count_inputs(&self) -> u64 {
-        self.counts[0] + self.counts[1]
-    }
-}
-
 /// What the agents of a shard report without naming an application.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct AgentPressure {
     pub has_agent: bool,
     pub has_full_window: bool,
-    pub is_saturated: bool,
     pub exceeds_saturated_backlog: bool,
 }
 
@@ -52,10 +45,11 @@ impl Backlogs {
     /// Applies a change of the route's `backlog_count` or `is_stalled`.
     #[inline]
     pub fn update_route(&mut self, app: AppId, route: &mut Route, update: impl FnOnce(&mut Route)) {
-        let counts = &mut self.get_backlog(app).counts;
-        counts[usize::from(route.is_stalled)] -= u64::from(route.backlog_count);
+        let count_inputs = |route: &Route| if route.is_stalled { 0 } else { route.backlog_count };
+        let input_count = &mut self.get_backlog(app).input_count;
+        *input_count -= u64::from(count_inputs(route));
         update(route);
-        counts[usize::from(route.is_stalled)] += u64::from(route.backlog_count);
+        *input_count += u64::from(count_inputs(route));
     }
 
     #[inline]
@@ -71,15 +65,12 @@ impl Backlogs {
         self.0.iter_mut().for_each(|backlog| backlog.input_cost /= 2);
     }
 
-    /// Attributes unnamed saturation to the applications with the largest backlogs, and a full
-    /// window to those with the largest inputs.
+    /// Attributes a full window to the applications with the largest inputs.
     pub fn update_admissions(&mut self, pressure: AgentPressure) {
-        let max_count = self.0.iter().map(Backlog::count_inputs).max().unwrap_or(0);
         let max_cost = self.0.iter().map(|backlog| backlog.input_cost).max().unwrap_or(0);
         for backlog in &mut self.0 {
-            let is_saturating = std::mem::take(&mut backlog.is_saturated)
-                || (pressure.is_saturated && backlog.count_inputs() >= max_count / 2);
-            let is_backlogged = backlog.counts[0] > MAX_BACKLOG_COUNT
+            let is_saturating = std::mem::take(&mut backlog.is_saturated);
+            let is_backlogged = backlog.input_count > MAX_BACKLOG_COUNT
                 || (pressure.has_full_window && backlog.input_cost >= max_cost / 2)
                 || (is_saturating && pressure.exceeds_saturated_backlog);
             backlog.admission = match (pressure.has_agent && is_backlogged, is_saturating) {
@@ -119,13 +110,14 @@ mod tests {
             [0, 1, 2].map(|app| backlogs.get_admission(AppId(app)))
         };
         let idle = AgentPressure { has_agent: true, ..AgentPressure::default() };
-        let saturated = AgentPressure { is_saturated: true, ..idle };
-        for (pressure, expected) in [
-            (idle, [Open, Open, Open]),
-            (saturated, [Open, Serial, Open]),
-            (AgentPressure { exceeds_saturated_backlog: true, ..saturated }, [Open, Closed, Open]),
-            (AgentPressure { has_full_window: true, ..idle }, [Open, Open, Closed]),
+        let backlogged = AgentPressure { exceeds_saturated_backlog: true, ..idle };
+        for (pressure, saturated_apps, expected) in [
+            (idle, &[][..], [Open, Open, Open]),
+            (idle, &[AppId(1)], [Open, Serial, Open]),
+            (backlogged, &[AppId(1)], [Open, Closed, Open]),
+            (AgentPressure { has_full_window: true, ..idle }, &[], [Open, Open, Closed]),
         ] {
+            backlogs.mark_saturated(saturated_apps);
             assert_eq!(list_admissions(&mut backlogs, pressure), expected);
         }
         backlogs

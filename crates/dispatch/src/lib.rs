@@ -242,7 +242,6 @@ impl Dispatcher {
             self.detector.record_recovery(now);
         }
         self.detector.extend_successor_timeout(now, link);
-        link.channel.is_saturated = report.is_saturated;
         link.channel.saturated_apps = report.saturated_apps;
         if is_first || !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
@@ -335,7 +334,7 @@ impl Dispatcher {
         let (policy, limit_bytes) =
             (agent_table.config.get_hedge_policy(), agent_table.config.window_bytes / 2);
         let (mut has_flushed, mut deadline) = (false, None);
-        let (mut has_agent, mut has_full_window, mut is_saturated) = (false, false, false);
+        let (mut has_agent, mut has_full_window) = (false, false);
         for link in &mut agent_table.links {
             let channel = &mut link.channel;
             match channel.schedule_flush(now) {
@@ -346,7 +345,6 @@ impl Dispatcher {
                 flush_at => deadline = select_earliest(deadline, flush_at),
             }
             has_agent |= link.health.has_lease;
-            is_saturated |= channel.is_saturated && channel.saturated_apps.is_empty();
             self.router.backlogs.mark_saturated(&channel.saturated_apps);
             has_full_window |= channel.get_unacknowledged_bytes() > limit_bytes
                 && now < link.health.renewed_at + policy.initial;
@@ -356,8 +354,7 @@ impl Dispatcher {
         }
         let waiting_count = state.count_runnable_inputs();
         let exceeds_saturated_backlog = waiting_count > MAX_SATURATED_BACKLOG_COUNT;
-        let pressure =
-            AgentPressure { has_agent, has_full_window, is_saturated, exceeds_saturated_backlog };
+        let pressure = AgentPressure { has_agent, has_full_window, exceeds_saturated_backlog };
         self.router.backlogs.update_admissions(pressure);
         deadline
     }

@@ -59,7 +59,6 @@ pub(crate) struct Channel {
     /// The answer times of the last two answered batches.
     latest_answer_times: [Duration; 2],
     pub slow_tick_count: u32,
-    pub is_saturated: bool,
     pub saturated_apps: Vec<AppId>,
     /// The tick of each application's latest `Notice::Busy`.
     pub busy_ticks: std::collections::BTreeMap<AppId, u32>,

@@ -55,7 +55,7 @@ impl Monitor {
         Self { policy, peers, network_delay, slow_peers }
     }
 
-    /// `probe` is `None` for a peer of version 1, and for a frame that waited for a handshake.
+    /// `probe` is `None` for a frame that waited for a handshake.
     pub fn record_frame(
         &mut self,
         now: MonotonicTime,

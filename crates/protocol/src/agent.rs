@@ -167,7 +167,7 @@ pub struct Report {
     pub is_saturated: bool,
     pub steps: StepBatch,
     pub notices: Vec<Notice>,
-    /// The applications that `is_saturated` applies to. Version 1 omits them, and means all.
+    /// The applications that `is_saturated` applies to.
     #[serde(default, with = "crate::version::since_v2")]
     pub saturated_apps: Vec<AppId>,
 }

@@ -35,7 +35,7 @@ impl AppendRecord<'_> {
     }
 
     /// Refuses an empty workload key and any field above its size limit. A shard checks only this:
-    /// its refusal fails a whole batch, in which a 0.1.0 gateway combines unrelated requests.
+    /// its refusal fails a whole batch.
     #[inline]
     pub fn check_sizes(&self) -> Result<(), Error> {
         if self.key.is_empty() {

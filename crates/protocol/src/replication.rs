@@ -143,25 +143,44 @@ pub struct LinkProbe {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft {
-        /// The sender's generation, which increases with each comparison of version 1.
+        /// The sender's generation, which only format version 1 increased.
         generation: u64,
         message: RaftMessage,
     },
-    /// From an unconfirmed replica, which proposes `generation` as its next one unless it is 0.
-    Compare { replica: ReplicaId, generation: u64, nonce: u64 },
-    /// The reply to `Compare`.
-    Summary { nonce: u64, summary: ReplicaSummary },
-    /// Refuses a `Compare` or a Raft message, because `replica` has already used `generation`.
+    /// Ignored, like `Summary`. Release 0.2 sends them only while version 1 is active.
+    Compare {
+        replica: ReplicaId,
+        generation: u64,
+        nonce: u64,
+    },
+    Summary {
+        nonce: u64,
+        summary: ReplicaSummary,
+    },
+    /// Refuses a Raft message, because `replica` has already used `generation`.
     /// Also reports another replica's generation, ahead of a vote or a membership.
-    Fenced { replica: ReplicaId, generation: u64 },
+    Fenced {
+        replica: ReplicaId,
+        generation: u64,
+    },
     /// From a replica that has no contact with a leader. Asks to be added as a learner.
-    Join { replica: ReplicaId, version: MembershipVersion },
+    Join {
+        replica: ReplicaId,
+        version: MembershipVersion,
+    },
     /// A leader's reply to a `Join` from a node that should delete its replica.
-    Removed { membership: Membership },
+    Removed {
+        membership: Membership,
+    },
     /// Asks the leader for a seal entry at or after `index`.
-    RequestSeal { index: LogIndex },
+    RequestSeal {
+        index: LogIndex,
+    },
     /// From the leader of a group to the metadata group's replicas.
-    Report { subject: GroupId, report: GroupReport },
+    Report {
+        subject: GroupId,
+        report: GroupReport,
+    },
     /// Since version 2.
     Restart(RestartMessage),
 }
@@ -181,7 +200,7 @@ pub enum RestartMessage {
     IdVerdict { replica: ReplicaId, is_replaced: bool },
 }
 
-/// What a node knows about a group. The default stands for a node without data.
+/// The content of [`GroupMessage::Summary`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaSummary {
     pub term: Term,
@@ -231,7 +250,6 @@ pub enum RaftBody {
         status: FollowerStatus,
     },
     Vote(VoteRequest),
-    /// Version 1 also sends it with term 0, to announce the sender's generation.
     VoteResponse(VoteResponse),
     /// The leader no longer holds the entries up to `position`, so a follower that lacks them
     /// must fetch a checkpoint.
@@ -268,7 +286,7 @@ pub struct VoteResponse {
 /// What a voting node knows about the completeness of its data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiskState {
-    /// The node runs version 1. Its vote counts only for its id.
+    /// No node sends this. It keeps the indexes of the other variants.
     #[default]
     Unreported,
     /// The node knows of no loss.

@@ -119,15 +119,13 @@ pub(super) fn diagnose_absence() -> Problem {
     )
 }
 
-/// `error` is the result of the request for the backup's status. Format version 1 has no backup.
-pub(super) fn diagnose_unknown_age(error: &Error) -> Option<Problem> {
-    (!matches!(error, Error::VersionNotActive { .. })).then(|| {
-        Problem::new(
-            format!("The age of the backup is unknown: {error}."),
-            "Retry, because an election takes about a second. If it persists, check the log nodes \
-             of the group that does not answer.",
-        )
-    })
+/// `error` is the result of the request for the backup's status.
+pub(super) fn diagnose_unknown_age(error: &Error) -> Problem {
+    Problem::new(
+        format!("The age of the backup is unknown: {error}."),
+        "Retry, because an election takes about a second. If it persists, check the log nodes of \
+         the group that does not answer.",
+    )
 }
 
 /// Returns the number of files that replicas still read from the source of a restore.

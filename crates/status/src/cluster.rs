@@ -191,7 +191,7 @@ impl ClusterReport {
         let mut warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
         warnings.extend(applications.iter().filter_map(diagnose_old_rules));
         if status.shards.iter().all(Result::is_ok) {
-            problems.extend(backup.as_ref().err().and_then(diagnose_unknown_age));
+            problems.extend(backup.as_ref().err().map(diagnose_unknown_age));
         }
         let backup = backup.ok().flatten().map(BackupReport::from);
         problems.extend(backup.iter().flat_map(BackupReport::diagnose_problems));

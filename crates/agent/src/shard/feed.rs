@@ -135,7 +135,9 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             return;
         }
         FeedItem::ChunkStored { size_bytes, app } => {
-            scope.uploader.record_stored_chunk(scope.now, app, size_bytes as usize);
+            if let Some(app) = app {
+                scope.uploader.record_stored_chunk(scope.now, app, size_bytes as usize);
+            }
             return;
         }
     };

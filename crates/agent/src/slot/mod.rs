@@ -193,8 +193,7 @@ impl Slot {
     /// Verdicts may have been lost before an assignment, so an owner resends from its position.
     pub fn handle_assignment(&mut self, scope: &mut Scope<'_>, assignment: Assignment) {
         let point = assignment.position.get_point();
-        // Only a forced confirmation of a log replica can move a workload backward. A leader of
-        // wire version 1 sends no key.
+        // Only a forced confirmation of a log replica can move a workload backward.
         if point < self.committed
             || assignment.input_tail < self.input_tail
             || assignment.app != self.app
