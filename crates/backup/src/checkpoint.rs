@@ -36,12 +36,12 @@ pub(crate) struct FileObject {
     pub is_inherited: bool,
 }
 
-impl FileObject {
-    /// Returns false for a segment under its name in the archive, which the store deletes.
-    pub fn is_owned_by_backup(&self) -> bool {
-        self.name.starts_with("backup/")
-    }
+/// Returns false for a segment under its name in the archive, which the store deletes.
+pub(crate) fn is_owned_by_backup(name: &str) -> bool {
+    name.starts_with("backup/")
+}
 
+impl FileObject {
     /// Uploads the object to `archive` from a file of `checkpoint`, or else from the source of a
     /// restore. Returns false if neither has an intact copy. Blocks.
     pub fn upload_copy(
@@ -138,12 +138,12 @@ impl CheckpointUpload<'_> {
         attempted_names: &BTreeSet<&str>,
     ) -> Result<(), StorageError> {
         let archive = self.chain.archive;
-        let mut files: BTreeMap<_, _> =
+        let files: BTreeMap<_, _> =
             self.checkpoint.list_files().map(|file| (file.hash, file)).collect();
         for FileObject { name, hash, .. } in objects.iter().filter(|object| !object.is_inherited) {
             self.guard.upgrade().ok_or(StorageError::Cancelled)?;
             if !uploaded_names.contains(name.as_str())
-                && let Some(file) = files.remove(hash)
+                && let Some(file) = files.get(hash)
                 && !(attempted_names.contains(name.as_str()) && archive.has_object(name)?)
             {
                 archive.upload_object(name, file.read_pieces())?;
@@ -157,7 +157,9 @@ impl CheckpointUpload<'_> {
         let previous: BTreeMap<_, _> =
             previous_objects.iter().map(|object| (object.hash, object)).collect();
         let (mut objects, mut final_names) = (Vec::new(), BTreeMap::new());
+        let mut segment_names = BTreeSet::new();
         for segment in checkpoint.list_segment_objects() {
+            segment_names.insert(segment.name.clone());
             let (name, size_bytes, hash) = (segment.name, segment.size_bytes, segment.hash);
             if segment.is_archived {
                 let is_inherited = (previous.get(&hash).filter(|object| object.name == name))
@@ -168,9 +170,11 @@ impl CheckpointUpload<'_> {
                 final_names.insert(hash, name);
             }
         }
+        // A trim can write a base that equals the trimmed segment, whose object the store deletes.
+        let is_retained = |name: &str| is_owned_by_backup(name) || segment_names.contains(name);
         let Timestamp(time) = checkpoint.get_time();
         let create_object = |CheckpointFile { size_bytes, hash, inherited_name, .. }| {
-            let inherited_name = inherited_name.filter(|_| number == 0);
+            let inherited_name = inherited_name.filter(|name| number == 0 && is_retained(name));
             let name = match (inherited_name, final_names.get(&hash)) {
                 (Some(name), _) => name.to_owned(),
                 (None, Some(name)) => name.clone(),
@@ -181,7 +185,8 @@ impl CheckpointUpload<'_> {
             FileObject { name, size_bytes, hash, is_inherited: inherited_name.is_some() }
         };
         objects.extend(checkpoint.list_files().map(|file| {
-            previous.get(&file.hash).map_or_else(|| create_object(file), |&object| object.clone())
+            let reused = previous.get(&file.hash).filter(|object| is_retained(&object.name));
+            reused.map_or_else(|| create_object(file), |&object| object.clone())
         }));
         // A merge or a trim has replaced these, and a restore to an earlier time still needs them.
         let names = list_names(&objects);

@@ -8,7 +8,7 @@ use tailfold_storage::StorageError;
 use crate::{
     batch::{BatchHeader, CheckpointRef},
     chain::{Chain, Index, LOOKAHEAD_COUNT},
-    checkpoint::list_names,
+    checkpoint::{is_owned_by_backup, list_names},
     object::skip_damage,
 };
 
@@ -80,7 +80,7 @@ impl Chain<'_> {
             let kept_names = list_names(&successor.objects);
             unused = self.list_objects(number)?;
             unused.retain(|object| {
-                object.is_owned_by_backup() && !kept_names.contains(object.name.as_str())
+                is_owned_by_backup(&object.name) && !kept_names.contains(object.name.as_str())
             });
         }
         unused.iter().try_for_each(|object| self.archive.remove_object(&object.name))?;

@@ -77,10 +77,15 @@ mod tests {
     };
 
     use super::*;
-    use crate::{batch::CheckpointRef, chain::Index, checkpoint::CheckpointUpload};
+    use crate::{
+        batch::CheckpointRef,
+        chain::Index,
+        checkpoint::{CheckpointUpload, FileObject, is_owned_by_backup},
+    };
 
-    /// Returns an empty checkpoint, and one with a final segment that has expired.
-    fn create_checkpoints() -> (DurableCheckpoint, DurableCheckpoint) {
+    /// Returns the checkpoints of a store that is empty, whose final segment has expired, and that has
+    /// trimmed it.
+    fn create_checkpoints() -> [DurableCheckpoint; 3] {
         let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
         let (path, executor) = ("/shard".as_ref(), ManualExecutor::new());
         let (mut store, _) =
@@ -91,21 +96,50 @@ mod tests {
         store.append_input(WorkloadIndex(0), &InputRecord { offset, timestamp, data: b"", cause });
         store.seal(Checkpoint { index: LogIndex(1), ..Checkpoint::default() });
         store.set_times(Timestamp(1 << 60), Timestamp(0), Timestamp(0));
-        while store.poll(Default::default()).is_ok()
-            && let Some((_, job)) = executor.take_job()
-        {
-            job();
-        }
+        let run_jobs = |store: &mut GroupStore| {
+            while store.poll(Default::default()).is_ok()
+                && let Some((_, job)) = executor.take_job()
+            {
+                job();
+            }
+        };
+        run_jobs(&mut store);
         store.set_times(Timestamp(1 << 60), Timestamp(1), Timestamp(0));
         store.seal(Checkpoint { index: LogIndex(2), ..Checkpoint::default() });
         store.flush_checkpoints().unwrap();
-        (empty, store.get_durable_checkpoint())
+        let expired = store.get_durable_checkpoint();
+        run_jobs(&mut store);
+        [empty, expired, store.get_durable_checkpoint()]
+    }
+
+    fn upload_checkpoint(chain: Chain<'_>, checkpoint: &DurableCheckpoint) -> Vec<FileObject> {
+        let guard = Arc::new(());
+        let upload = CheckpointUpload {
+            chain,
+            checkpoint,
+            published: None,
+            first_retained_number: 0,
+            copied_names: &Default::default(),
+            guard: &Arc::downgrade(&guard),
+        };
+        upload.upload_checkpoint().unwrap().1
+    }
+
+    #[test]
+    fn a_base_segment_does_not_share_the_object_of_an_equal_trimmed_segment() {
+        let ([_, expired, trimmed], archive) = (create_checkpoints(), MemoryArchive::default());
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        let [segment, base] =
+            [expired, trimmed].map(|checkpoint| upload_checkpoint(chain, &checkpoint).remove(0));
+        assert!(segment.hash == base.hash && !is_owned_by_backup(&segment.name));
+        assert!(is_owned_by_backup(&base.name), "the store deletes {}", base.name);
+        assert!(chain.archive.has_object(&base.name).unwrap());
     }
 
     #[test]
     fn keeps_an_expired_segment_until_the_last_checkpoint_that_names_it_expires() {
-        let (trimmed, lagging) = create_checkpoints();
-        let (archive, guard) = (MemoryArchive::default(), Arc::new(()));
+        let [trimmed, lagging, _] = create_checkpoints();
+        let archive = MemoryArchive::default();
         let chain = Chain { archive: &archive, group: GroupId(0) };
         let name = lagging.list_segment_objects().next().unwrap().name;
         let is_deletable = || {
@@ -115,15 +149,7 @@ mod tests {
         };
         assert!(is_deletable());
         for number in 0..30 {
-            let upload = CheckpointUpload {
-                chain,
-                checkpoint: if number == 10 { &lagging } else { &trimmed },
-                published: None,
-                first_retained_number: 0,
-                copied_names: &Default::default(),
-                guard: &Arc::downgrade(&guard),
-            };
-            upload.upload_checkpoint().unwrap();
+            upload_checkpoint(chain, if number == 10 { &lagging } else { &trimmed });
         }
         assert!(chain.archive.has_object(&name).unwrap() && !is_deletable());
         for number in 1..30 {
