@@ -27,7 +27,7 @@ pub(crate) struct StoredCheckpoint {
 }
 
 /// The object that holds a file or an archived segment.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FileObject {
     pub name: String,
     pub size_bytes: u64,
@@ -120,7 +120,13 @@ impl CheckpointUpload<'_> {
             }
             min_number = number + 1;
         };
-        chain.pin_expired_segments(checkpoint, number, self.first_retained_number)?;
+        tracing::debug!(number, time = %checkpoint.get_time(), objects = ?stored.objects, "uploading a checkpoint");
+        chain.pin_expired_segments(
+            checkpoint,
+            &stored.objects,
+            number,
+            self.first_retained_number,
+        )?;
         let published = match self.published {
             Some(_) if number == published_count => &previous,
             Some(checkpoint) => &chain.list_objects(checkpoint.number)?,

@@ -3,12 +3,13 @@
 //! A segment expires before any replica trims it. So a checkpoint that names it either precedes its
 //! `delete_at`, or is from a leader that had not yet trimmed the expired segment. That leader pins it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tailfold_storage::{DurableCheckpoint, ExpiredObject, StorageError};
 
 use crate::{
     chain::{Chain, count_objects},
+    checkpoint::{FileObject, is_owned_by_backup},
     object::{ObjectRequests, skip_damage},
 };
 
@@ -20,15 +21,22 @@ impl Chain<'_> {
         self.get_name(format_args!("pins"))
     }
 
-    /// Pins the expired segments of checkpoint `number`, and drops the pins before `first_number`.
+    /// Pins each segment among `objects` of checkpoint `number` that has expired or is trimmed, and
+    /// drops the pins before `first_number`.
     pub(crate) fn pin_expired_segments(
         &self,
         checkpoint: &DurableCheckpoint,
+        objects: &[FileObject],
         number: u64,
         first_number: u64,
     ) -> Result<(), StorageError> {
-        let expired: Vec<_> =
-            checkpoint.list_segment_objects().filter(|segment| segment.is_expired).collect();
+        let unexpired = checkpoint.list_segment_objects().filter(|segment| !segment.is_expired);
+        let unexpired_names: BTreeSet<_> = unexpired.map(|segment| segment.name).collect();
+        let expired: Vec<_> = (objects.iter())
+            .filter(|object| {
+                !is_owned_by_backup(&object.name) && !unexpired_names.contains(&object.name)
+            })
+            .collect();
         if expired.is_empty() {
             return Ok(());
         }
@@ -80,7 +88,8 @@ mod tests {
     use crate::{
         batch::CheckpointRef,
         chain::Index,
-        checkpoint::{CheckpointUpload, FileObject, is_owned_by_backup},
+        checkpoint::{CheckpointUpload, StoredCheckpoint, sum_inherited_bytes},
+        object::encode_frame,
     };
 
     /// Returns the checkpoints of a store that is empty, whose final segment has expired, and that has
@@ -134,6 +143,24 @@ mod tests {
         assert!(segment.hash == base.hash && !is_owned_by_backup(&segment.name));
         assert!(is_owned_by_backup(&base.name), "the store deletes {}", base.name);
         assert!(chain.archive.has_object(&base.name).unwrap());
+    }
+
+    #[test]
+    fn lists_and_pins_an_inherited_segment_that_was_trimmed_before_its_copy() {
+        let ([trimmed, ..], archive) = (create_checkpoints(), MemoryArchive::default());
+        let (chain, name) = (Chain { archive: &archive, group: GroupId(0) }, "shard-0/a.segment");
+        let objects =
+            vec![FileObject { name: name.into(), size_bytes: 1, hash: 1, is_inherited: true }];
+        let first = encode_frame(&StoredCheckpoint { objects, ..StoredCheckpoint::default() });
+        chain.archive.insert_object(&chain.get_checkpoint_name(0), first).unwrap();
+        assert_eq!(sum_inherited_bytes(&upload_checkpoint(chain, &trimmed)), 1);
+
+        let oldest_checkpoint =
+            Some(CheckpointRef { number: 1, time: Timestamp(3), first_batch: 0 });
+        chain.write_index(&Index { oldest_checkpoint, ..Index::default() }).unwrap();
+        let mut objects = vec![ExpiredObject { name: name.into(), delete_at: Timestamp(2) }];
+        chain.retain_deletable_objects(&mut objects).unwrap();
+        assert!(objects.is_empty());
     }
 
     #[test]

@@ -148,20 +148,18 @@ impl GroupBackup {
     pub fn build_status(&self, now: MonotonicTime) -> Option<BackupStatus> {
         let (uploader, group_time) = (self.uploader.as_ref()?, self.buffer.get_time());
         let restorable_period = uploader.last_batch.and_then(|batch| batch.restorable_period);
-        // A restore also omits what other groups have stamped after this end. Their time runs at half
-        // speed while it is ahead of the clocks.
-        let time = group_time.max(self.cluster_time);
-        let lag = time.duration_since(restorable_period.map_or(time, |period| period.end));
-        let age = now.duration_since(uploader.reached_at).max(lag + lag.min(self.time_lead));
-        let (error, inherited_bytes) = (uploader.error.clone(), uploader.inherited_bytes);
         let mut status = BackupStatus {
             group_time,
             restorable_period,
-            age,
-            error,
-            inherited_bytes,
+            error: uploader.error.clone(),
+            inherited_bytes: uploader.inherited_bytes,
+            time_lead: self.time_lead,
             ..BackupStatus::default()
         };
+        // A restore also omits what other groups have stamped after this end.
+        let time = group_time.max(self.cluster_time);
+        let lag = time.duration_since(restorable_period.map_or(time, |period| period.end));
+        status.age = now.duration_since(uploader.reached_at).max(status.estimate_elapsed_time(lag));
         uploader.maintenance.complete_status(&mut status);
         if let Some(shard) = self.unrestored_shard {
             let reason = "the shard started empty after an interrupted restore; keep the source, and restore it again";

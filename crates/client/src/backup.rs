@@ -38,14 +38,13 @@ impl ClusterBackup {
 
     /// Returns the length of the period that a restore would lose now.
     pub fn get_age(&self) -> Duration {
-        // After an outage, one group's latest period can start after another's has ended.
-        let ends = self.groups.values().filter_map(|status| Some(status.restorable_period?.end));
-        let gap = ends
-            .min()
-            .zip(self.get_restorable_period())
-            .map(|(end, common)| end.duration_since(common.end));
-        self.groups.values().map(|status| status.age).max().unwrap_or_default()
-            + gap.unwrap_or_default()
+        // After an outage, the common period can end long before the latest one of every group.
+        let time = self.get_latest_time();
+        let lag =
+            time.duration_since(self.get_restorable_period().map_or(time, |period| period.end));
+        let ages =
+            self.groups.values().map(|status| status.age.max(status.estimate_elapsed_time(lag)));
+        ages.max().unwrap_or_default()
     }
 
     pub fn find_error(&self) -> Option<&str> {

@@ -69,6 +69,17 @@ pub struct BackupStatus {
     /// The restorable periods before `restorable_period`, oldest first. An outage follows each.
     #[serde(default, with = "crate::version::since_v3")]
     pub earlier_periods: Vec<Period>,
+    /// How far the log's time is ahead of the leader's clock, as after the clocks were set back.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub time_lead: Duration,
+}
+
+impl BackupStatus {
+    /// Returns the elapsed time in which the log's time has advanced by `duration`. It runs at half
+    /// speed while it is ahead of the clocks.
+    pub fn estimate_elapsed_time(&self, duration: Duration) -> Duration {
+        duration + duration.min(self.time_lead)
+    }
 }
 
 /// The result of reading every object of a group's backup.

@@ -52,7 +52,7 @@ impl Simulation {
                 ensure!(
                     age + AGE_TOLERANCE >= elapsed,
                     Durability,
-                    "the backup claims an age of {age:?}, and lacks an input from {elapsed:?} ago"
+                    "the backup claims an age of {age:?}, and lacks an input from {elapsed:?} ago: {backup:?}"
                 );
             }
             ensure!(

@@ -104,6 +104,7 @@ impl Bucket {
 
     fn record_change(&self, name: String) {
         let content = self.state.store.objects.lock().get(&name).cloned();
+        tracing::debug!(name, is_deleted = content.is_none(), "changed an object");
         self.state.changes.lock().expect("no holder panics").push((name, content));
     }
 }

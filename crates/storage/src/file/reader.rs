@@ -113,6 +113,7 @@ impl<'a> FileReader<'a> {
     }
 }
 
+/// Marks the file for repair if its object is lost.
 fn read_remote_range(
     file: &StoredFile,
     name: &str,
@@ -123,7 +124,10 @@ fn read_remote_range(
     let Directory { storage, group, .. } = &**file.get_directory();
     (storage.read_inherited_range(*group, name, range, SearchOrder::SourcesFirst))
         .map(|bytes| buffer.copy_from_slice(&bytes))
-        .map_err(|error| StorageError::new_unavailable(name, error))
+        .map_err(|error| match StorageError::from_object_read(name, error) {
+            error @ StorageError::DamagedObject { .. } => file.report_damage(error),
+            unavailable => unavailable,
+        })
 }
 
 /// Compares a file with its hash, piece by piece, bypassing the page cache.

@@ -13,7 +13,8 @@ use super::{
 };
 use crate::{
     Checkpoint, ManualExecutor, Storage, StorageError, WorkloadVisitor,
-    file::{Directory, FileKind, FileWriter, StoredFile},
+    file::{Directory, FileKind, FileReader, FileWriter, StoredFile},
+    fs::WriteMode,
     manifest::Manifest,
     segment::Stage,
 };
@@ -90,10 +91,18 @@ impl GroupStore {
             }
             return None;
         };
+        let manifest = self.manifest.clone();
         self.spawn_archive_job(Task::FetchFiles, move || {
             check_free_space(file.get_directory(), [&file].into_iter())?;
             match fetch_file(&file) {
-                Err(error @ StorageError::DamagedObject { .. }) => Err(file.report_damage(error)),
+                Err(error @ StorageError::DamagedObject { .. }) => {
+                    let error = file.report_damage(error);
+                    // A deleted source takes many files. One repair then replaces them all.
+                    for other in manifest.list_files().filter(|other| other.is_remote()) {
+                        drop(FileReader::new(other, WriteMode::Buffered).read_range(0..1, 0));
+                    }
+                    Err(error)
+                }
                 result => result.map(|()| Box::new(|_: &mut Self| ()) as Completion),
             }
         })
