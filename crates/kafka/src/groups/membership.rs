@@ -372,3 +372,48 @@ impl Membership {
             .with_members(members.collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+    const REBALANCE_TIMEOUT: Duration = Duration::from_secs(100);
+
+    fn create_generation(assignment_bytes: usize) -> Generation {
+        let now = Instant::now();
+        let mut membership = Membership::restore(Generation::default(), now);
+        let settings = MemberSettings {
+            client_id: String::new(),
+            session_timeout: SESSION_TIMEOUT,
+            rebalance_timeout: REBALANCE_TIMEOUT,
+            protocols: vec![("range".into(), Bytes::new())],
+        };
+        membership.reserve_id("member".into(), now).unwrap();
+        membership.join_member(now, "member".into(), settings, oneshot::channel().0);
+        membership.poll(now);
+        let assignments = [("member".into(), vec![0; assignment_bytes].into())].into();
+        membership.sync_member(now, ("member", 1), assignments, oneshot::channel().0);
+        membership.unsaved_generation.unwrap()
+    }
+
+    /// Returns when a new coordinator evicts a member that only sends heartbeats.
+    fn measure_eviction_time(generation: Generation) -> Option<Duration> {
+        let started_at = Instant::now();
+        let mut membership = Membership::restore(generation, started_at);
+        (0..1000).map(Duration::from_secs).find(|elapsed| {
+            let now = started_at + *elapsed;
+            membership.poll(now);
+            membership.record_heartbeat(now, "member", 1) == Err(ResponseError::UnknownMemberId)
+        })
+    }
+
+    #[test]
+    fn a_new_coordinator_evicts_no_live_member_before_its_rebalance_timeout() {
+        assert_eq!(measure_eviction_time(create_generation(MAX_STORED_ASSIGNMENT_BYTES)), None);
+        let large = create_generation(MAX_STORED_ASSIGNMENT_BYTES + 1);
+        assert_eq!(measure_eviction_time(large.clone()), Some(REBALANCE_TIMEOUT));
+        let from_version_2 = Generation { rebalance_timeouts: Vec::new(), ..large };
+        assert_eq!(measure_eviction_time(from_version_2), Some(DEFAULT_REBALANCE_TIMEOUT));
+    }
+}
