@@ -21,12 +21,23 @@ fn keeps_every_promise_through_an_upgrade_under_random_faults() {
 }
 
 #[test]
-fn restores_the_backup_after_every_step_under_random_faults() {
-    let count_restores = |seed| match run_variant(seed, Variant::Restore) {
-        Ok(summary) => summary.counts["backup states restored"],
-        Err(violation) => panic!("seed={seed}: {violation}"),
+fn restores_the_backup_under_random_faults() {
+    let run_seed = |seed| {
+        run_variant(seed, Variant::Restore)
+            .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"))
     };
-    assert!((0..4).map(count_restores).all(|count| count > 0));
+    let summaries: Vec<_> = (0..40).map(run_seed).collect();
+    assert!(summaries.iter().all(|summary| summary.counts["backup states restored"] > 0));
+    for event in [
+        "interrupted restores of a node",
+        "restores that skipped a failed one",
+        "early deletions of the source",
+        "late deletions of the source",
+        "clock corrections",
+        "backups with several periods",
+    ] {
+        assert!(summaries.iter().any(|summary| summary.counts.contains_key(event)), "no {event}");
+    }
 }
 
 #[test]
