@@ -33,6 +33,26 @@ correction, 750,000 paths with comparisons (3 replicas) and 240,000 with the liv
 An image at any time multiplies the states by five and was needed for none of these, so the default bounds spend that on a second
 election. They refute the second, fourth and fifth bug. The scenario files fail on all of them.
 
+## Five replicas and membership changes
+
+The rewrite had left both to random paths. These bounds finish, and each finds a [planted bug](planted-bugs.md#consensus).
+
+| Start | Bounds | States |
+|---|---|---|
+| 5 replicas, of which two lack a committed entry and receive the same messages | 1 election, 1 restart | 1,059,475 |
+| The same with independent replicas | The same | 14,321,245 |
+| 3 replicas and a learner | 1 election, 1 restart, 1 membership change | 1,009,815 |
+| The same | 2 membership changes | 9,309,626 |
+
+With the present rules, 60,000 random paths and 6,000 with the liveness check passed, on which the spare restarts too.
+
+| Wrong guess | Result |
+|---|---|
+| 0.1's bounds carry over | Five current replicas with one election and one restart have 5.2 million states, in none of which an entry can be lost. One change with an empty spare has 2.5 million, and only adds a learner. The start must hold the lag or the learner |
+| Naming interchangeable nodes in order is a symmetry reduction | It removed 0.1% of the states, because later actions reach every permutation. A real reduction needs a canonical form of `RaftNode` |
+
+Two restarts of five replicas, as in a move to another host and back, remain with the random paths.
+
 ## Results
 
 `cargo test -p tailfold-sim --test models -- --include-ignored --nocapture`

@@ -57,3 +57,23 @@ The [input digest](input-digest.md) has since made all three harmless.
 | The horizon is 100 ms too short | `clocks_are_one_hour_ahead` | 13 `AuditHorizon` violations |
 | A deployment takes effect one input late | `owner_freezes_and_then_crashes` | 45 `OrderedUpgrades` violations |
 | Unreachable clocks are not extrapolated, as before the fix | `clocks_are_one_hour_behind` | 1,924 `ValidTimestamps` violations |
+
+## Consensus
+
+The model of 0.1's rule had switches for its bugs, and they were deleted with it. `scripts/check-planted-bugs.py` now patches copies of
+the consensus crate, builds them in parallel, and requires a named test to fail on each of 16 bugs. Switches in `RaftNode` would
+have needed no builds, but would have put 16 unsafe branches into the code that safety depends on. A patch that no longer applies
+fails the script.
+
+A model check finds 7 of the bugs, a scenario file 8, and a scripted test one. The default model bounds miss a candidate that ignores a
+pending membership, and 2,000 random paths miss a new id that forgets its node's vote; only scenario files find those two.
+
+Four simulation seeds had been kept as regression tests. They asserted nothing about the state that they were named for, and any
+change to the draws gives a seed other faults. Each is replaced by a test that builds its state.
+
+| Seed | Test |
+|---|---|
+| 76050055 | `scenarios/generations.txt` |
+| 77240758 | `protocol/generations.rs` |
+| 72031148 | `replication_tests/damage.rs` |
+| 72014488 | `keeps_an_expired_segment_until_the_last_checkpoint_that_names_it_expires` |

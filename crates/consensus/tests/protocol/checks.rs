@@ -93,14 +93,14 @@ fn holds_across_membership_changes() {
 }
 
 #[test]
-#[ignore = "explores tens of millions of states"]
+#[ignore = "explores 9 million states; CI runs it"]
 fn holds_across_the_replacement_of_a_voter() {
     let budget = Budget { membership_changes: 2, ..MEMBERSHIP_CHANGES.budget };
     explore_states(GroupModel { budget, ..MEMBERSHIP_CHANGES }).assert_properties();
 }
 
 #[test]
-#[ignore = "explores tens of millions of states"]
+#[ignore = "explores 14 million states; CI runs it"]
 fn holds_for_five_independent_replicas() {
     explore_states(GroupModel { has_paired_nodes: false, ..FIVE_REPLICAS }).assert_properties();
 }
