@@ -194,7 +194,17 @@ impl Simulation {
         (self.restores.clock_correction, self.restores.is_source_deleted) = (None, false);
         let blocks_copies = self.draw_event("slow copies from the source", 0.3);
         self.get_bucket().lock_faults().blocks_copies = blocks_copies;
-        self.world.list_nodes(Role::Log).into_iter().try_for_each(|node| self.restore_node(node))
+        let nodes = self.world.list_nodes(Role::Log);
+        if self.draw_event("outages during the restore of every node", 0.15) {
+            self.get_bucket().lock_faults().fails_source_shards = true;
+            for &node in &nodes {
+                self.world.get_host(node).may_fail = true;
+                self.world.start_process(node)?;
+                self.world.kill_process(node);
+            }
+            self.get_bucket().lock_faults().fails_source_shards = false;
+        }
+        nodes.into_iter().try_for_each(|node| self.restore_node(node))
     }
 
     /// Starts a log node, after some starts that a crash or an outage of the source can interrupt.

@@ -37,6 +37,8 @@ pub struct BucketFaults {
     pub blocks_copies: bool,
     /// The numbers of the reads of a source that fail, counted from the next one.
     pub failing_source_reads: Range<u64>,
+    /// Fails every read of a shard's objects in a source.
+    pub fails_source_shards: bool,
     /// With the probability of a failure before, and again after, the effect of a change.
     pub failed_changes: Option<(Xoshiro256PlusPlus, f64)>,
 }
@@ -197,9 +199,13 @@ impl Archive for PrefixArchive {
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let BucketFaults { is_down, failing_source_reads: reads, .. } =
+        let BucketFaults { is_down, failing_source_reads: reads, fails_source_shards, .. } =
             &mut *self.bucket.lock_faults();
-        let is_failing = if self.is_source { reads.contains(&0) } else { *is_down };
+        let is_failing = if self.is_source {
+            reads.contains(&0) || (*fails_source_shards && name.contains("shard-"))
+        } else {
+            *is_down
+        };
         if self.is_source {
             *reads = reads.start.saturating_sub(1)..reads.end.saturating_sub(1);
         }

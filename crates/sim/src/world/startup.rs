@@ -6,7 +6,8 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use tailfold_log::{Lane, LogConfig, NodeError, Resources, open_node};
 use tailfold_storage::ManualExecutor;
 
-/// Opens the lanes in a random order. The jobs that one starts can run before the next is open.
+/// Opens the lanes in a random order. The jobs that one starts can run before the next is open,
+/// and the failure of one does not stop the others.
 pub fn open_lanes(
     config: LogConfig,
     resources: Resources,
@@ -17,11 +18,7 @@ pub fn open_lanes(
     openers.shuffle(&mut random);
     let mut lanes = Vec::new();
     for (index, open_lane) in openers {
-        // Jobs and executors refer to each other.
-        let drop_jobs = |_: &NodeError| {
-            executors.iter().for_each(|executor| while executor.take_job().is_some() {});
-        };
-        lanes.push((index, open_lane().inspect_err(drop_jobs)?));
+        lanes.push((index, open_lane()));
         while let Some((_, job)) =
             random.random::<bool>().then(|| executors[index].take_job()).flatten()
         {
@@ -29,5 +26,9 @@ pub fn open_lanes(
         }
     }
     lanes.sort_by_key(|(index, _)| *index);
-    Ok(lanes.into_iter().map(|(_, lane)| lane).collect())
+    // Jobs and executors refer to each other.
+    let drop_jobs = |_: &NodeError| {
+        executors.iter().for_each(|executor| while executor.take_job().is_some() {});
+    };
+    lanes.into_iter().map(|(_, lane)| lane).collect::<Result<_, _>>().inspect_err(drop_jobs)
 }
