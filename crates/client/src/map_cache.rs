@@ -17,14 +17,14 @@ pub(crate) struct MapCache {
     state: watch::Sender<MapState>,
     /// Rewritten when the log nodes change, so that a later start finds them even if all have been
     /// replaced. `None` for a log node, whose file is the origin of its replicated state.
-    file: Option<PathBuf>,
+    file: Option<(PathBuf, Role)>,
 }
 
 impl MapCache {
     /// Without a `node`, no map is saved.
     pub(crate) fn new(node: Option<&NodeConfig>, map: Arc<ClusterMap>) -> Self {
         let node = node.filter(|node| node.id.role != Role::Log);
-        let file = node.map(|node| node.directory.join(CLUSTER_MAP_FILE));
+        let file = node.map(|node| (node.directory.join(CLUSTER_MAP_FILE), node.id.role));
         Self { state: watch::Sender::new(MapState { map, is_received: false }), file }
     }
 
@@ -53,8 +53,8 @@ impl MapCache {
     }
 
     fn save_map(&self, map: &ClusterMap) {
-        let Some(path) = &self.file else { return };
-        if let Err(error) = files::write_json(path, &map.clone_without_tokens()) {
+        let Some((path, role)) = &self.file else { return };
+        if let Err(error) = files::write_json(path, &map.clone_for_directory(*role)) {
             tracing::warn!(%error, "cannot save the addresses of the log nodes");
         }
     }

@@ -267,12 +267,11 @@ impl<'a> MapFiles<'a> {
 
     fn write_map(&mut self, config: &NodeConfig) -> Result<(), ClusterError> {
         let path = config.directory.join(CLUSTER_MAP_FILE);
-        if config.id.role == Role::Log {
-            files::write_json(&path, self.map)?;
-        } else if config.id.role != Role::Agent {
-            files::write_json(&path, &self.map.clone_without_tokens())?;
+        let role = config.id.role;
+        if role != Role::Agent {
+            files::write_json(&path, &self.map.clone_for_directory(role))?;
         } else if self.agent_copy.as_ref().is_none_or(|copy| fs::hard_link(copy, &path).is_err()) {
-            files::write_json(&path, &self.map.clone_without_tokens())?;
+            files::write_json(&path, &self.map.clone_for_directory(role))?;
             self.agent_copy = Some(path);
         }
         Ok(())

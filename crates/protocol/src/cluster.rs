@@ -206,6 +206,19 @@ impl ClusterMap {
         Self { tokens: BTreeMap::new(), ..self.clone() }
     }
 
+    /// Returns the map that the directory of a node with `role` holds. A client's states a version that
+    /// the previous release can read; the first received map replaces it.
+    pub fn clone_for_directory(&self, role: Role) -> Self {
+        match role {
+            Role::Log => self.clone(),
+            Role::Agent | Role::Gateway => self.clone_without_tokens(),
+            Role::Client => Self {
+                active_version: self.active_version.min(FormatVersion::OLDEST_LIVE),
+                ..self.clone_without_tokens()
+            },
+        }
+    }
+
     /// Removes what `grant` may not describe. The log nodes remain, because clients connect to them.
     pub fn restrict_to_scope(&mut self, grant: &Grant) {
         if grant.is_unscoped() {

@@ -5,7 +5,7 @@ use serde_json::Value;
 use tailfold_consensus::{HardState, Mark};
 use tailfold_metadata::ReplicatedState;
 use tailfold_protocol::{
-    Error, GroupId, RequestId,
+    Error, GroupId, RequestId, Role,
     agent::FeedItem,
     cluster::ClusterMap,
     codec,
@@ -125,6 +125,15 @@ fn a_peer_learns_of_no_version_that_it_cannot_decode() {
     let error = V2.require(V3, "the feature").unwrap_err();
     let received = codec::decode_value_in(V2, &encode_in(V2, &error));
     assert_eq!(received, Ok(Error::InvalidRequest(error.to_string())));
+}
+
+#[test]
+fn a_client_directory_states_no_version_that_release_0_2_cannot_read() {
+    let map = ClusterMap::new(1, 3, Default::default());
+    let get_version = |role| {
+        serde_json::to_value(map.clone_for_directory(role)).unwrap()["active_version"].take()
+    };
+    assert_eq!([Role::Client, Role::Gateway].map(get_version), [2, 3]);
 }
 
 #[test]
