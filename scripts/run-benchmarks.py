@@ -37,6 +37,7 @@ FAULTS = [
     "restart-log-node",
     "freeze-log-follower",
     "slow-log-follower-disk",
+    "stalling-disks",
     "freeze-log-leader",
     "kill-log-leader",
     "freeze-agent-and-log-leader",

@@ -110,9 +110,24 @@ pub struct FaultRequirements {
 #[derive(Clone, Copy, Default, serde::Serialize)]
 pub struct DiskFault {
     pub write_delay_ms: u64,
+    pub stall: Option<PeriodicStall>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub available_bytes: Option<u64>,
     pub fail_sync: bool,
+}
+
+/// A stall starts whenever the Unix time plus `phase_ms` is a multiple of `period_ms`.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct PeriodicStall {
+    pub length_ms: u64,
+    pub period_ms: u64,
+    pub phase_ms: u64,
+}
+
+impl PeriodicStall {
+    pub fn with_random_phase(self) -> Self {
+        Self { phase_ms: rand::random_range(..self.period_ms), ..self }
+    }
 }
 
 /// Dropping it kills the nodes and deletes a temporary directory.

@@ -12,9 +12,10 @@ use tailfold_protocol::{NodeId, Role, cluster::ClusterMap, metadata::Change, sha
 use tokio::time::{Instant, sleep};
 
 use self::shaper::Impairment;
-use crate::cluster::{DiskFault, FaultRequirements, ManagedCluster};
+use crate::cluster::{DiskFault, FaultRequirements, ManagedCluster, PeriodicStall};
 
 const SLOW_DISK_DELAY_MS: u64 = 100;
+const DISK_STALL: PeriodicStall = PeriodicStall { length_ms: 50, period_ms: 2000, phase_ms: 0 };
 const PACKET_DELAY: Impairment = Impairment::Delay(Duration::from_millis(120));
 /// The frozen and the running part of a cycle.
 const SLOW_CYCLE: [Duration; 2] = [Duration::from_millis(45), Duration::from_millis(5)];
@@ -69,6 +70,8 @@ pub enum Fault {
     FreezeLogFollower,
     /// Delay each disk write of that follower by 100 ms
     SlowLogFollowerDisk,
+    /// Stall the disk of every log node for 50 ms in every 2 s, each with a random phase
+    StallingDisks,
     /// Restart each node of `--upgrade-from` with this executable, and wait for the activation
     RollingUpgrade,
 }
@@ -81,6 +84,7 @@ enum Action {
     Restart,
     FreezeRepeatedly([Duration; 2]),
     SlowDisk,
+    StallDisks,
     BlockOutbound,
     Impair(Impairment),
     Upgrade,
@@ -104,6 +108,7 @@ impl Fault {
             SlowAgent | SlowLogLeader => Action::FreezeRepeatedly(SLOW_CYCLE),
             FlappingAgent => Action::FreezeRepeatedly(FLAPPING_CYCLE),
             SlowLogLeaderDisk | SlowLogFollowerDisk => Action::SlowDisk,
+            StallingDisks => Action::StallDisks,
             OneWayPartition => Action::BlockOutbound,
             RollingUpgrade => Action::Upgrade,
         })
@@ -123,7 +128,10 @@ impl Fault {
                 self.get_action(),
                 Some(Action::BlockOutbound | Action::Impair(_))
             ),
-            has_disk_faults: self.get_action() == Some(Action::SlowDisk),
+            has_disk_faults: matches!(
+                self.get_action(),
+                Some(Action::SlowDisk | Action::StallDisks)
+            ),
         }
     }
 }
@@ -155,6 +163,7 @@ impl FaultPlan {
             FreezeLogLeader | KillLogLeader | RestartLogNode | SlowLogLeaderDisk
             | OneWayPartition | DelayLogLeader | LossyLogLeader | ThrottleLogLeader
             | SlowLogLeader => vec![hottest.log_leader],
+            StallingDisks => map.list_nodes(Role::Log).map(|(id, _)| id).collect(),
             RollingUpgrade => upgrade::plan_upgrade_order(map),
             FreezeAgentAndLogLeader => vec![owner, hottest.log_leader],
             FreezeLogFollower | SlowLogFollowerDisk => {
@@ -214,6 +223,10 @@ impl FaultPlan {
             Action::SlowDisk => {
                 format!("delay the writes of {names} by {SLOW_DISK_DELAY_MS} ms for {length}")
             }
+            Action::StallDisks => {
+                let PeriodicStall { length_ms, period_ms, .. } = DISK_STALL;
+                format!("stall every disk for {length_ms} ms in every {period_ms} ms, for {length}")
+            }
             Action::BlockOutbound => {
                 format!("block what {names} sends to other nodes for {length}")
             }
@@ -254,6 +267,16 @@ impl FaultPlan {
                 )?;
                 sleep(duration).await;
                 cluster.set_disk_fault(node, DiskFault::default())?;
+            }
+            Action::StallDisks => {
+                for node in &self.targets {
+                    let stall = Some(DISK_STALL.with_random_phase());
+                    cluster.set_disk_fault(*node, DiskFault { stall, ..Default::default() })?;
+                }
+                sleep(duration).await;
+                for node in &self.targets {
+                    cluster.set_disk_fault(*node, DiskFault::default())?;
+                }
             }
             Action::BlockOutbound => {
                 let nodes = [Role::Log, Role::Agent].map(|role| cluster.list_nodes(role)).concat();

@@ -4,9 +4,10 @@
 
 use std::{
     io::{self, ErrorKind},
+    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use parking_lot::Mutex;
@@ -31,14 +32,36 @@ pub fn open_data_file_system() -> Arc<dyn FileSystem> {
 struct Faults {
     /// Added to each sync and synchronous write.
     write_delay_ms: u64,
+    /// Each sync and synchronous write that starts during a stall waits for its end.
+    stall: Option<PeriodicStall>,
     /// The reported free space. A write that would grow a file by more fails.
     available_bytes: Option<u64>,
     fail_sync: bool,
 }
 
+/// A stall starts whenever the Unix time plus `phase_ms` is a multiple of `period_ms`.
+#[derive(Clone, Copy, Deserialize)]
+struct PeriodicStall {
+    length_ms: u64,
+    period_ms: NonZero<u32>,
+    #[serde(default)]
+    phase_ms: u32,
+}
+
+impl PeriodicStall {
+    fn compute_remaining_time(self, unix_time: Duration) -> Duration {
+        let time_us = unix_time.as_micros() as u64 + 1000 * u64::from(self.phase_ms);
+        let elapsed = Duration::from_micros(time_us % (1000 * u64::from(self.period_ms.get())));
+        Duration::from_millis(self.length_ms).saturating_sub(elapsed)
+    }
+}
+
 impl Faults {
     fn apply_to_sync(self) -> io::Result<()> {
-        std::thread::sleep(Duration::from_millis(self.write_delay_ms));
+        let stall_time = self.stall.map_or(Duration::ZERO, |stall| {
+            stall.compute_remaining_time(UNIX_EPOCH.elapsed().unwrap_or_default())
+        });
+        std::thread::sleep(stall_time + Duration::from_millis(self.write_delay_ms));
         if self.fail_sync {
             Err(io::Error::other("injected fault: the sync failed"))
         } else {
@@ -150,6 +173,16 @@ impl File for FaultyFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn periodic_stall_delays_a_sync_until_its_end() {
+        let json = r#"{"stall": {"length_ms": 50, "period_ms": 2000, "phase_ms": 100}}"#;
+        let stall = serde_json::from_str::<Faults>(json).unwrap().stall.unwrap();
+        let delays_ms = [1899, 1900, 1930, 1950, 3910].map(|time_ms| {
+            stall.compute_remaining_time(Duration::from_millis(time_ms)).as_millis()
+        });
+        assert_eq!(delays_ms, [0, 50, 20, 0, 40]);
+    }
 
     #[test]
     fn injects_the_faults_that_the_file_describes() {
