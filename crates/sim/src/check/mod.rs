@@ -3,10 +3,12 @@
 mod history;
 mod reference;
 mod replicas;
+mod sessions;
 
 pub use history::{AppendState, CLOCK_TOLERANCE, History, Tails};
 pub use reference::ReferenceRun;
 pub use replicas::ReplicaMonitor;
+pub use sessions::SessionMonitor;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {

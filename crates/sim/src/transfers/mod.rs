@@ -159,12 +159,14 @@ impl Simulation {
             records.push(&AppendRecord { app: APP, key: &key, idempotency_key: &[], data });
         }
         let shard = self.world.config.initial_map.locate_shard(APP, &key);
+        // A client of release 0.2 sends all applications of a producer in one session.
+        let session_app = self.world.scheduler.draw_item(&[APP, crate::traffic::APP]);
         if let Some((core, now)) = self.world.access_client(client) {
             core.submit_append(
                 now,
                 shard,
                 ShardAppend {
-                    app: APP,
+                    app: session_app,
                     records,
                     record_count,
                     failure_flag: None,

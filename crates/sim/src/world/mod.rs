@@ -28,7 +28,7 @@ use self::{
     network::{LoopNetwork, SimulatedNetwork},
     scheduler::{LoopId, Task},
 };
-use crate::check::{ReplicaMonitor, Violation, ensure};
+use crate::check::{ReplicaMonitor, SessionMonitor, Violation, ensure};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,6 +41,7 @@ pub struct World {
     pub hosts: BTreeMap<NodeId, Host>,
     pub config: ProcessConfig,
     pub monitor: ReplicaMonitor,
+    session_monitor: SessionMonitor,
     pub event_detector: EventDetector,
     pub step_count: u64,
     next_expiry_at: MonotonicTime,
@@ -55,13 +56,14 @@ impl World {
             tailfold_log::write_bootstrap_marker(disk, DATA_DIRECTORY.as_ref())
                 .expect("a new disk is writable");
         }
-        let (network, monitor, event_detector) = Default::default();
+        let (network, monitor, session_monitor, event_detector) = Default::default();
         Self {
             scheduler,
             network,
             hosts,
             config,
             monitor,
+            session_monitor,
             event_detector,
             step_count: 0,
             next_expiry_at: MonotonicTime(0),
@@ -287,6 +289,7 @@ impl World {
             if let Event::Message { peer, message, .. } = &event {
                 self.event_detector.observe_message(*peer, id.node, message);
                 self.monitor.observe_message(message)?;
+                self.session_monitor.observe_message(connection, message)?;
             }
             let network = &mut LoopNetwork {
                 network: &mut self.network,
