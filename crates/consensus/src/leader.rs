@@ -257,12 +257,16 @@ impl RaftNode {
     pub(crate) fn tick_leader(&mut self, timeouts: &Timeouts) {
         let Role::Leader(leader) = &mut self.role else { return };
         let last_index = self.log.get_last_position().index;
-        leader.followers.iter_mut().for_each(|follower| follower.tick(last_index, timeouts));
+
         leader.transfer.take_if(|transfer| {
             transfer.elapsed_ticks += 1;
             transfer.elapsed_ticks > timeouts.transfer_ticks
         });
         let tick_bytes = self.log.count_committed_bytes_after(leader.previous_tick_commit_index);
+        leader
+            .followers
+            .iter_mut()
+            .for_each(|follower| follower.tick(&self.log, tick_bytes, timeouts));
         let append_count = (CATCH_UP_WINDOW_TICKS * tick_bytes / MAX_APPEND_BYTES) as usize;
         leader.catch_up_window =
             append_count.clamp(CATCH_UP_WINDOW_RANGE.0, CATCH_UP_WINDOW_RANGE.1);

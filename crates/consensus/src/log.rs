@@ -8,7 +8,8 @@
 //!
 //! - `tail.base <= applied_index <= commit_index <= tail.last`.
 //! - No entry up to `commit_index` is ever replaced.
-//! - An entry is applied only if it is both committed and durable on this replica.
+//! - Only committed entries are applied. A leader applies commands that a quorum has synced without it,
+//!   up to `MAX_UNSYNCED_APPLIED_BYTES`. Any other entry must also be durable on this replica.
 
 use tailfold_protocol::{
     LogIndex,
@@ -17,6 +18,9 @@ use tailfold_protocol::{
 };
 
 use crate::LogTail;
+
+/// Bounds the entries that wait in memory for a leader's disk.
+const MAX_UNSYNCED_APPLIED_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Log {
@@ -165,14 +169,26 @@ impl Log {
         self.get_committed_membership().version != previous_version
     }
 
-    pub fn get_next_committed_entry(&self) -> Option<(LogIndex, &LogEntry)> {
-        let index = self.applied_index + 1;
-        let is_ready = index <= self.commit_index.min(self.durable_index);
-        is_ready.then(|| (index, self.tail.get_entry(index).expect("unapplied entries stay")))
+    pub fn get_next_committed_entry(&self, is_leader: bool) -> Option<(LogIndex, &LogEntry)> {
+        let index = Some(self.applied_index + 1).filter(|index| *index <= self.commit_index)?;
+        let entry = self.tail.get_entry(index).expect("unapplied entries stay");
+        let count_unsynced_bytes =
+            || self.tail.count_bytes_after(self.durable_index) - self.tail.count_bytes_after(index);
+        let is_ready = index <= self.durable_index
+            || (is_leader
+                && entry.kind == EntryKind::Command
+                && count_unsynced_bytes() <= MAX_UNSYNCED_APPLIED_BYTES);
+        is_ready.then_some((index, entry))
+    }
+
+    /// Returns the last committed position that this replica's own storage holds.
+    pub fn get_durable_committed_position(&self) -> LogPosition {
+        let index = self.commit_index.min(self.durable_index);
+        self.tail.get_position(index).expect("no entry is compacted before it is durable")
     }
 
     pub fn advance_applied_index(&mut self, index: LogIndex) {
-        let valid_range = self.applied_index..=self.commit_index.min(self.durable_index);
+        let valid_range = self.applied_index..=self.commit_index;
         assert!(valid_range.contains(&index), "applied {index} outside {valid_range:?}");
         self.applied_index = index;
         while self.unapplied_memberships.first().is_some_and(|(first, _)| *first <= index) {
@@ -198,9 +214,10 @@ impl Log {
         self.written_index = self.written_index.min(index.max(self.tail.get_base().index));
     }
 
-    /// See [`LogTail::compact`]. Keeps every entry that is unapplied or unwritten.
+    /// See [`LogTail::compact`]. Keeps every entry that is unapplied, unwritten or unsynced.
     pub fn compact(&mut self, through_index: LogIndex, get_limit_bytes: impl Fn(LogIndex) -> u64) {
-        let through_index = through_index.min(self.applied_index).min(self.written_index);
+        let through_index =
+            through_index.min(self.applied_index).min(self.written_index).min(self.durable_index);
         self.tail.compact(through_index, get_limit_bytes);
     }
 

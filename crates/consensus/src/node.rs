@@ -114,13 +114,18 @@ impl RaftNode {
         self.log.get_applied_index()
     }
 
+    /// Returns whether this replica's own storage holds every applied entry, as a checkpoint requires.
+    pub fn is_applied_index_durable(&self) -> bool {
+        self.get_applied_index() <= self.log.get_durable_index()
+    }
+
     pub fn get_unapplied_bytes(&self) -> u64 {
         self.get_log().count_bytes_after(self.get_applied_index())
     }
 
     /// Returns the next entry to apply. [`Self::advance_applied_index`] consumes it.
     pub fn get_next_committed_entry(&self) -> Option<(LogIndex, &LogEntry)> {
-        self.log.get_next_committed_entry()
+        self.log.get_next_committed_entry(self.is_leader())
     }
 
     pub fn advance_applied_index(&mut self, index: LogIndex) {

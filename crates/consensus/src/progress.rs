@@ -1,7 +1,8 @@
 //! A leader's view of one follower, and the flow control of the entries that it sends there.
 //!
 //! A follower whose log is unknown is *probed* with one append for each heartbeat or rejection.
-//! After an acknowledgement, appends are pipelined within a window.
+//! After an acknowledgement, appends are pipelined within a window. A follower that catches up beside
+//! live commits receives about twice their rate, so that it does not delay them.
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,8 @@ pub(crate) struct Progress {
     awaits_heartbeat_response: bool,
     /// The last index of each unacknowledged append.
     inflight_indexes: VecDeque<LogIndex>,
+    /// In this tick, a follower that catches up is sent entries only while it lacks more than this.
+    min_lag_bytes: u64,
     pub confirmed_barrier_id: Option<u64>,
     pub status: FollowerStatus,
     pub is_active: bool,
@@ -50,6 +53,7 @@ impl Progress {
             is_probe_due: true,
             awaits_heartbeat_response: false,
             inflight_indexes: VecDeque::new(),
+            min_lag_bytes: 0,
             confirmed_barrier_id: None,
             status: FollowerStatus::default(),
             is_active: false,
@@ -113,10 +117,18 @@ impl Progress {
         self.awaits_heartbeat_response = true;
     }
 
-    pub fn tick(&mut self, last_index: LogIndex, timeouts: &Timeouts) {
+    /// `tick_bytes` is what the group committed in the last tick. Without commits, the group can be
+    /// waiting for this follower.
+    pub fn tick(&mut self, log: &Log, tick_bytes: u64, timeouts: &Timeouts) {
+        self.min_lag_bytes = match tick_bytes {
+            0 => 0,
+            _ => log
+                .count_committed_bytes_after(self.sent_index)
+                .saturating_sub(tick_bytes.max(MAX_APPEND_BYTES)),
+        };
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         self.is_active &= self.silent_ticks <= timeouts.activity_ticks;
-        if self.matched_index < last_index {
+        if self.matched_index < log.get_last_position().index {
             self.stalled_ticks = self.stalled_ticks.saturating_add(1);
         }
         if self.stalled_ticks > timeouts.retransmission_ticks {
@@ -134,7 +146,9 @@ impl Progress {
         }
         let is_behind = log.count_committed_bytes_after(self.matched_index) > CATCH_UP_LAG_BYTES;
         let window = if is_behind { catch_up_window } else { MAX_INFLIGHT_APPENDS };
-        let has_room = self.inflight_indexes.len() < window;
+        let has_room = self.inflight_indexes.len() < window
+            && !(is_behind
+                && log.count_committed_bytes_after(self.sent_index) < self.min_lag_bytes);
         if !has_room && !is_probe_due {
             return None;
         }

@@ -299,9 +299,10 @@ impl RaftNode {
     /// Returns the mark to store, or `None` if the stored one stays. The caller deletes the stored one
     /// if [`Self::has_stop_token`].
     pub fn get_mark(&self) -> Option<Mark> {
-        self.get_durable_write()
-            .filter(|_| !self.has_stop_token())
-            .map(|write| Mark { committed: self.log.get_committed_position(), ..write.mark })
+        self.get_durable_write().filter(|_| !self.has_stop_token()).map(|write| Mark {
+            committed: self.log.get_durable_committed_position(),
+            ..write.mark
+        })
     }
 
     /// Returns `None` if, as far as it knows, this replica counts toward every quorum.

@@ -1,15 +1,9 @@
-//! What the leadership policy knows about one group, and the commit latency that each voter would
-//! achieve as the leader.
-//!
-//! The estimate adds the write latencies and round trips that the voters advertise. A round trip
-//! includes the time for which an event loop is busy or paused, so a slow CPU counts too.
+//! What the leadership policy knows about one group.
 
 use std::time::Duration;
 
 use tailfold_consensus::RaftNode;
-use tailfold_protocol::{
-    GroupId, MonotonicTime, NodeId, delay::is_much_slower, replication::NodeHealth,
-};
+use tailfold_protocol::{GroupId, MonotonicTime, NodeId, replication::NodeHealth};
 
 use crate::Monitor;
 
@@ -51,48 +45,32 @@ impl GroupView<'_> {
         voters.iter().filter(|voter| self.is_slow_for(node, **voter)).count() > voters.len() / 2
     }
 
-    /// Compares the current latency under `leader` with the recent worst one under `alternative`.
-    /// A slow disk looks fast between its stalls, and an election on it takes seconds.
-    pub(crate) fn commits_much_slower(
-        &self,
-        raft: &RaftNode,
-        leader: NodeId,
-        alternative: NodeId,
-    ) -> bool {
-        let latency = self.estimate_commit_latency(raft, leader, |health| health.write_latency);
-        let reference = self.estimate_worst_commit_latency(raft, alternative);
-        latency
-            .zip(reference)
-            .is_some_and(|(latency, reference)| is_much_slower(latency, reference))
+    /// Returns whether `node` responds, and could accept inputs.
+    pub(crate) fn is_usable(&self, node: NodeId) -> bool {
+        self.peers
+            .get_health(node)
+            .is_some_and(|health| !health.is_stopping && !health.is_disk_full)
     }
 
-    pub(crate) fn estimate_worst_commit_latency(
-        &self,
-        raft: &RaftNode,
-        leader: NodeId,
-    ) -> Option<Duration> {
-        self.estimate_commit_latency(raft, leader, |health| {
+    /// Returns the recent worst time in which this node and a majority sync a vote, or `None` if too
+    /// few voters respond.
+    pub(crate) fn estimate_vote_latency(&self, raft: &RaftNode) -> Option<Duration> {
+        let own_delay = self.get_own_health().network_delay;
+        let get_latency = |health: NodeHealth| {
             health.write_latency.max(health.peak_write_latency)
-        })
-    }
-
-    /// Returns `None` if too few voters respond.
-    fn estimate_commit_latency(
-        &self,
-        raft: &RaftNode,
-        leader: NodeId,
-        get_write_latency: fn(&NodeHealth) -> Duration,
-    ) -> Option<Duration> {
-        let (health, membership) = (self.peers.get_health(leader)?, raft.get_membership());
-        let mut latencies: Vec<_> = (membership.voters.iter().map(|voter| voter.get_node()))
-            .filter(|node| *node != leader && !self.peers.is_silent(*node))
-            .filter_map(|node| self.peers.get_health(node))
-            .map(|peer| get_write_latency(&peer) + peer.network_delay.max(health.network_delay))
-            .collect();
+                + health.network_delay.max(own_delay)
+        };
+        let peers = raft
+            .list_voter_nodes()
+            .into_iter()
+            .filter(|node| *node != self.node && !self.peers.is_silent(*node));
+        let mut latencies: Vec<_> =
+            peers.filter_map(|node| self.peers.get_health(node)).map(get_latency).collect();
         latencies.push(Duration::ZERO);
         latencies.sort_unstable();
-        // A leader applies only what it has written.
-        let own_latency = get_write_latency(&health) + health.network_delay;
-        Some(own_latency.max(*latencies.get(membership.get_majority_count() - 1)?))
+        Some(
+            get_latency(self.get_own_health())
+                .max(*latencies.get(raft.get_membership().get_majority_count() - 1)?),
+        )
     }
 }

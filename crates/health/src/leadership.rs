@@ -1,24 +1,26 @@
-//! When a leader hands its group to another replica.
+//! The rule that decides which replica leads a group.
+//!
+//! A leader that is *unfit* hands over to the follower that failed least recently. Any other leader
+//! hands over only to the placement's preferred node, once that node's [`Backoff`] has ended. Every
+//! replica tracks the backoffs, so a new leader knows them. A silent or slow leader cannot hand over
+//! in time, so its followers replace it: see [`crate::Succession`].
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_consensus::RaftNode;
 use tailfold_protocol::{MonotonicTime, NodeId, replication::ReplicaId};
 
-use crate::{GroupView, TICKS_PER_SECOND, transfer_attempts::TransferAttempts};
+use crate::{GroupView, backoff::Backoff};
 
-/// A leader hands over after a follower would have committed much faster in this many more ticks than not.
-const SLOW_COMMIT_TICKS: u64 = 8;
-/// The minimum interval between transfers that are not urgent. A failed one blocks proposals.
-const TRANSFER_INTERVAL_TICKS: u64 = 5 * TICKS_PER_SECOND;
-const OUTAGE_TRANSFER_INTERVAL_TICKS: u64 = 2 * TICKS_PER_SECOND;
-/// A leader that reaches no agent for this long hands over to a peer that has not failed to.
-const AGENT_OUTAGE_TIMEOUT: Duration = Duration::from_millis(2500);
-/// If every peer has failed as well, the replicas take turns of this length.
-const AGENT_OUTAGE_TURN: Duration = Duration::from_secs(4);
-const CUT_OFF_DURATION: Duration = Duration::from_secs(30);
+/// A leader that reaches no agent for this long advertises that it is cut off.
+const CUT_OFF_DELAY: Duration = Duration::from_secs(2);
+/// It is unfit once the advertisement has reached every peer, which would otherwise return the group.
+const CUT_OFF_NOTICE: Duration = Duration::from_millis(500);
+/// A transfer that has not elected its target in this time has failed. No other starts meanwhile,
+/// because each one blocks proposals.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The state of a replica that decides whether it can go on leading.
+/// What only the replica itself knows about its fitness.
 #[derive(Clone, Copy)]
 pub struct LeaderCondition {
     pub can_apply: bool,
@@ -28,151 +30,117 @@ pub struct LeaderCondition {
 
 #[derive(Default)]
 pub struct LeadershipPolicy {
-    tick_count: u64,
-    last_transfer_tick: Option<u64>,
-    attempts: TransferAttempts,
-    /// The latest leader other than this node.
-    previous_leader: Option<NodeId>,
-    slow_commit_ticks: u64,
-    cut_off_until: MonotonicTime,
+    backoffs: BTreeMap<NodeId, Backoff>,
+
+    /// The target and the start of a transfer whose result is unknown.
+    transfer: Option<(NodeId, MonotonicTime)>,
+    is_cut_off: bool,
 }
 
 impl LeadershipPolicy {
     pub fn tick(&mut self, raft: &mut RaftNode, view: GroupView<'_>, condition: LeaderCondition) {
-        self.tick_count += 1;
-        if let Some(leader) = raft.get_leader() {
-            self.attempts.record_leader(leader);
-            if leader != view.node {
-                self.previous_leader = Some(leader);
-            }
-        }
-        if condition.outage_duration >= AGENT_OUTAGE_TIMEOUT - Duration::from_millis(500) {
-            // The peers must know this before the transfer, or they would reverse it.
-            self.cut_off_until = view.now + CUT_OFF_DURATION;
-        }
-        let transfer = if !condition.can_apply
+        self.is_cut_off = condition.outage_duration >= CUT_OFF_DELAY;
+        self.update_backoffs(raft, view);
+        if raft.is_leader()
             && !raft.is_transferring_leadership()
-            && let Some(successor) = self.list_successors(raft, view).first()
+            && let Some((successor, reason)) = self.select_transfer(raft, view, condition)
         {
-            Some((*successor, "the replica is damaged"))
-        } else if raft.can_propose() {
-            self.select_successor(raft, view, condition.outage_duration)
-        } else {
-            self.slow_commit_ticks = 0;
-            None
-        };
-        if let Some((successor, reason)) = transfer {
             tracing::info!(group = %view.group, %successor, reason, "transferring leadership");
-            self.last_transfer_tick = Some(self.tick_count);
-            self.attempts.record_attempt(successor.get_node(), self.tick_count);
+            self.end_transfer(view.now);
+            self.transfer = Some((successor.get_node(), view.now));
             raft.transfer_leadership(successor);
         }
     }
 
-    /// Returns whether peers should keep leaderships from this node, which reached no agent.
-    pub fn is_cut_off(&self, now: MonotonicTime) -> bool {
-        now < self.cut_off_until
+    /// Returns whether this replica leads and reaches no agent.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
     }
 
-    fn count_backoff_ticks(&self, replica: &ReplicaId) -> u64 {
-        self.attempts.count_backoff_ticks(replica.get_node(), self.tick_count)
+    fn update_backoffs(&mut self, raft: &RaftNode, view: GroupView<'_>) {
+        let (leader, voters) = (raft.get_leader(), raft.list_voter_nodes());
+        self.transfer.take_if(|(target, _)| leader == Some(*target));
+        if self.transfer.is_some_and(|(_, start)| view.now >= start + TRANSFER_TIMEOUT) {
+            self.end_transfer(view.now);
+        }
+        for node in raft.get_membership().list_members().map(ReplicaId::get_node) {
+            let (backoff, health) =
+                (self.backoffs.entry(node).or_default(), view.peers.get_health(node));
+            let is_degraded = view.is_slow_for_majority(raft, node)
+                || health.is_some_and(|health| health.is_cut_off_from_agents);
+            // A silent node is slow too, but it proves its recovery without leading.
+            backoff.set_degraded(view.now, is_degraded && !view.peers.is_silent(node));
+            let is_ready = view.is_usable(node)
+                && !view.peers.is_silent(node)
+                && !voters.iter().any(|voter| view.is_slow_for(node, *voter))
+                && health.is_some_and(|health| !health.is_catching_up);
+            // Whatever ends a leadership can be over before the next tick.
+            if is_degraded || !is_ready || leader == Some(node) {
+                backoff.record_unfit(view.now);
+            }
+        }
     }
 
-    /// Returns the follower that should try to reach the agents instead of this leader.
-    fn select_outage_successor(
+    /// Counts a transfer that is still open as a failure of its target.
+    fn end_transfer(&mut self, now: MonotonicTime) {
+        if let Some((target, _)) = self.transfer.take() {
+            self.backoffs.entry(target).or_default().record_failure(now);
+        }
+    }
+
+    fn select_transfer(
         &self,
+        raft: &RaftNode,
         view: GroupView<'_>,
-        duration: Duration,
-        successors: &[ReplicaId],
-    ) -> Option<ReplicaId> {
-        let get_rank = |replica: &&ReplicaId| {
-            let node = replica.get_node();
-            (
-                self.count_backoff_ticks(replica),
-                is_cut_off(view, replica),
-                // A peer that reaches no other replica would return the leadership again.
-                self.previous_leader == Some(node),
-                node < view.node,
-                node,
-            )
+        condition: LeaderCondition,
+    ) -> Option<(ReplicaId, &'static str)> {
+        let (successors, health) = (self.list_successors(raft, view), view.get_own_health());
+        let reason = if !condition.can_apply {
+            "the replica is damaged"
+        } else if !raft.can_propose() {
+            return None;
+        } else if health.is_stopping {
+            "the node is stopping"
+        } else if self.transfer.is_some() {
+            return None;
+        } else if condition.outage_duration >= CUT_OFF_DELAY + CUT_OFF_NOTICE {
+            "no agent responds"
+        } else if health.is_disk_full {
+            "the disk is full"
+        } else if !view.placement.contains(&view.node) {
+            let is_placed = |replica: &ReplicaId| view.placement.contains(&replica.get_node());
+            return Some((
+                successors.into_iter().find(is_placed)?,
+                "the placement omits this node",
+            ));
+        } else {
+            let preferred = *view.placement.first()?;
+            let successor =
+                successors.into_iter().find(|replica| replica.get_node() == preferred)?;
+            let is_eligible = self.get_backoff(preferred).has_ended(view.now);
+            return is_eligible.then_some((successor, "the placement prefers another node"));
         };
-        let successor = successors.iter().min_by_key(get_rank)?;
-        let timeout =
-            if is_cut_off(view, successor) { AGENT_OUTAGE_TURN } else { AGENT_OUTAGE_TIMEOUT };
-        (duration >= timeout).then_some(*successor)
+        Some((*successors.first()?, reason))
     }
 
-    /// Returns the followers that could lead now: the preferred leader first, and last the nodes
-    /// outside the placement and those that failed to take over. The order in between depends on
+    fn get_backoff(&self, node: NodeId) -> Backoff {
+        self.backoffs.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Returns the followers that could lead now, the best first. The order of equal ones depends on
     /// the group, which spreads a lane's groups.
     fn list_successors(&self, raft: &RaftNode, view: GroupView<'_>) -> Vec<ReplicaId> {
-        let placement = view.placement;
-        let is_usable = |replica: &ReplicaId| {
-            let health = view.peers.get_health(replica.get_node());
-            health.is_some_and(|health| !health.is_stopping && !health.is_disk_full)
-        };
         let followers = raft.list_followers().filter(|follower| follower.can_lead);
-        let mut successors: Vec<_> =
-            followers.map(|follower| follower.replica).filter(is_usable).collect();
+        let mut successors: Vec<_> = (followers.map(|follower| follower.replica))
+            .filter(|replica| view.is_usable(replica.get_node()))
+            .collect();
         let rotation = view.rotation.checked_rem(successors.len()).unwrap_or(0);
         successors.rotate_left(rotation);
         successors.sort_by_key(|replica| {
-            let node = replica.get_node();
-            (
-                self.count_backoff_ticks(replica),
-                placement.first() != Some(&node),
-                !placement.contains(&node),
-            )
+            let (node, backoff) = (replica.get_node(), self.get_backoff(replica.get_node()));
+            let wait = (!backoff.has_ended(view.now)).then_some(backoff.failed_at);
+            (wait, view.placement.first() != Some(&node), !view.placement.contains(&node))
         });
         successors
     }
-
-    fn select_successor(
-        &mut self,
-        raft: &RaftNode,
-        view: GroupView<'_>,
-        outage_duration: Duration,
-    ) -> Option<(ReplicaId, &'static str)> {
-        let successors = self.list_successors(raft, view);
-        let is_faster =
-            |replica: &ReplicaId| view.commits_much_slower(raft, view.node, replica.get_node());
-        let faster = successors.iter().copied().find(is_faster);
-        self.slow_commit_ticks = if faster.is_some() {
-            SLOW_COMMIT_TICKS.min(self.slow_commit_ticks + 1)
-        } else {
-            self.slow_commit_ticks.saturating_sub(1)
-        };
-        let first = *successors.first()?;
-        let elapsed_ticks = self.last_transfer_tick.map_or(u64::MAX, |tick| self.tick_count - tick);
-        if view.get_own_health().is_stopping {
-            return Some((first, "the node is stopping"));
-        } else if elapsed_ticks >= OUTAGE_TRANSFER_INTERVAL_TICKS
-            && let Some(successor) =
-                self.select_outage_successor(view, outage_duration, &successors)
-        {
-            return Some((successor, "no agent responds"));
-        } else if elapsed_ticks < TRANSFER_INTERVAL_TICKS {
-            return None;
-        } else if view.get_own_health().is_disk_full {
-            return Some((first, "the disk is full"));
-        } else if self.slow_commit_ticks >= SLOW_COMMIT_TICKS {
-            return Some((faster?, "a follower would commit faster"));
-        }
-        let placement = view.placement;
-        let is_leaving = !placement.contains(&view.node);
-        let eligible_nodes = if is_leaving { placement } else { placement.get(..1)? };
-        let is_eligible = |replica: &&ReplicaId| {
-            eligible_nodes.contains(&replica.get_node())
-                && !is_cut_off(view, replica)
-                && !view.is_slow_for_majority(raft, replica.get_node())
-                && self.count_backoff_ticks(replica) == 0
-                && view.peers.get_monitor().is_stable(view.now, replica.get_node())
-                && !view.commits_much_slower(raft, replica.get_node(), view.node)
-        };
-        Some((*successors.iter().find(is_eligible)?, "the placement prefers another node"))
-    }
-}
-
-fn is_cut_off(view: GroupView<'_>, replica: &ReplicaId) -> bool {
-    view.peers.get_health(replica.get_node()).is_some_and(|health| health.is_cut_off_from_agents)
 }

@@ -3,6 +3,7 @@
 //! Each signal has one owner here. Nothing in this crate can affect a result: consensus is safe
 //! under any choice of leader and any timing.
 
+mod backoff;
 mod commit_timer;
 mod group_view;
 mod leadership;
@@ -12,7 +13,6 @@ mod proposal_interval;
 mod round_trips;
 mod silence;
 mod succession;
-mod transfer_attempts;
 
 use std::time::Duration;
 

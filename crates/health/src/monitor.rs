@@ -1,29 +1,29 @@
 //! Judges the peers of one lane, and the lane itself, by their measured delays.
 //!
-//! A lane's *network delay* is the median delay of its links. Each link is compared with that, so a
-//! node that is itself slow finds no slow peer, and advertises a long delay of its own.
+//! A lane's *network delay* is the median delay of its links. Each link is compared with that, and each
+//! peer's disk with the lane's own, so slowness that all nodes share is no evidence. A peer is *slow*
+//! once one of its delays has been much longer than the reference for a while.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
     MonotonicTime, NodeId,
-    delay::{Degradation, DegradationKind, TimeoutPolicy, is_much_slower},
+    delay::{Degradation, DegradationKind, TimeoutPolicy, compute_slow_delay, is_much_slower},
     machine::SegmentCounts,
     replication::{LinkProbe, NodeHealth, NodeMask},
 };
 
-use crate::{TICKS_PER_SECOND, round_trips::RoundTrips, silence::SilenceDetector};
+use crate::{round_trips::RoundTrips, silence::SilenceDetector};
 
-/// How long a peer must be healthy before it receives a leadership that the placement prefers.
-const STABILITY_AFTER_OUTAGE: Duration = Duration::from_secs(2);
-const STABILITY_AFTER_DEGRADATION: Duration = Duration::from_secs(30);
 /// A longer silence is an outage, and says nothing about the round trips that follow it.
 const MIN_OUTAGE: Duration = Duration::from_secs(1);
-/// A slow period counts as an outage from this length. A busy disk has short ones all the time.
-const TRANSIENT_SLOW_TICKS: u64 = 3;
-/// About the length at which a leader with a slow disk hands over.
-const PERSISTENT_SLOW_TICKS: u64 = 7;
-const REPORTED_SLOW_TICKS: u64 = TICKS_PER_SECOND;
+/// The evidence against a peer rises by this much in a tick whose delay is just much longer than the
+/// reference, and in proportion for a longer one. It falls by 1 in any other tick.
+const MIN_EVIDENCE_PER_TICK: u32 = 3;
+const MAX_EVIDENCE_PER_TICK: u32 = 8;
+/// A peer is slow from this much evidence until it has none. A pause that is too short for the
+/// silence timeout cannot reach it.
+const SLOW_EVIDENCE: u32 = 8 * MAX_EVIDENCE_PER_TICK;
 
 struct PeerMonitor {
     silence: SilenceDetector,
@@ -32,8 +32,7 @@ struct PeerMonitor {
     received_at: MonotonicTime,
     write_latency: Duration,
     degradation: Option<Degradation>,
-    degraded_ticks: u64,
-    stable_at: MonotonicTime,
+    evidence: u32,
 }
 
 impl PeerMonitor {
@@ -70,15 +69,10 @@ impl Monitor {
             received_at: now,
             write_latency: Duration::ZERO,
             degradation: None,
-            degraded_ticks: 0,
-            stable_at: now + STABILITY_AFTER_OUTAGE,
+            evidence: 0,
         });
         if !peer.is_responding(now) {
             peer.round_trips = RoundTrips::default();
-        }
-        let had_outage = !peer.is_responding(now) || peer.silence.is_suspected();
-        if had_outage || health.is_catching_up || health.is_stopping || health.is_disk_full {
-            peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
         }
         peer.silence.record_frame(now);
         (peer.received_at, peer.write_latency) = (now, health.write_latency);
@@ -98,17 +92,9 @@ impl Monitor {
         }
     }
 
-    pub fn record_disconnection(&mut self, now: MonotonicTime, node: NodeId) {
+    pub fn record_disconnection(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.round_trips.restart_probe();
-            peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
-        }
-    }
-
-    /// Keeps leaderships away from `node`, which can look healthy once it has lost its load.
-    pub fn record_slow_leader(&mut self, now: MonotonicTime, node: NodeId) {
-        if let Some(peer) = self.peers.get_mut(&node) {
-            peer.stable_at = now + STABILITY_AFTER_DEGRADATION;
         }
     }
 
@@ -152,31 +138,33 @@ impl Monitor {
         self.network_delay = queueing_delay.max(median.unwrap_or_default());
         self.slow_peers = NodeMask::default();
         for (&node, peer) in &mut self.peers {
-            let round_trip =
-                peer.round_trips.get_delay().filter(|_| peer.round_trips.is_significant());
             let link_kind = match peer.round_trips.is_lossy() {
                 true => DegradationKind::Retransmissions,
                 false => DegradationKind::RoundTrips,
             };
             let measurements = [
-                (link_kind, round_trip.unwrap_or_default(), self.network_delay),
+                (link_kind, peer.round_trips.get_latest_sample(), self.network_delay),
                 (DegradationKind::Writes, peer.write_latency, own_write_latency),
             ];
-            peer.degradation = (measurements.into_iter())
+            let finding = (measurements.into_iter())
                 .map(|(kind, delay, reference)| Degradation { node, kind, delay, reference })
-                .find(|slow| peer.is_responding(now) && is_much_slower(slow.delay, slow.reference));
-            let Some(Degradation { kind, .. }) = peer.degradation else {
-                peer.degraded_ticks = 0;
-                continue;
+                .find(|slow| is_much_slower(slow.delay, slow.reference));
+            peer.evidence = match finding {
+                _ if !peer.is_responding(now) => 0,
+                Some(slow) => {
+                    let evidence = (slow.delay * MIN_EVIDENCE_PER_TICK)
+                        .div_duration_f32(compute_slow_delay(slow.reference));
+                    SLOW_EVIDENCE.min(peer.evidence + MAX_EVIDENCE_PER_TICK.min(evidence as u32))
+                }
+                None => peer.evidence.saturating_sub(1),
             };
-            peer.degraded_ticks += 1;
-            if kind != DegradationKind::Writes {
-                self.slow_peers.insert(node);
-            } else if peer.degraded_ticks >= PERSISTENT_SLOW_TICKS {
-                peer.stable_at = now + STABILITY_AFTER_DEGRADATION;
+            match peer.evidence {
+                0 => peer.degradation = None,
+                SLOW_EVIDENCE => peer.degradation = finding,
+                _ => {}
             }
-            if peer.degraded_ticks >= TRANSIENT_SLOW_TICKS {
-                peer.stable_at = peer.stable_at.max(now + STABILITY_AFTER_OUTAGE);
+            if peer.degradation.is_some() {
+                self.slow_peers.insert(node);
             }
         }
     }
@@ -205,13 +193,8 @@ impl Monitor {
         self.peers.get(&node).map_or(self.policy.initial, |peer| peer.silence.get_timeout())
     }
 
-    pub fn is_stable(&self, now: MonotonicTime, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.stable_at <= now)
-    }
-
     pub fn list_degradations(&self) -> Vec<Degradation> {
-        let peers = self.peers.values().filter(|peer| peer.degraded_ticks >= REPORTED_SLOW_TICKS);
-        peers.filter_map(|peer| peer.degradation).collect()
+        self.peers.values().filter_map(|peer| peer.degradation).collect()
     }
 }
 
@@ -221,7 +204,7 @@ mod tests {
     use tailfold_protocol::Role;
 
     use super::*;
-    use crate::{ProposalInterval, TICK};
+    use crate::{ProposalInterval, TICK, TICKS_PER_SECOND};
 
     /// The link to the other follower has a round trip of 1 ms.
     fn is_leader_slow(inputs_per_second: u64, round_trip_ms: u64) -> bool {

@@ -91,11 +91,6 @@ impl RoundTrips {
     pub fn get_latest_sample(&self) -> Duration {
         self.window[(self.sampled_tick_count + WINDOW_TICKS - 1) % WINDOW_TICKS]
     }
-
-    /// Returns whether [`Self::get_delay`] rests on enough samples to judge the peer.
-    pub fn is_significant(&self) -> bool {
-        self.sampled_tick_count >= SIGNIFICANT_TICKS
-    }
 }
 
 #[cfg(test)]

@@ -58,17 +58,17 @@ fn to_ticks(duration: Duration) -> u32 {
 }
 
 impl Succession {
-    /// Starts an attempt against a leader that a majority finds slow. Returns such a leader.
-    pub fn tick(&mut self, raft: &mut RaftNode, view: GroupView<'_>) -> Option<NodeId> {
+    /// Starts an attempt against a leader that a majority finds slow.
+    pub fn tick(&mut self, raft: &mut RaftNode, view: GroupView<'_>) {
         let is_slow = |leader: &NodeId| {
             view.is_slow_for(*leader, view.node) && view.is_slow_for_majority(raft, *leader)
         };
-        let leader = raft.get_leader().filter(is_slow)?;
-        if view.now >= self.next_deposition_at {
+        if let Some(leader) = raft.get_leader().filter(is_slow)
+            && view.now >= self.next_deposition_at
+        {
             self.next_deposition_at = view.now + DEPOSITION_INTERVAL;
             self.begin_attempt(raft, view, leader, Suspicion::Slow);
         }
-        Some(leader)
     }
 
     fn begin_attempt(
@@ -114,7 +114,10 @@ impl Succession {
                 || attempt.ends_at <= now
                 || (attempt.ignores_leader_until <= now && !view.peers.is_silent(attempt.leader))
         });
-        let attempt = self.attempt.as_mut().filter(|_| can_campaign)?;
+        // An unfit follower leaves the attempt to the others, and campaigns after Raft's timeout.
+        let is_fit =
+            || !view.get_own_health().is_catching_up && !view.is_slow_for_majority(raft, view.node);
+        let attempt = self.attempt.as_mut().filter(|_| can_campaign && is_fit())?;
         if attempt.next_pre_vote_at <= now {
             attempt.next_pre_vote_at = now + get_pre_vote_interval(view);
             raft.campaign();
@@ -155,7 +158,7 @@ impl Succession {
 /// Extends Raft's timeouts where the measured delays exceed them.
 pub fn compute_timeouts(raft: &RaftNode, view: GroupView<'_>) -> Timeouts {
     let default = Timeouts::default();
-    let latency = view.estimate_worst_commit_latency(raft, view.node).unwrap_or_default();
+    let latency = view.estimate_vote_latency(raft).unwrap_or_default();
     // A candidate syncs its vote, and then its voters sync theirs.
     let extension_ticks = to_ticks(MAX_ELECTION_EXTENSION.min(2 * latency)).saturating_sub(1);
     let lease_ticks = match raft.get_leader() {

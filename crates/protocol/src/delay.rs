@@ -16,7 +16,12 @@ const MAX_CONFIRMATION_EXTENSION: Duration = Duration::from_millis(250);
 
 /// Returns whether `delay` is long in itself and in comparison with `reference`.
 pub fn is_much_slower(delay: Duration, reference: Duration) -> bool {
-    delay > reference.saturating_mul(3).saturating_add(Duration::from_millis(20))
+    delay > compute_slow_delay(reference)
+}
+
+/// Returns the delay above which [`is_much_slower`] holds.
+pub fn compute_slow_delay(reference: Duration) -> Duration {
+    reference.saturating_mul(3).saturating_add(Duration::from_millis(20))
 }
 
 /// The maximum of the samples in the current period and the previous one.

@@ -166,7 +166,7 @@ impl Profile {
             client: CoreConfig { timeout: self.client_timeout, ..CoreConfig::default() },
             replication: ReplicationConfig {
                 min_log_tail_bytes: scheduler.draw_item(&[0, 1 << 10]),
-                max_log_tail_bytes: scheduler.draw_item(&[2 << 10, 1 << 20]),
+                max_log_tail_bytes: Some(scheduler.draw_item(&[2 << 10, 1 << 20])),
                 max_unapplied_bytes: scheduler.draw_item(&[4 << 10, 1 << 20]),
                 min_available_bytes: 100 << 10,
                 seal_interval: Duration::from_secs(scheduler.draw_item(&[1, 60])),

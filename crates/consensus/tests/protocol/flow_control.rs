@@ -15,20 +15,50 @@ fn count_entry_bytes(messages: &[GroupMessage]) -> usize {
     entries.map(|entry| entry.data.len()).sum()
 }
 
-#[test]
-fn a_resumed_follower_receives_one_probe_and_then_a_bounded_window() {
+fn commit_entry(group: &mut Group, nodes: &[usize]) {
+    group
+        .update_raft(0, |raft| _ = raft.propose_entry(EntryKind::Command, vec![0; 100_000].into()));
+    group.run_tick(nodes);
+}
+
+/// Node 2 has missed 10 MB, and has yet to receive the heartbeats of that time.
+fn create_lagging_group() -> Group {
     let mut group = Group::new(3, 3);
     group.update_raft(0, |raft| raft.campaign());
     group.deliver_all(&[0, 1, 2]);
-    for _ in 0..100 {
-        group.update_raft(0, |raft| {
-            _ = raft.propose_entry(EntryKind::Command, vec![0; 100_000].into())
-        });
-        group.run_tick(&[0, 1]);
-    }
+    (0..100).for_each(|_| commit_entry(&mut group, &[0, 1]));
     let heartbeats = group.links.get_mut(&(0, 2)).unwrap();
     heartbeats.retain(|message| count_entry_bytes(std::slice::from_ref(message)) == 0);
     assert!(heartbeats.len() >= 100);
+    group
+}
+
+#[test]
+fn a_follower_catches_up_at_a_limited_rate_beside_live_commits() {
+    let mut group = create_lagging_group();
+    let get_last_index =
+        |group: &Group, node| group.get_raft(node).get_log().get_last_position().index.0;
+    for tick in 0.. {
+        let previous_index = get_last_index(&group, 2);
+        commit_entry(&mut group, &[0, 1, 2]);
+        if get_last_index(&group, 2) + 20 >= get_last_index(&group, 0) {
+            return assert!(tick >= 20, "it caught up in {tick} ticks");
+        }
+        assert!(get_last_index(&group, 2) - previous_index <= 8, "in tick {tick}");
+        assert!(tick < 50, "it does not catch up");
+    }
+}
+
+#[test]
+fn a_resumed_follower_receives_one_probe_and_then_a_bounded_window() {
+    let mut group = create_lagging_group();
+    // The rate is unlimited after a whole tick without commits.
+    (0..2).for_each(|_| group.run_tick(&[0, 1]));
+    group
+        .links
+        .get_mut(&(0, 2))
+        .unwrap()
+        .retain(|message| count_entry_bytes(std::slice::from_ref(message)) == 0);
 
     let mut round_sizes_bytes = Vec::new();
     while group.links.contains_key(&(0, 2)) {

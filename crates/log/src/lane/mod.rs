@@ -132,15 +132,14 @@ impl Lane {
             lane.sessions.publish_map(network, &map);
             lane.info.map = map;
         }
-        let now = lane.info.now.monotonic;
         let health = NodeHealth {
             wall_time: lane.info.now.wall,
             map_version: lane.info.map.version,
             write_latency: lane.writes.get_latency(lane.info.now.monotonic),
             is_disk_full: lane.info.node.is_disk_full(),
             is_stopping: lane.info.is_stopping,
-            is_catching_up: self.replicas.values().any(|replica| replica.is_catching_up(now)),
-            is_cut_off_from_agents: self.replicas.values().any(|replica| replica.is_cut_off(now)),
+            is_catching_up: lane.info.node.is_catching_up(lane.info.now.monotonic),
+            is_cut_off_from_agents: self.replicas.values().any(Replica::is_cut_off),
             peak_write_latency: lane.writes.get_peak_latency(),
             network_delay: lane.peers.monitor.get_network_delay(),
             slow_peers: lane.peers.monitor.get_slow_peers(),

@@ -143,7 +143,7 @@ impl Peers {
         let (node, peer) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(connection))?;
         peer.link = None;
         peer.next_connect_tick = self.tick_count + RECONNECT_TICKS;
-        self.monitor.record_disconnection(self.now, *node);
+        self.monitor.record_disconnection(*node);
         Some(*node)
     }
 

@@ -34,8 +34,9 @@ pub struct ReplicationConfig {
     /// may lead later.
     pub min_log_tail_bytes: u64,
     /// The entries before its checkpoint that a leader keeps for a lagging follower. A follower
-    /// that is further behind fetches the checkpoint.
-    pub max_log_tail_bytes: u64,
+    /// that is further behind fetches the checkpoint. By default the leaders share a quarter of the
+    /// memory budget.
+    pub max_log_tail_bytes: Option<u64>,
     /// A leader accepts no proposal while this much is unapplied.
     pub max_unapplied_bytes: u64,
     /// The rate at which one lane fetches checkpoints.
@@ -66,7 +67,7 @@ impl Default for ReplicationConfig {
     fn default() -> Self {
         Self {
             min_log_tail_bytes: 2 << 20,
-            max_log_tail_bytes: 16 << 20,
+            max_log_tail_bytes: None,
             max_unapplied_bytes: 16 << 20,
             transfer_bytes_per_second: 64 << 20,
             min_available_bytes: 256 << 20,

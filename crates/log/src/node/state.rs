@@ -7,16 +7,24 @@ use std::{
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     task::Waker,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tailfold_protocol::{GroupId, cluster::ClusterMap, replication::GroupReport};
+use tailfold_protocol::{
+    GroupId, MonotonicTime, Role, cluster::ClusterMap, replication::GroupReport,
+};
 use tailfold_storage::{Storage, fs::FileSystem, wal::Wal};
 
 use super::{
     HostMonitor, LogConfig, NodeError, Resources, data_directory::DataDirectory,
     time_floor::TimeFloor,
 };
+
+/// How long one sign of lag counts. Leaders send one at least every tick.
+const LAG_MEMORY: Duration = Duration::from_millis(200);
+/// The part of the memory budget in which leaders keep entries for followers that lag.
+const LOG_TAIL_MEMORY_PERCENT: u64 = 25;
 
 pub struct NodeState {
     pub config: LogConfig,
@@ -35,6 +43,8 @@ pub struct NodeState {
     reports: Mutex<BTreeMap<GroupId, GroupReport>>,
     available_bytes: AtomicU64,
     is_disk_full: AtomicBool,
+    /// A monotonic time.
+    catching_up_until: AtomicU64,
 }
 
 impl NodeState {
@@ -60,6 +70,7 @@ impl NodeState {
             reports: Mutex::default(),
             available_bytes: AtomicU64::new(0),
             is_disk_full: AtomicBool::new(false),
+            catching_up_until: AtomicU64::new(0),
             config,
         }
     }
@@ -115,6 +126,25 @@ impl NodeState {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Records that a replica is far behind its leader. All lanes share the network and the disk that its
+    /// catch-up uses, so none of them should take a leadership.
+    pub fn record_lag(&self, now: MonotonicTime) {
+        self.catching_up_until.fetch_max((now + LAG_MEMORY).0, Ordering::Relaxed);
+    }
+
+    pub fn is_catching_up(&self, now: MonotonicTime) -> bool {
+        now.0 < self.catching_up_until.load(Ordering::Relaxed)
+    }
+
+    /// Returns the size of the entries before its checkpoint that one leader may keep for a follower.
+    pub fn compute_max_log_tail_bytes(&self, map: &ClusterMap) -> u64 {
+        self.config.replication.max_log_tail_bytes.unwrap_or_else(|| {
+            let led_count = map.shards.len().div_ceil(map.list_nodes(Role::Log).count().max(1));
+            self.isolation.memory.get_limit_bytes() as u64 / 100 * LOG_TAIL_MEMORY_PERCENT
+                / led_count.max(1) as u64
+        })
     }
 
     pub fn get_available_bytes(&self) -> u64 {

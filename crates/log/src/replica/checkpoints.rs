@@ -4,6 +4,7 @@
 //!
 //! - Every replica seals at the same indexes: where the store asks for it, and at seal entries.
 //!   Only a leader with a damaged workload run adds a seal of its own.
+//! - A leader can apply entries that its own WAL lacks, but seals none of them.
 //! - Raft learns of a peer's checkpoint only once it is durable. Until then the old log stays.
 
 use bytes::Bytes;
@@ -31,6 +32,8 @@ pub struct Checkpoints {
     tick_count: u64,
     sealed_index: LogIndex,
     sealed_at: MonotonicTime,
+    /// The applied position, from when it needs a seal until it has one.
+    due_seal: Option<LogPosition>,
     /// The term and index of the last seal entry that this replica proposed.
     proposed_seal: LogPosition,
     /// Set by a seal that the peers lack. The store's next seal depends on its last one, so only a
@@ -60,6 +63,7 @@ impl Checkpoints {
             tick_count: 0,
             sealed_index,
             sealed_at: now,
+            due_seal: None,
             proposed_seal: LogPosition::default(),
             needs_seal_entry: false,
             released_index: LogIndex(0),
@@ -88,18 +92,35 @@ impl Checkpoints {
             Some(report_decode_failure(self.group, &format!("entry {index}"), cause));
     }
 
-    /// Seals after the entry at `position` if it or the store asks for that.
+    /// Makes a seal due after the entry at `position` if it or the store asks for that.
     pub fn record_applied_entry(
+        &mut self,
+        store: &GroupStore,
+        position: LogPosition,
+        kind: EntryKind,
+    ) {
+        assert!(
+            self.due_seal.is_none(),
+            "entry {position:?} was applied before {:?}",
+            self.due_seal
+        );
+        if kind == EntryKind::Seal || store.should_seal() {
+            self.needs_seal_entry &= kind != EntryKind::Seal;
+            self.due_seal = Some(position);
+        }
+    }
+
+    /// Seals if that is due. Returns false while the seal waits for this replica's own WAL.
+    pub fn complete_seal(
         &mut self,
         raft: &RaftNode,
         service: &mut dyn Service,
         now: MonotonicTime,
-        (position, kind): (LogPosition, EntryKind),
-    ) {
-        if kind == EntryKind::Seal || service.get_store().should_seal() {
-            self.needs_seal_entry &= kind != EntryKind::Seal;
+    ) -> bool {
+        if let Some(position) = self.due_seal.take_if(|_| raft.is_applied_index_durable()) {
             self.seal_checkpoint(raft, service, now, position);
         }
+        self.due_seal.is_none()
     }
 
     /// Starts over at a peer's `checkpoint`, which the service has adopted.
@@ -121,6 +142,8 @@ impl Checkpoints {
         now: MonotonicTime,
         LogPosition { term, index }: LogPosition,
     ) {
+        assert!(raft.is_applied_index_durable(), "the WAL lacks entry {index} of its checkpoint");
+        self.due_seal = None;
         let consensus_state = encode_versioned(raft.get_applied_membership()).into();
 
         let service_state = service.encode_state().into();
@@ -208,7 +231,10 @@ impl Checkpoints {
         conflict_index: LogIndex,
     ) {
         let LogPosition { term, index } = raft.get_log().get_last_position();
-        if raft.get_applied_index() == index && self.sealed_index < index {
+        if raft.get_applied_index() == index
+            && raft.is_applied_index_durable()
+            && self.sealed_index < index
+        {
             tracing::error!(group = %self.group, %conflict_index, "the leader lacks committed entries of this replica, which keeps them and stops replicating");
             self.seal_checkpoint(raft, service, now, LogPosition { term, index });
         }
@@ -291,6 +317,7 @@ impl Checkpoints {
     ) {
         let index = raft.get_applied_index();
         if raft.is_leader()
+            && raft.is_applied_index_durable()
             && self.can_apply()
             && service.get_store().needs_workload_rewrite()
             && let Some(term) = raft.get_log().get_term(index)

@@ -64,9 +64,6 @@ const MAX_UNAPPLIED_BYTES_TO_LEAD: u64 = 4 << 20;
 /// The longest time for which the stored commit index of an idle group lags.
 const COMMIT_WRITE_INTERVAL_TICKS: u64 = TICKS_PER_SECOND / 2;
 
-/// How long one sign of lag counts. Leaders send one at least every tick.
-const CATCH_UP_MEMORY: Duration = Duration::from_millis(200);
-
 pub struct Replica {
     group: GroupId,
     raft: RaftNode,
@@ -81,7 +78,6 @@ pub struct Replica {
     load: LoadMeter,
     random: Xoshiro256PlusPlus,
     tick_count: u64,
-    catching_up_until: MonotonicTime,
 }
 
 impl Replica {
@@ -118,7 +114,7 @@ impl Replica {
             load: LoadMeter::default(),
             random,
             tick_count: 0,
-            catching_up_until: MonotonicTime::default(),
+
             raft,
         })
     }
@@ -127,14 +123,9 @@ impl Replica {
         self.host.get_store()
     }
 
-    /// Returns whether peers should keep leaderships from this lane because the replica lags.
-    pub fn is_catching_up(&self, now: MonotonicTime) -> bool {
-        now < self.catching_up_until
-    }
-
     /// Returns whether peers should keep leaderships from this lane because it reached no agent.
-    pub fn is_cut_off(&self, now: MonotonicTime) -> bool {
-        self.leadership.is_cut_off(now)
+    pub fn is_cut_off(&self) -> bool {
+        self.leadership.is_cut_off()
     }
 
     pub fn get_raft(&self) -> &RaftNode {
@@ -190,7 +181,7 @@ impl Replica {
             return false;
         }
         if indicates_lag(&message.body) {
-            self.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
+            lane.node.record_lag(lane.now.monotonic);
         }
         self.raft.set_follower_status(FollowerStatus {
             can_lead: self.can_campaign(lane)
@@ -247,7 +238,7 @@ impl Replica {
     pub fn tick(&mut self, lane: &LaneInfo, peers: &mut Peers) {
         self.tick_count += 1;
         if self.is_backlogged(lane) {
-            self.catching_up_until = lane.now.monotonic + CATCH_UP_MEMORY;
+            lane.node.record_lag(lane.now.monotonic);
         }
         if self.tick_count.is_multiple_of(COMMIT_WRITE_INTERVAL_TICKS) {
             self.raft.store_commit_index();
@@ -289,11 +280,7 @@ impl Replica {
         self.leadership.tick(&mut self.raft, lane.view_group(self.group, peers), condition);
         let followers = self.raft.list_followers().map(|follower| follower.replica.get_node());
         followers.chain(self.raft.get_leader()).for_each(|node| peers.monitor.watch_peer(node));
-        if let Some(leader) =
-            self.succession.tick(&mut self.raft, lane.view_group(self.group, peers))
-        {
-            peers.monitor.record_slow_leader(lane.now.monotonic, leader);
-        }
+        self.succession.tick(&mut self.raft, lane.view_group(self.group, peers));
     }
 
     /// Advances the replacement of a suspected leader. Returns the time of the next call.
@@ -350,6 +337,7 @@ impl Replica {
         };
         let mut applied_bytes = 0;
         while applied_bytes < limit_bytes && self.checkpoints.can_apply()
+&& self.checkpoints.complete_seal(&self.raft, self.host.get_service(), lane.now.monotonic)
 // A leader refuses inputs instead, so that steps and reads continue.
 && (self.raft.is_leader() || !self.host.get_store().is_backlogged())
 && let Some((index, entry)) = self.raft.get_next_committed_entry()
@@ -379,7 +367,7 @@ impl Replica {
             self.raft.compact_log(
                 durable_index,
                 config.min_log_tail_bytes,
-                config.max_log_tail_bytes,
+                lane.node.compute_max_log_tail_bytes(&lane.map),
             );
         }
         Ok(applied_bytes >= limit_bytes)
@@ -407,12 +395,7 @@ impl Replica {
         let (service, position) =
             (self.host.get_service(), LogPosition { term: entry.term, index });
         self.backup.record_entry(io.lane, service, index, entry);
-        self.checkpoints.record_applied_entry(
-            &self.raft,
-            service,
-            io.lane.now.monotonic,
-            (position, entry.kind),
-        );
+        self.checkpoints.record_applied_entry(service.get_store(), position, entry.kind);
         Ok(())
     }
 

@@ -18,7 +18,7 @@ impl Simulation {
     /// Leaves `nodes[1]` cut off behind the start of the leader's log, and `nodes[2]` dead.
     fn create_lagging_majority(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
         let config = &mut self.world.config.replication;
-        (config.min_log_tail_bytes, config.max_log_tail_bytes) = (0, 0);
+        (config.min_log_tail_bytes, config.max_log_tail_bytes) = (0, Some(0));
         config.seal_interval = SECOND;
         nodes.iter().for_each(|node| self.world.kill_process(*node));
         nodes.iter().try_for_each(|node| self.start_node(*node))?;

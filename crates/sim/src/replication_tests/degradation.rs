@@ -182,3 +182,51 @@ fn a_leader_with_delayed_packets_does_not_suspect_its_agents() {
         Ok(())
     });
 }
+
+#[test]
+fn a_quorum_masks_stalls_of_the_leaders_disk() {
+    for replica_count in [3, 5] {
+        run_scenario(replica_count.into(), replica_count, |simulation, nodes| {
+            let term = simulation.fetch_term(nodes[1])?;
+            let mut latencies = Vec::new();
+            for _ in 0..20 {
+                simulation.world.get_host(nodes[0]).added_write_latency = 100 * MS;
+                let start = simulation.world.scheduler.now;
+                assert_eq!(simulation.append_one_input(MAX_STALL)?, AppendState::Acknowledged);
+                latencies.push(simulation.world.scheduler.now.duration_since(start));
+                simulation.world.get_host(nodes[0]).added_write_latency = Duration::ZERO;
+                simulation.run_for(SECOND)?;
+            }
+            // An append that follows a seal waits for the leader's WAL.
+            latencies.sort();
+            assert!(latencies[14] < 50 * MS, "{latencies:?}");
+            assert_eq!(simulation.fetch_term(nodes[1])?, term);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn an_input_that_only_the_followers_synced_survives_the_leaders_power_loss() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.world.get_host(nodes[0]).added_write_latency = 10 * SECOND;
+        simulation.require_append_latency(MS, 1_000)?;
+        simulation.world.cut_power(nodes[0]);
+        simulation.world.get_host(nodes[0]).added_write_latency = Duration::ZERO;
+        simulation.start_node(nodes[0])?;
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+fn short_delays_of_the_leader_cause_no_election() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let term = simulation.fetch_term(nodes[1])?;
+        for _ in 0..20 {
+            simulation.pause_process(nodes[0], 55 * MS)?;
+            simulation.run_continuous_appends(750 * MS)?;
+        }
+        assert_eq!(simulation.fetch_term(nodes[1])?, term);
+        Ok(())
+    });
+}

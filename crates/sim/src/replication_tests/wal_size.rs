@@ -37,7 +37,7 @@ fn a_group_without_a_majority_does_not_pin_the_shared_wal() {
 #[test]
 fn a_follower_that_fetches_a_checkpoint_does_not_pin_the_shared_wal() {
     run_scenario(3, 3, |simulation, nodes| {
-        simulation.world.config.replication.max_log_tail_bytes = 2 << 10;
+        simulation.world.config.replication.max_log_tail_bytes = Some(2 << 10);
         nodes.iter().for_each(|node| simulation.world.kill_process(*node));
         nodes[..2].iter().try_for_each(|node| simulation.start_node(*node))?;
         simulation.measure_append_latency(10 * SECOND)?;
