@@ -67,3 +67,5 @@ costs at least 2,016 manifests for each deletion. The leader now lists its expir
 ## Results
 
 See [Backup](../docs/backup.md#measurements).
+
+Later work on restores is in [restore-faults.md](restore-faults.md) and [clock-corrections.md](clock-corrections.md).
