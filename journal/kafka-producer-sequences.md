@@ -32,11 +32,5 @@ the parts in flight. The price is that a new connection needs every shard.
 | Acknowledging batches independently | | An acknowledgement covers an unsaved batch |
 | A definitive error for every gap | | A partly saved batch gets it, and its producer would renumber it |
 
-Wrapping and expiry have unit tests and are not in the model.
-
-## The workload quota
-
-A shard refuses single records of new keys, and Kafka has one result for a batch. Consuming the sequence
-and failing the batch would lose records silently whenever that response is lost and the next one
-succeeds. A shard therefore refuses the whole part with a retriable error. That blocks the producer until
-its delivery timeout, and loses nothing.
+Wrapping has unit tests and is not in the model. kafka-producer-errors.md covers expiry, definitive errors and the
+workload quota, for which the first design was wrong.
