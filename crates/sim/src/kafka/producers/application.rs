@@ -260,7 +260,6 @@ impl Application {
                 created_at,
                 skipped_time,
                 is_acknowledged: false,
-                gateway: 0,
                 had_unknown_outcome: false,
                 may_repeat: false,
             };
@@ -293,7 +292,7 @@ impl Application {
                 && producer.transport.prepare_send()
                 && let Some(attempt) = producer.rules.take_attempt(topic, now)
             {
-                self.record_transmission(&attempt.records, producer.transport.leader);
+                self.exempt_late_retries(&attempt.records);
                 let request = build_request(&self.ledger.lock(), &attempt);
                 producer.transport.send_attempt(attempt, request);
             }
@@ -310,13 +309,12 @@ impl Application {
         Ok(())
     }
 
-    fn record_transmission(&self, ids: &[RecordId], gateway: usize) {
+    fn exempt_late_retries(&self, ids: &[RecordId]) {
         let skipped_time = self.context.lock_state().skipped_time;
         let lifetime = self.context.client.get_cluster_map().retention.audit_horizon.max(DAY);
         for id in ids {
             let record = &mut self.ledger.lock().records[*id];
             let age = skipped_time - record.skipped_time + 10 * MINUTE;
-            record.gateway = gateway;
             record.may_repeat |= record.had_unknown_outcome && age >= lifetime;
         }
     }
@@ -369,11 +367,9 @@ impl Application {
                 ids.into_iter().for_each(|id| allow_repetition(&mut records[id]));
             }
             Report::RenumberedAfterError { records: ids, causes } => {
-                let Record { topic, gateway, .. } = records[ids[0]];
-                if causes
-                    .iter()
-                    .any(|id| records[*id].topic != topic && records[*id].gateway != gateway)
-                {
+                let has_two_connections = self.options.leader_change_probability > 0.0;
+                let topic = records[ids[0]].topic;
+                if has_two_connections && causes.iter().any(|id| records[*id].topic != topic) {
                     ids.into_iter().for_each(|id| allow_repetition(&mut records[id]));
                 }
             }

@@ -35,8 +35,6 @@ pub struct Record {
     /// The sum of the clocks' jumps at its creation.
     pub skipped_time: Duration,
     pub is_acknowledged: bool,
-    /// The index of the gateway of its last transmission.
-    pub gateway: usize,
     /// Whether a transmission ended without telling the producer that nothing was saved.
     pub had_unknown_outcome: bool,
     /// Whether it met one of the cases in which no broker can recognize a retry.

@@ -5,8 +5,9 @@
 //! with batches in flight while the clocks pass the lifetime of their state.
 //!
 //! A record may be saved twice only where no broker can recognize the retry. Either librdkafka has
-//! renumbered it, after another record's delivery timeout or after another gateway's error for
-//! another topic, which an idempotency key must withstand. Or the retry comes after the horizon.
+//! renumbered it, after another record's delivery timeout or after another topic's error while it
+//! is connected to both gateways; an idempotency key must withstand that. Or the retry comes after
+//! the horizon.
 
 mod application;
 mod java;

@@ -19,7 +19,7 @@ use super::{
     rules::{Attempt, MAX_IN_FLIGHT_COUNT},
 };
 use crate::kafka::{
-    ClientContext, GATEWAYS, PRODUCER_APPS, connection::Connection, runtime::POLL_INTERVAL,
+    ClientContext, DAY, GATEWAYS, PRODUCER_APPS, connection::Connection, runtime::POLL_INTERVAL,
 };
 
 const PRODUCE_VERSION: i16 = 8;
@@ -73,7 +73,8 @@ enum Link {
 #[derive(Clone)]
 enum Stall {
     /// They reach the gateway after the producer has closed the connection, as after a freeze.
-    Requests(Vec<ProduceRequest>),
+    /// Each has the sum of the clocks' jumps at its transmission.
+    Requests(Vec<(ProduceRequest, Duration)>),
     Responses,
 }
 
@@ -117,7 +118,9 @@ impl Transport {
             );
         }
         match stall {
-            Some(Stall::Requests(requests)) => requests.push(request),
+            Some(Stall::Requests(requests)) => {
+                requests.push((request, self.context.lock_state().skipped_time))
+            }
             // The next poll detects a closed connection.
             _ => drop(connection.send_request(PRODUCE_VERSION, &request).now_or_never()),
         }
@@ -169,9 +172,14 @@ impl Transport {
         };
         if let Some(Stall::Requests(requests)) = stall {
             let delay = self.context.draw_duration(POLL_INTERVAL, MAX_REQUEST_DELAY);
+            let context = self.context.clone();
             self.context.spawn_task(async move {
                 sleep(delay).await;
-                for request in &requests {
+                // No delay exceeds the shortest lifetime of a producer or an idempotency key.
+                let skipped_time = context.lock_state().skipped_time;
+                for (request, _) in
+                    requests.iter().filter(|(_, time)| skipped_time - *time < DAY / 2)
+                {
                     let _ = connection.send_request(PRODUCE_VERSION, request).await;
                 }
                 sleep(delay).await;
