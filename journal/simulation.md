@@ -48,7 +48,7 @@ are stalls unless marked:
 ## Targeted seeds
 
 Three stalls in 200,000 seeds meant that random times rarely reach a half-finished comparison or promotion. A third model,
-which wrote none of the product, therefore made half of the seeds targeted; `docs/testing.md` describes them. The others
+which wrote none of the product, therefore made half of the seeds targeted; `docs/internals/testing.md` describes them. The others
 kept their meaning.
 
 | Step | Result |

@@ -170,7 +170,7 @@ def run_case(name: str, arguments: argparse.Namespace) -> Report | None:
 
 
 def format_summary(report: Report) -> str:
-    """Returns one line with the fields that docs/benchmarks.md lists."""
+    """Returns one line with the fields that docs/internals/benchmarks.md lists."""
 
     def format_values(*values: float | None) -> str:
         return "/".join(
