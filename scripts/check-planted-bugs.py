@@ -17,6 +17,7 @@ CLEAN_STOP_MODEL = "checks::holds_for_a_clean_stop"
 RECOVERY_MODEL = "checks::holds_for_a_recovery_and_a_return_to_an_earlier_host"
 FIVE_REPLICA_MODEL = "checks::holds_for_five_replicas"
 MEMBERSHIP_MODEL = "checks::holds_across_membership_changes"
+STALLED_DISK_MODEL = "checks::holds_while_the_leaders_disk_stalls"
 SCENARIOS = "scenarios::scenario_files_match_their_expected_output"
 
 
@@ -32,6 +33,20 @@ class Bug:
 
 
 BUGS = [
+    Bug(
+        "count-the-leaders-unsynced-entries",
+        "leader.rs",
+        "find_quorum_value(self.log.get_durable_index(),",
+        "find_quorum_value(self.log.get_last_position().index,",
+        STALLED_DISK_MODEL,
+    ),
+    Bug(
+        "mark-an-unsynced-entry",
+        "restart.rs",
+        "self.log.get_durable_committed_position()",
+        "self.log.get_committed_position()",
+        STALLED_DISK_MODEL,
+    ),
     Bug(
         "trust-every-disk",
         "restart.rs",

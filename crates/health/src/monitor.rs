@@ -32,6 +32,7 @@ struct PeerMonitor {
     received_at: MonotonicTime,
     write_latency: Duration,
     degradation: Option<Degradation>,
+    has_new_sample: bool,
     evidence: u32,
 }
 
@@ -69,6 +70,7 @@ impl Monitor {
             received_at: now,
             write_latency: Duration::ZERO,
             degradation: None,
+            has_new_sample: false,
             evidence: 0,
         });
         if !peer.is_responding(now) {
@@ -128,7 +130,7 @@ impl Monitor {
         let mut delays = Vec::new();
         for peer in self.peers.values_mut() {
             peer.silence.set_watched(now, std::mem::take(&mut peer.is_watch_requested));
-            peer.round_trips.tick(now, peer.silence.is_watched());
+            peer.has_new_sample = peer.round_trips.tick(now, peer.silence.is_watched());
             let delay = peer.round_trips.get_delay().filter(|_| peer.is_responding(now));
             // The reference must not rise later than the delays that are compared with it.
             delays.extend(delay.map(|delay| delay.max(peer.round_trips.get_latest_sample())));
@@ -151,6 +153,8 @@ impl Monitor {
                 .find(|slow| is_much_slower(slow.delay, slow.reference));
             peer.evidence = match finding {
                 _ if !peer.is_responding(now) => 0,
+                // An idle link repeats one sample for many ticks.
+                Some(_) if !peer.has_new_sample => peer.evidence,
                 Some(slow) => {
                     let evidence = (slow.delay * MIN_EVIDENCE_PER_TICK)
                         .div_duration_f32(compute_slow_delay(slow.reference));

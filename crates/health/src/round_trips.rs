@@ -64,10 +64,11 @@ impl RoundTrips {
     }
 
     /// `has_heartbeats` is whether the peer sends a frame in every tick, so that an echo is due.
-    pub fn tick(&mut self, now: MonotonicTime, has_heartbeats: bool) {
+    /// Returns whether the tick has a sample.
+    pub fn tick(&mut self, now: MonotonicTime, has_heartbeats: bool) -> bool {
         let lower_bound = (self.probe_sent_at.filter(|_| has_heartbeats && self.delay.is_some()))
             .map(|sent_at| now.duration_since(sent_at + TICK).max(self.latest_sample));
-        let Some(sample) = self.max_in_tick.take().or(lower_bound) else { return };
+        let Some(sample) = self.max_in_tick.take().or(lower_bound) else { return false };
         let sample = if self.is_lossy() { sample.max(LOSSY_ROUND_TRIP) } else { sample };
         // A link without heartbeats has few samples, of which two are significant.
         for _ in 0..if has_heartbeats { 1 } else { SIGNIFICANT_TICKS - 1 } {
@@ -78,6 +79,7 @@ impl RoundTrips {
         let rank = SIGNIFICANT_TICKS.min(self.sampled_tick_count);
         window.sort_unstable();
         self.delay = Some(window[WINDOW_TICKS / 2].max(window[WINDOW_TICKS - rank] / 2));
+        true
     }
 
     pub fn is_lossy(&self) -> bool {

@@ -17,6 +17,7 @@ const BUDGET: Budget = Budget {
     images: 1,
     clean_stops: 0,
     delays: 0,
+    disk_stalls: 0,
 };
 const THREE_REPLICAS: GroupModel = GroupModel {
     voter_count: 3,
@@ -68,6 +69,18 @@ fn assert_correct(budget: Budget) {
 #[test]
 fn holds_for_a_recovery_and_a_return_to_an_earlier_host() {
     assert_correct(Budget { images: 0, ..BUDGET });
+}
+
+#[test]
+fn holds_while_the_leaders_disk_stalls() {
+    assert_correct(Budget {
+        elections: 1,
+        proposals: 1,
+        restarts: 1,
+        images: 0,
+        disk_stalls: 1,
+        ..BUDGET
+    });
 }
 
 #[test]
@@ -127,6 +140,7 @@ fn holds_on_random_paths_with_faults_of_every_node() {
             images: 4,
             clean_stops: 3,
             delays: 4,
+            disk_stalls: 0,
         };
         let model = GroupModel {
             voter_count,

@@ -1,4 +1,4 @@
-//! One node's process, disk and marks. Every write is durable at once.
+//! One node's process, disk and marks. A write is durable at once, unless the disk stalls.
 
 use serde::{Serialize, de::DeserializeOwned};
 use tailfold_consensus::{HardState, LogTail, Mark, Output, RaftNode, Startup};
@@ -71,6 +71,8 @@ pub struct Host {
     write_sequence: u64,
     /// While the node has not caught up after a loss of data, the first incarnation after that loss.
     first_incarnation_after_loss: Option<u32>,
+    stalled_outputs: Option<Vec<Output>>,
+    resumed_outputs: Vec<Output>,
 }
 
 /// Replaces the generation 0 that follows the fields `prefix` in the encoding of `value`.
@@ -104,6 +106,8 @@ impl Host {
             start_count: 1,
             write_sequence: 1,
             first_incarnation_after_loss: None,
+            stalled_outputs: None,
+            resumed_outputs: Vec::new(),
         }
     }
 
@@ -119,6 +123,7 @@ impl Host {
 
     pub fn restart(&mut self, disk: DiskSource, mark: MarkSource) {
         self.start_count += 1;
+        self.stalled_outputs = None;
         if disk != DiskSource::Current {
             self.disk =
                 if disk == DiskSource::Image { self.image.0.clone() } else { Disk::default() };
@@ -150,7 +155,9 @@ impl Host {
     /// Installs the applied state of `source` as a checkpoint, if this replica requires one.
     pub fn fetch_checkpoint(&mut self, source: &RaftNode) {
         let index = source.get_applied_index();
-        if self.raft.get_required_checkpoint_index().is_some_and(|required| required <= index) {
+        if !self.is_disk_stalled()
+            && self.raft.get_required_checkpoint_index().is_some_and(|required| required <= index)
+        {
             let position =
                 source.get_log().get_position(index).expect("the tail holds applied_index");
             self.disk.log.move_base(position);
@@ -159,24 +166,61 @@ impl Host {
         }
     }
 
+    pub fn is_disk_stalled(&self) -> bool {
+        self.stalled_outputs.is_some()
+    }
+
+    /// Holds the writes, and the messages that wait for them, until [`Self::resume_disk`].
+    pub fn stall_disk(&mut self) {
+        self.stalled_outputs = Some(Vec::new());
+    }
+
+    pub fn resume_disk(&mut self) {
+        self.resumed_outputs = self.stalled_outputs.take().unwrap_or_default();
+    }
+
+    /// Returns whether the disk holds every position that the current mark names.
+    pub fn is_mark_stored(&self) -> bool {
+        self.raft.get_mark().is_none_or(|mark| self.disk.log.contains(mark.committed))
+    }
+
+    fn execute_write(&mut self, output: &Output) {
+        let Some(write) = &output.write else { return };
+        if !write.entries.is_empty() {
+            self.disk.log.replace_suffix(write.first_index, write.entries.iter().cloned());
+        }
+        self.disk.state = Some(write.state.clone());
+        self.raft.handle_durable_write(write.receipt);
+    }
+
     /// Executes the writes of the replica's outputs, applies its entries, and returns the outputs.
     pub fn drain_outputs(&mut self) -> Vec<Output> {
-        let mut outputs = Vec::new();
+        let mut outputs = std::mem::take(&mut self.resumed_outputs);
+        outputs.iter().for_each(|output| self.execute_write(output));
         while let output = self.raft.take_output(self.write_sequence)
             && output != Output::default()
         {
-            if let Some(write) = &output.write {
-                if !write.entries.is_empty() {
-                    self.disk.log.replace_suffix(write.first_index, write.entries.iter().cloned());
+            match &mut self.stalled_outputs {
+                Some(stalled) => {
+                    let Output { write, messages, messages_after_sync } = output;
+                    outputs.push(Output { messages, ..Output::default() });
+                    // A repeated reply is lost, which keeps the number of states finite.
+                    let held = Output { write, messages: Vec::new(), messages_after_sync };
+                    if held != Output::default() && !stalled.contains(&held) {
+                        stalled.push(held);
+                    }
                 }
-                self.disk.state = Some(write.state.clone());
-                self.raft.handle_durable_write(write.receipt);
+                None => {
+                    self.execute_write(&output);
+                    outputs.push(output);
+                }
             }
-            outputs.push(output);
         }
         self.marks[0] =
             self.raft.get_mark().or(self.marks[0].filter(|_| !self.raft.has_stop_token()));
-        self.raft.advance_applied_index(self.raft.get_commit_index());
+        while let Some((index, _)) = self.raft.get_next_committed_entry() {
+            self.raft.advance_applied_index(index);
+        }
         let own_id = self.raft.get_replica_id();
         let is_member = self.raft.get_membership().has_member(own_id);
         self.first_incarnation_after_loss

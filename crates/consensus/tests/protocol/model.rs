@@ -6,7 +6,7 @@
 //!
 //! # Simplifications
 //!
-//! - Writes are durable and committed entries are applied at once. The simulator delays both.
+//! - Committed entries are applied as early as possible, and only a leader's disk starts to stall.
 //! - A request and its reply are one action. One reply at a time can be delayed for any duration.
 //! - No tick occurs. A replica can campaign at any time, wins each pre-vote, and finds no lease.
 //! - A removed replica keeps running, so there is no tombstone.
@@ -42,6 +42,7 @@ pub struct Budget {
     pub images: u8,
     pub clean_stops: u8,
     pub delays: u8,
+    pub disk_stalls: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +88,8 @@ pub enum Action {
     },
     DeliverDelayedReply,
     CaptureImage(usize),
+    StallDisk(usize),
+    ResumeDisk(usize),
     /// With `is_redundant`, every peer's reply arrives, starting with that of `holder`.
     StopCleanly {
         node: usize,
@@ -237,7 +240,10 @@ impl Budget {
             Action::Propose(_) => &mut self.proposals,
             Action::ChangeMembership { .. } => &mut self.membership_changes,
             Action::Exchange { delays_reply: true, .. } => &mut self.delays,
-            Action::Exchange { .. } | Action::DeliverDelayedReply => return Some(self),
+            Action::StallDisk(_) => &mut self.disk_stalls,
+            Action::Exchange { .. } | Action::DeliverDelayedReply | Action::ResumeDisk(_) => {
+                return Some(self);
+            }
             Action::CaptureImage(_) => &mut self.images,
             Action::StopCleanly { .. } => &mut self.clean_stops,
             Action::Restart { .. } => &mut self.restarts,
@@ -311,6 +317,10 @@ impl Model for GroupModel {
             }
             actions.extend((!raft.is_leader()).then_some(Action::Campaign(node)));
             actions.extend(raft.can_propose().then_some(Action::Propose(node)));
+            actions.extend(match group.hosts[node].is_disk_stalled() {
+                true => Some(Action::ResumeDisk(node)),
+                false => raft.is_leader().then_some(Action::StallDisk(node)),
+            });
             if raft.can_change_membership() {
                 self.list_membership_changes(group, node, actions);
             }
@@ -334,6 +344,8 @@ impl Model for GroupModel {
         match action {
             Action::Campaign(index) => state.start_election(index),
             Action::Propose(leader) => group.propose_entry(leader),
+            Action::StallDisk(node) => group.update_host(node, Host::stall_disk),
+            Action::ResumeDisk(node) => group.update_host(node, Host::resume_disk),
             Action::ChangeMembership { leader, member, role } => {
                 group.change_membership(leader, member, role)
             }
@@ -387,6 +399,21 @@ impl Model for GroupModel {
             Property::always("no committed entry is lost", |_, state: &State| {
                 !state.group.has_lost_committed_entry
             }),
+            Property::always(
+                "a mark names only entries that its disk holds",
+                |_, state: &State| state.group.hosts.iter().all(|host| host.is_mark_stored()),
+            ),
+            Property::sometimes(
+                "a leader applies an entry that its disk lacks",
+                |model: &Self, state: &State| {
+                    model.budget.disk_stalls == 0
+                        || state
+                            .group
+                            .hosts
+                            .iter()
+                            .any(|host| !host.raft.is_applied_index_durable())
+                },
+            ),
             Property::always(
                 "the group resumes once every node runs",
                 |model: &Self, state: &State| {
