@@ -1,128 +1,141 @@
-//! Decides whose appends wait when the agents are behind.
+//! Counts each application's inputs that wait for the agents, and derives its credit for more.
 
-use tailfold_flow_control::{Admission, WorkSize};
 use tailfold_protocol::AppId;
 
 use crate::route::Route;
 
-/// An application's appends wait while more of its inputs than this wait for the agents.
+/// Limits what one workload adds to its application's backlog, so that it delays no other.
+const MAX_BACKLOG_PER_WORKLOAD: u32 = 2048;
 const MAX_BACKLOG_COUNT: u64 = 32_768;
-/// The limit while an agent is saturated, for which every waiting input of the shard counts.
-pub(crate) const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
+/// The limit while an agent is saturated, for which every waiting input counts.
+const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
 
+/// An application's waiting inputs in the workloads that are neither paused nor stalled.
 #[derive(Clone, Copy, Default)]
-struct Backlog {
-    /// The waiting inputs of the workloads that are not stalled.
+pub struct Backlog {
     input_count: u64,
-    /// The cost of the recent inputs, which halves at each tick.
-    input_cost: u64,
-    /// Whether an agent has named the application since the last update of `admission`.
+    /// The inputs that are known to be messages.
+    pub message_count: u64,
+    /// These two count up to `MAX_BACKLOG_PER_WORKLOAD` for each workload.
+    capped_input_count: u64,
+    pub capped_message_count: u64,
+    /// The workloads that were idle before a timer's input, and have not processed it.
+    pub woken_count: u64,
+    /// The size of the recent inputs, which halves at each tick.
+    recent_bytes: u64,
+    /// Whether an agent has named the application since the last update of `credit`.
     is_saturated: bool,
-    admission: Admission,
+    /// How many more inputs the agents can take. `None` without a limit.
+    pub credit: Option<u64>,
 }
 
-/// What the agents of a shard report without naming an application.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct AgentPressure {
-    pub has_agent: bool,
-    pub has_full_window: bool,
-    pub exceeds_saturated_backlog: bool,
+impl Backlog {
+    #[inline]
+    fn count_route(&mut self, route: &Route, combine: impl Fn(u64, u64) -> u64) {
+        if route.is_stalled {
+            return;
+        }
+        for (total, count) in [
+            (&mut self.input_count, route.backlog_count),
+            (&mut self.message_count, route.message_count),
+            (&mut self.capped_input_count, route.backlog_count.min(MAX_BACKLOG_PER_WORKLOAD)),
+            (&mut self.capped_message_count, route.message_count.min(MAX_BACKLOG_PER_WORKLOAD)),
+            (&mut self.woken_count, route.is_woken.into()),
+        ] {
+            *total = combine(*total, count.into());
+        }
+    }
 }
 
 /// By application id.
 #[derive(Default)]
-pub(crate) struct Backlogs(Vec<Backlog>);
+pub(crate) struct Backlogs {
+    backlogs: Vec<Backlog>,
+    pub has_backpressure: bool,
+}
 
 impl Backlogs {
-    #[inline]
-    fn get_backlog(&mut self, app: AppId) -> &mut Backlog {
-        if app.0 as usize >= self.0.len() {
-            self.0.resize(app.0 as usize + 1, Backlog::default());
-        }
-        &mut self.0[app.0 as usize]
+    pub fn get_backlog(&self, app: AppId) -> Backlog {
+        self.backlogs.get(app.0 as usize).copied().unwrap_or_default()
     }
 
-    /// Applies a change of the route's `backlog_count` or `is_stalled`.
+    #[inline]
+    fn get_backlog_mut(&mut self, app: AppId) -> &mut Backlog {
+        if app.0 as usize >= self.backlogs.len() {
+            self.backlogs.resize(app.0 as usize + 1, Backlog::default());
+        }
+        &mut self.backlogs[app.0 as usize]
+    }
+
+    /// Applies a change of the route's counts, or of `is_woken` or `is_stalled`.
     #[inline]
     pub fn update_route(&mut self, app: AppId, route: &mut Route, update: impl FnOnce(&mut Route)) {
-        let count_inputs = |route: &Route| if route.is_stalled { 0 } else { route.backlog_count };
-        let input_count = &mut self.get_backlog(app).input_count;
-        *input_count -= u64::from(count_inputs(route));
+        let backlog = self.get_backlog_mut(app);
+        backlog.count_route(route, |total, count| total - count);
         update(route);
-        *input_count += u64::from(count_inputs(route));
+        backlog.count_route(route, |total, count| total + count);
     }
 
     #[inline]
     pub fn record_input(&mut self, app: AppId, size_bytes: usize) {
-        self.get_backlog(app).input_cost += WorkSize::new(size_bytes, 1).cost;
+        self.get_backlog_mut(app).recent_bytes += size_bytes as u64;
     }
 
     pub fn mark_saturated(&mut self, apps: &[AppId]) {
-        apps.iter().for_each(|app| self.get_backlog(*app).is_saturated = true);
+        apps.iter().for_each(|app| self.get_backlog_mut(*app).is_saturated = true);
     }
 
     pub fn tick(&mut self) {
-        self.0.iter_mut().for_each(|backlog| backlog.input_cost /= 2);
+        self.backlogs.iter_mut().for_each(|backlog| backlog.recent_bytes /= 2);
     }
 
-    /// Attributes a full window to the applications with the largest inputs.
-    pub fn update_admissions(&mut self, pressure: AgentPressure) {
-        let max_cost = self.0.iter().map(|backlog| backlog.input_cost).max().unwrap_or(0);
-        for backlog in &mut self.0 {
-            let is_saturating = std::mem::take(&mut backlog.is_saturated);
-            let is_backlogged = backlog.input_count > MAX_BACKLOG_COUNT
-                || (pressure.has_full_window && backlog.input_cost >= max_cost / 2)
-                || (is_saturating && pressure.exceeds_saturated_backlog);
-            backlog.admission = match (pressure.has_agent && is_backlogged, is_saturating) {
-                (true, _) => Admission::Closed,
-                (false, true) => Admission::Serial,
-                (false, false) => Admission::Open,
+    /// Attributes an agent's full window to the applications with the largest inputs.
+    pub fn update_credits(&mut self, has_agent: bool, has_full_window: bool) {
+        let max_bytes = self.backlogs.iter().map(|backlog| backlog.recent_bytes).max().unwrap_or(0);
+        self.has_backpressure = false;
+        for backlog in &mut self.backlogs {
+            let is_saturated = std::mem::take(&mut backlog.is_saturated);
+            let credit = if has_full_window && backlog.recent_bytes >= max_bytes / 2 {
+                0
+            } else if is_saturated {
+                MAX_SATURATED_BACKLOG_COUNT.saturating_sub(backlog.input_count)
+            } else {
+                MAX_BACKLOG_COUNT.saturating_sub(backlog.capped_input_count)
             };
+            backlog.credit = has_agent.then_some(credit);
+            self.has_backpressure |= is_saturated || backlog.credit == Some(0);
         }
-    }
-
-    pub fn get_admission(&self, app: AppId) -> Admission {
-        self.0.get(app.0 as usize).map(|backlog| backlog.admission).unwrap_or_default()
-    }
-
-    pub fn has_backpressure(&self) -> bool {
-        self.0.iter().any(|backlog| backlog.admission != Admission::Open)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use Admission::{Closed, Open, Serial};
-
     use super::*;
+
+    fn add_workload(backlogs: &mut Backlogs, app: u32, input_count: u32) {
+        let set_count = |route: &mut Route| route.backlog_count = input_count;
+        backlogs.update_route(AppId(app), &mut Route::default(), set_count);
+    }
 
     #[test]
     fn delays_only_the_application_that_causes_the_pressure() {
         let mut backlogs = Backlogs::default();
-        for (app, backlog_count, input_bytes) in [(0, 50, 128), (1, 5000, 1), (2, 3, 1 << 20)] {
-            backlogs.update_route(AppId(app), &mut Route::default(), |route| {
-                route.backlog_count = backlog_count
-            });
+        for (app, input_count, input_bytes) in [(0, 68, 128), (1, 5000, 1), (2, 768, 1 << 20)] {
+            add_workload(&mut backlogs, app, input_count);
             backlogs.record_input(AppId(app), input_bytes);
         }
-        let list_admissions = |backlogs: &mut Backlogs, pressure| {
-            backlogs.update_admissions(pressure);
-            [0, 1, 2].map(|app| backlogs.get_admission(AppId(app)))
+        let list_credits = |backlogs: &mut Backlogs, has_agent, has_full_window| {
+            backlogs.update_credits(has_agent, has_full_window);
+            [0, 1, 2].map(|app| backlogs.get_backlog(AppId(app)).credit)
         };
-        let idle = AgentPressure { has_agent: true, ..AgentPressure::default() };
-        let backlogged = AgentPressure { exceeds_saturated_backlog: true, ..idle };
-        for (pressure, saturated_apps, expected) in [
-            (idle, &[][..], [Open, Open, Open]),
-            (idle, &[AppId(1)], [Open, Serial, Open]),
-            (backlogged, &[AppId(1)], [Open, Closed, Open]),
-            (AgentPressure { has_full_window: true, ..idle }, &[], [Open, Open, Closed]),
-        ] {
-            backlogs.mark_saturated(saturated_apps);
-            assert_eq!(list_admissions(&mut backlogs, pressure), expected);
-        }
-        backlogs
-            .update_route(AppId(1), &mut Route::default(), |route| route.backlog_count = 30_000);
-        assert_eq!(list_admissions(&mut backlogs, idle), [Open, Closed, Open]);
-        assert_eq!(list_admissions(&mut backlogs, AgentPressure::default()), [Open; 3]);
+        assert_eq!(list_credits(&mut backlogs, true, false), [32_700, 30_720, 32_000].map(Some));
+        assert!(!backlogs.has_backpressure);
+        assert_eq!(list_credits(&mut backlogs, true, true), [32_700, 30_720, 0].map(Some));
+        backlogs.mark_saturated(&[AppId(1)]);
+        assert_eq!(list_credits(&mut backlogs, true, false), [32_700, 1144, 32_000].map(Some));
+        (0..15).for_each(|_| add_workload(&mut backlogs, 1, 5000));
+        assert_eq!(list_credits(&mut backlogs, true, false), [32_700, 0, 32_000].map(Some));
+        assert!(backlogs.has_backpressure);
+        assert_eq!(list_credits(&mut backlogs, false, false), [None; 3]);
     }
 }

@@ -27,10 +27,10 @@ mod workload_map;
 use std::time::Duration;
 
 pub use self::{
+    backlogs::Backlog,
     config::{DispatchConfig, TakeoverPolicy},
     workload_map::WorkloadMap,
 };
-use tailfold_flow_control::Admission;
 use tailfold_service::{Context, Session};
 use tailfold_shard_state::{ApplyObserver, ShardState, SnapshotRefusal, Workload};
 
@@ -51,7 +51,6 @@ use tailfold_storage::GroupStore;
 
 use self::{
     agent_table::{AgentTable, LinkIndex},
-    backlogs::{AgentPressure, MAX_SATURATED_BACKLOG_COUNT},
     balancer::Balancer,
     connector::AgentConnector,
     detector::FailureDetector,
@@ -319,16 +318,12 @@ impl Dispatcher {
         if is_new_map || is_deployed || self.next_check_at <= context.now.monotonic {
             self.check_agents(context, shard);
         }
-        let flush_deadline = self.flush_links(context, state);
+        let flush_deadline = self.flush_links(context);
         select_earliest(flush_deadline, Some(self.next_check_at))
     }
 
     /// Sends the outboxes that are due, and returns the time of the next one.
-    fn flush_links(
-        &mut self,
-        context: &mut Context<'_>,
-        state: &ShardState,
-    ) -> Option<MonotonicTime> {
+    fn flush_links(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let agent_table = &mut self.router.agent_table;
         let (policy, limit_bytes) =
@@ -352,16 +347,17 @@ impl Dispatcher {
         if has_flushed {
             self.next_check_at = self.next_check_at.min(now + policy.min * 3 / 4);
         }
-        let waiting_count = state.count_runnable_inputs();
-        let exceeds_saturated_backlog = waiting_count > MAX_SATURATED_BACKLOG_COUNT;
-        let pressure = AgentPressure { has_agent, has_full_window, exceeds_saturated_backlog };
-        self.router.backlogs.update_admissions(pressure);
+        self.router.backlogs.update_credits(has_agent, has_full_window);
         deadline
     }
 
-    /// Returns how many appends of `app` the agents can take. No limit applies while none holds a lease.
-    pub fn get_admission(&self, app: AppId) -> Admission {
-        self.router.backlogs.get_admission(app)
+    pub fn get_backlog(&self, app: AppId) -> Backlog {
+        self.router.backlogs.get_backlog(app)
+    }
+
+    /// Returns a lower bound on the messages among the workload's waiting inputs.
+    pub fn count_waiting_messages(&self, index: WorkloadIndex) -> u64 {
+        self.router.routes.get(index).map_or(0, |route| route.message_count.into())
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -369,7 +365,7 @@ impl Dispatcher {
     }
 
     pub fn has_backpressure(&self) -> bool {
-        self.router.backlogs.has_backpressure()
+        self.router.backlogs.has_backpressure
     }
 
     pub fn is_early_dispatch_enabled(&self) -> bool {

@@ -49,8 +49,13 @@ pub(crate) struct Route {
     pub boundary_count: u32,
     /// The tick of the last step, or of the input that ended the last idle period.
     pub progress_tick: u32,
-    /// The number of waiting inputs, up to the limit that one workload adds to the backlog.
-    pub backlog_count: u16,
+    /// The number of waiting inputs, unless the workload is paused.
+    pub backlog_count: u32,
+    /// A lower bound on the messages among them. Those that waited at the start of the leadership
+    /// or at the end of a pause do not count.
+    pub message_count: u32,
+    /// Whether the workload was idle before a timer's input, and has not processed that.
+    pub is_woken: bool,
     pub is_slow_to_restore: bool,
     /// Whether inputs have waited for long although the owner responds.
     pub is_stalled: bool,

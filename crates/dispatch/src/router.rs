@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use tailfold_protocol::{
     InputOffset, MonotonicTime, NodeId, WorkloadIndex,
     agent::FeedItem,
+    effect::InputCause,
     records::InputRecord,
     step::{Position, Step, StepVerdict},
     timer::FoldPoint,
@@ -21,8 +22,6 @@ use crate::{
 
 /// The resolution of progress times.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
-/// Limits what one workload adds to the backlog, so that it cannot throttle its neighbours.
-const MAX_BACKLOG_PER_WORKLOAD: u64 = 2048;
 
 pub(crate) fn to_tick(now: MonotonicTime) -> u32 {
     (now.0 / TICK_INTERVAL.as_micros() as u64) as u32
@@ -57,7 +56,14 @@ impl Router {
         input: &InputRecord<'_>,
     ) {
         self.backlogs.record_input(workload.app, input.data.len());
-        self.record_backlog(index, workload, input.offset == workload.position.next_input_offset);
+        let is_oldest = input.offset == workload.position.next_input_offset;
+        self.update_backlog(index, workload, is_oldest, |route| match input.cause.decode() {
+            Ok(Some(InputCause::Message { .. })) => {
+                route.message_count = route.message_count.saturating_add(1)
+            }
+            Ok(Some(InputCause::Timer { .. })) => route.is_woken |= is_oldest,
+            _ => {}
+        });
         self.push_input(index, workload, input);
     }
 
@@ -129,7 +135,15 @@ impl Router {
         }
         let (index, position) = (step.workload, workload.position);
         let is_committed = verdict == StepVerdict::Committed;
-        self.record_backlog(index, workload, is_committed);
+        self.update_backlog(index, workload, is_committed, |route| {
+            route.is_woken &= !is_committed;
+            if is_committed && route.message_count > 0 && workload.has_waiting_inputs() {
+                // While other inputs wait, each that branches counts as one of those.
+                let other_count = step.effects.count_branching_inputs() as u32;
+                let consumed_count = step.input_count.saturating_sub(other_count);
+                route.message_count = route.message_count.saturating_sub(consumed_count);
+            }
+        });
         let route = self.routes.get_route(&self.agent_table, index);
         for feed in &mut route.feeds {
             let is_author = self.agent_table.get_link(feed.link).node == agent;
@@ -178,11 +192,24 @@ impl Router {
 
     #[inline]
     pub fn record_backlog(&mut self, index: WorkloadIndex, workload: &Workload, is_progress: bool) {
+        self.update_backlog(index, workload, is_progress, |_| ());
+    }
+
+    #[inline]
+    fn update_backlog(
+        &mut self,
+        index: WorkloadIndex,
+        workload: &Workload,
+        is_progress: bool,
+        update: impl FnOnce(&mut Route),
+    ) {
         let route = self.routes.get_route(&self.agent_table, index);
-        let waiting_count = workload.count_runnable_inputs();
-        let backlog_count = waiting_count.min(MAX_BACKLOG_PER_WORKLOAD);
-        self.backlogs
-            .update_route(workload.app, route, |route| route.backlog_count = backlog_count as u16);
+        self.backlogs.update_route(workload.app, route, |route| {
+            update(route);
+            route.backlog_count = workload.count_runnable_inputs().try_into().unwrap_or(u32::MAX);
+            route.message_count = route.message_count.min(route.backlog_count);
+            route.is_woken &= route.backlog_count > 0;
+        });
         route.watch_if_needed(index, &mut self.watched);
         if is_progress || route.progress_tick == 0 {
             route.progress_tick = self.tick;

@@ -5,7 +5,7 @@ use std::{
     ops::Bound,
 };
 
-use tailfold_protocol::MonotonicTime;
+use tailfold_protocol::{AppId, MonotonicTime};
 
 use crate::{Shares, Tenant, WorkSize};
 
@@ -63,6 +63,11 @@ impl<T> FairQueue<T> {
 
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    /// Returns the size of each tenant's items, with its application.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.flows.iter().filter_map(|(tenant, flow)| Some((tenant.app?, flow.total.size_bytes)))
     }
 
     pub fn get_tenant_size(&self, tenant: Tenant) -> WorkSize {
@@ -176,20 +181,20 @@ mod tests {
     fn serves_small_items_while_large_ones_wait_for_their_share() {
         let (shares, mut queue) = (Shares::new(&IsolationConfig::default()), FairQueue::default());
         let (heavy, light) = (create_tenant(0, 0), create_tenant(1, 0));
-        shares.reserve_work(NOW, light, WorkSize::default());
-        (0..4).for_each(|item| queue.push(heavy, item, WorkSize::new(1 << 20, 1)));
+        shares.reserve_work(NOW, light, WorkSize::new(0, 1 << 15));
+        (0..5).for_each(|item| queue.push(heavy, item, WorkSize::new(1 << 20, 1)));
         (10..13).for_each(|item| queue.push(light, item, WorkSize::new(100, 1)));
         let drain_items = |queue: &mut FairQueue<_>, now| {
             Vec::from_iter(std::iter::from_fn(|| Some(queue.pop(now, &shares, |_, _| true)?.1)))
         };
-        assert_eq!(drain_items(&mut queue, NOW), [0, 10, 11, 12]);
+        assert_eq!(drain_items(&mut queue, NOW), [0, 10, 11, 12, 1]);
         assert!(queue.is_delayed(NOW, heavy));
         assert_eq!(queue.find_ready_time(NOW, &shares, |_, _| false), None);
         let ready_at = queue.find_ready_time(NOW, &shares, |_, _| true).unwrap();
-        assert_eq!(ready_at.duration_since(NOW).as_millis(), 239);
-        assert_eq!(drain_items(&mut queue, ready_at), [1]);
-        queue.retain(|item| *item != 2);
+        assert_eq!(ready_at.duration_since(NOW).as_millis(), 220);
+        assert_eq!(drain_items(&mut queue, ready_at), [2]);
+        queue.retain(|item| *item != 3);
         assert_eq!(queue.get_size_bytes(), 1 << 20);
-        assert_eq!(Vec::from_iter(queue.into_items()), [3]);
+        assert_eq!(Vec::from_iter(queue.into_items()), [4]);
     }
 }

@@ -1,22 +1,28 @@
 //! What keeps one application or token from delaying the others on a log node.
 //!
 //! Each shard queues its work by tenant in a [`FairQueue`]. The queues of all shards draw on the
-//! node's [`Shares`], and charge what they hold to its memory budget.
+//! node's [`Shares`] of time, and each application is charged for its bytes in [`MemoryShares`].
 
 mod fair_queue;
+mod memory_shares;
 mod shares;
 mod work;
 
-use std::{num::NonZeroU64, time::Duration};
+use std::num::NonZeroU64;
 
 pub use fair_queue::FairQueue;
-use serde::Deserialize;
+pub use memory_shares::{ApplicationCharges, MemoryShares};
+use serde::{Deserialize, Deserializer, de::Error};
 pub use shares::Shares;
-use tailfold_protocol::{memory::MemoryBudget, text::deserialize_duration};
+use tailfold_protocol::{AppId, memory::MemoryBudget};
 pub use work::{Tenant, WorkClass, WorkSize};
 
-/// New workloads are refused once the workload tables take this part of the memory budget.
-const WORKLOAD_MEMORY_PERCENT: usize = 60;
+/// The parts of the memory budget that the applications divide.
+const TABLE_MEMORY_PERCENT: usize = 66;
+const BUFFER_MEMORY_PERCENT: usize = 20;
+/// The limit of one queue or outbox of an application in a shard, with and without memory credit.
+const MAX_BUFFER_BYTES: usize = 64 << 20;
+const MIN_BUFFER_BYTES: usize = 256 << 10;
 
 /// The table `[tuning.isolation]` of a node's configuration file.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -24,9 +30,9 @@ const WORKLOAD_MEMORY_PERCENT: usize = 60;
 pub struct IsolationConfig {
     /// The rate below which the node never throttles a tenant, in the units of [`WorkSize`].
     pub min_share_cost_per_second: NonZeroU64,
-    /// The shares grow while commits take at most this much longer than the fastest recent one.
-    #[serde(deserialize_with = "deserialize_duration")]
-    pub target_commit_delay: Duration,
+    #[doc(hidden)]
+    #[serde(deserialize_with = "refuse_target_commit_delay")]
+    pub target_commit_delay: (),
     /// In the whole cluster. Each shard enforces an equal part.
     pub max_workloads_per_application: u64,
     /// In each shard.
@@ -35,11 +41,18 @@ pub struct IsolationConfig {
     pub max_kafka_producers_per_application: usize,
 }
 
+fn refuse_target_commit_delay<'a, D: Deserializer<'a>>(_: D) -> Result<(), D::Error> {
+    Err(D::Error::custom(
+        "release 0.3.0 removed target_commit_delay; delete it, and raise min_share_cost_per_second \
+         to favor throughput",
+    ))
+}
+
 impl Default for IsolationConfig {
     fn default() -> Self {
         Self {
             min_share_cost_per_second: const { NonZeroU64::new(8 << 20).unwrap() },
-            target_commit_delay: Duration::from_millis(3),
+            target_commit_delay: (),
             max_workloads_per_application: 100_000_000,
             max_subscriptions_per_application: 4096,
             max_kafka_producers_per_application: 32_768,
@@ -47,35 +60,35 @@ impl Default for IsolationConfig {
     }
 }
 
-/// How many of an application's queued appends a leader proposes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Admission {
-    #[default]
-    Open,
-    /// One entry, after the previous one is applied. The backlog counts only applied inputs, so a
-    /// full pipeline would exceed its limit by its whole size.
-    Serial,
-    Closed,
-}
-
 /// The limits that the shards of one node share.
 pub struct Isolation {
     pub config: IsolationConfig,
     pub shares: Shares,
     pub memory: MemoryBudget,
-    /// A share of `memory`.
-    pub workload_memory: MemoryBudget,
+    /// For workloads, timers and Kafka producers.
+    pub tables: MemoryShares,
+    /// For outboxes, and for the inputs and steps that wait for an entry.
+    pub buffers: MemoryShares,
 }
 
 impl Isolation {
     pub fn new(config: IsolationConfig, memory: MemoryBudget) -> Self {
-        let workload_memory = memory.create_share(WORKLOAD_MEMORY_PERCENT);
-        Self { config, shares: Shares::new(&config), memory, workload_memory }
+        let [tables, buffers] = [TABLE_MEMORY_PERCENT, BUFFER_MEMORY_PERCENT]
+            .map(|percent| MemoryShares::new(memory.create_share(percent)));
+        Self { config, shares: Shares::new(&config), memory, tables, buffers }
     }
 
     /// While this is true, each tenant gets only the memory that it needs to make progress.
     pub fn is_memory_exhausted(&self) -> bool {
         self.memory.get_available_bytes() == 0
+    }
+
+    /// Returns whether a queue or an outbox of `app` that has `size_bytes` may grow.
+    pub fn has_buffer_credit(&self, app: AppId, size_bytes: usize) -> bool {
+        size_bytes < MIN_BUFFER_BYTES
+            || (size_bytes <= MAX_BUFFER_BYTES
+                && !self.is_memory_exhausted()
+                && self.buffers.has_credit(app))
     }
 }
 

@@ -7,16 +7,20 @@ use tailfold_protocol::{
 };
 
 const RECORD_COST: usize = 16;
-const SMALL_RECORD_BYTES: usize = 1024;
+const SMALL_RECORD_BYTES: usize = 64 << 10;
 const SMALL_BYTES_PER_COST: usize = 8;
 const COST_PER_LARGE_BYTE: usize = 2;
 
-/// Each class has a rate limit of its own, so that no class waits for another.
+/// Each class has a rate limit of its own, so that no class waits for another. Writes come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WorkClass {
     Appends,
     /// For appends whose idempotency keys can be in files.
     KeySearches,
+    /// The inputs that a shard appends for due timers.
+    Timers,
+    /// Deliveries, which count for their sender.
+    Messages,
     Steps,
     Snapshots,
     /// Deliveries to subscribers at the tail.
@@ -38,9 +42,16 @@ pub struct Tenant {
 }
 
 impl Tenant {
+    pub fn new(class: WorkClass, app: Option<AppId>) -> Self {
+        Self { class, app, token_hash: None }
+    }
+
     pub fn describe_throttle(self, node: NodeId, map: &ClusterMap) -> Throttle {
         let resource = match self.class {
-            WorkClass::Appends | WorkClass::KeySearches => ThrottledResource::Appends,
+            WorkClass::Appends
+            | WorkClass::KeySearches
+            | WorkClass::Timers
+            | WorkClass::Messages => ThrottledResource::Appends,
             WorkClass::Steps => ThrottledResource::Steps,
             WorkClass::Snapshots => ThrottledResource::Snapshots,
             WorkClass::LiveOutputs => ThrottledResource::Subscriptions,
@@ -65,6 +76,8 @@ pub struct WorkSize {
 impl WorkSize {
     /// What an input adds if it creates its workload.
     pub const NEW_WORKLOAD_COST: u64 = 512;
+    /// What a timer adds if its workload is idle, and so can need a restore.
+    pub const IDLE_WORKLOAD_COST: u64 = 176;
     /// What an input adds if its idempotency key needs a lookup, which a time-ordered key does not.
     pub const KEY_LOOKUP_COST: u64 = 64;
     /// For each idempotency key that is searched in files.
@@ -81,6 +94,12 @@ impl WorkSize {
 
     pub fn from_read(size_bytes: usize) -> Self {
         Self { size_bytes, cost: size_bytes.div_ceil(SMALL_BYTES_PER_COST) as u64 }
+    }
+
+    /// Returns the part of the cost that stands for the disks' bandwidth, which does not grow while
+    /// the competitors are idle.
+    pub(crate) fn get_disk_cost(self, class: WorkClass) -> u64 {
+        if class < WorkClass::LiveOutputs { Self::from_read(self.size_bytes).cost } else { 0 }
     }
 }
 

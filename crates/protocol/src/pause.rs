@@ -44,8 +44,10 @@ impl Pause {
 /// A version 2 peer receives the text of a cause that it lacks as that of a trap.
 fn serialize_cause<S: Serializer>(cause: &PauseCause, serializer: S) -> Result<S::Ok, S::Error> {
     let scope = Scope::get_current();
-    if matches!(cause, PauseCause::StateChange { .. } | PauseCause::Restore)
-        && scope.version < FormatVersion::V3
+    if matches!(
+        cause,
+        PauseCause::StateChange { .. } | PauseCause::Restore | PauseCause::MessageLoop
+    ) && scope.version < FormatVersion::V3
         && !scope.is_lossless
     {
         let (kind, reason) = (FaultKind::Trap, cause.to_string());
@@ -85,6 +87,8 @@ pub enum PauseCause {
     },
     /// The cluster was restored, and no operator has resumed it.
     Restore,
+    /// The workload answers messages with more messages, whose backlog does not drain.
+    MessageLoop,
 }
 
 impl PauseCause {
@@ -92,6 +96,7 @@ impl PauseCause {
         match self {
             Self::Operator => "operator",
             Self::Restore => "restore",
+            Self::MessageLoop => "message_loop",
             Self::Fault { kind, .. } => kind.as_str(),
             Self::Migration { .. } => "migration",
             Self::Module { .. } => "module",
@@ -111,6 +116,9 @@ impl fmt::Display for PauseCause {
             Self::Operator => formatter.write_str("an operator paused it"),
             Self::Restore => formatter
                 .write_str("the cluster was restored and waits for `tailfold resume --all`"),
+            Self::MessageLoop => formatter.write_str(
+                "it sends several messages for one that it receives, and their backlog does not drain",
+            ),
             Self::Fault { reason, migration_failure, timer_id, .. } => {
                 if let Some(TimerId(id)) = timer_id {
                     write!(formatter, "timer {id}, which precedes the input, faulted: ")?;

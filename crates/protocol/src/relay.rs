@@ -62,6 +62,19 @@ pub struct DeliveryReceipt {
     pub shard_time: Timestamp,
     /// Why the shard did not save the next message.
     pub refusal: Option<WorkloadRefusal>,
+    #[serde(default, with = "crate::version::since_v3")]
+    pub receiver_load: ReceiverLoad,
+}
+
+/// The state of a receiving application in one shard, for which its senders can wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReceiverLoad {
+    #[default]
+    Normal,
+    /// Too many messages wait in workloads that are not paused.
+    Backlogged { message_count: u64 },
+    /// Workloads are paused because of a message loop.
+    Looping,
 }
 
 /// The timers and messages of one application.

@@ -144,6 +144,19 @@ impl<'a> StepEffects<'a> {
     pub fn decode(self) -> impl Iterator<Item = Result<(u32, Effect<'a>), DecodeError>> {
         decode_sequence(self.0)
     }
+
+    /// Returns the number of inputs that send more than one message.
+    pub fn count_branching_inputs(self) -> u64 {
+        let sends =
+            self.decode().flatten().filter(|(_, effect)| matches!(effect, Effect::Send { .. }));
+        let (mut count, mut previous, mut counted) = (0, None, None);
+        for (index, _) in sends {
+            if previous.replace(index) == Some(index) && counted.replace(index) != Some(index) {
+                count += 1;
+            }
+        }
+        count
+    }
 }
 
 /// One output of a [`Step`].

@@ -56,6 +56,10 @@ pub enum Blocker {
     Storage,
     /// The result of the last attempt.
     Failure(String),
+    /// The leader holds the steps that send to an application with a backlog of messages.
+    Receiver,
+    /// The leader holds the steps that add timers, which fill the application's share of memory.
+    TimerMemory,
 }
 
 /// An application's longest wait of one kind in a shard.

@@ -32,10 +32,10 @@ mod waits;
 use std::sync::Arc;
 
 use tailfold_dispatch::DispatchConfig;
-use tailfold_flow_control::Isolation;
+use tailfold_flow_control::{ApplicationCharges, Isolation};
 use tailfold_protocol::{
-    ConnectionId, LogIndex, MonotonicTime, Timestamp, memory::MemoryCharge, message::Message,
-    version::FormatVersion,
+    AppId, ConnectionId, LogIndex, MonotonicTime, Timestamp, memory::MemoryCharge,
+    message::Message, version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_shard_state::{ShardState, WorkloadTable, measure_entry};
@@ -56,8 +56,10 @@ pub struct Shard {
     last_barrier_id: u64,
     dispatch_config: DispatchConfig,
     isolation: Arc<Isolation>,
-    /// For the workload table, and for the records and queues.
-    memory_charges: [MemoryCharge; 2],
+    table_charges: ApplicationCharges,
+    buffer_charges: ApplicationCharges,
+    /// For what belongs to no application, such as the records that are not yet sealed.
+    shared_charge: MemoryCharge,
     seed: u64,
 }
 
@@ -76,10 +78,11 @@ impl Shard {
             Ok(state) => state.unwrap_or_default(),
             Err(cause) => return Err(RestoreError { store: store.into(), cause }),
         };
-        let memory_charges = [isolation.workload_memory.charge(0), isolation.memory.charge(0)];
         Ok(Self {
+            table_charges: isolation.tables.create_charges(),
+            buffer_charges: isolation.buffers.create_charges(),
+            shared_charge: isolation.memory.charge(0),
             isolation,
-            memory_charges,
             state,
             store,
             leader: None,
@@ -88,6 +91,16 @@ impl Shard {
             dispatch_config,
             seed,
         })
+    }
+}
+
+fn update_charges<Sizes: Iterator<Item = (AppId, usize)>>(
+    charges: &mut ApplicationCharges,
+    list_sizes: impl Fn() -> Sizes,
+) {
+    let size_bytes: usize = list_sizes().map(|(_, size_bytes)| size_bytes).sum();
+    if charges.get_size_bytes().abs_diff(size_bytes) >= CHARGE_RESOLUTION_BYTES {
+        charges.set_sizes(list_sizes().collect());
     }
 }
 
@@ -192,17 +205,19 @@ impl Service for Shard {
     }
 
     fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
-        let queued_bytes = self.leader.as_ref().map_or(0, Leader::get_size_bytes);
-        let sizes = [
-            self.state.workloads.get_size_bytes() + self.state.kafka.get_stream_bytes(),
-            self.store.get_buffered_bytes()
-                + self.state.channels.outbox.get_size_bytes()
-                + queued_bytes,
-        ];
-        for (charge, size_bytes) in self.memory_charges.iter_mut().zip(sizes) {
-            if charge.get_size_bytes().abs_diff(size_bytes) >= CHARGE_RESOLUTION_BYTES {
-                charge.resize(size_bytes);
-            }
+        let (state, leader) = (&self.state, &self.leader);
+        update_charges(&mut self.table_charges, || state.list_table_sizes());
+        update_charges(&mut self.buffer_charges, || {
+            state
+                .channels
+                .outbox
+                .list_sizes()
+                .chain(leader.iter().flat_map(Leader::list_queued_sizes))
+        });
+        let shared_bytes =
+            self.store.get_buffered_bytes() + leader.as_ref().map_or(0, Leader::get_size_bytes);
+        if self.shared_charge.get_size_bytes().abs_diff(shared_bytes) >= CHARGE_RESOLUTION_BYTES {
+            self.shared_charge.resize(shared_bytes);
         }
         self.leader.as_mut()?.poll_background(context, &self.state, &self.store)
     }

@@ -146,11 +146,7 @@ impl Describer<'_, '_> {
         let mut add_throttle =
             |resource, app| throttles.insert(Throttle { resource, app, token: None, node });
         for app in (0..state.deployments.len() as u32).map(AppId) {
-            if state
-                .workload_limit
-                .and_then(|limit| limit.find_refusal(&state.workloads, app))
-                .is_some()
-            {
+            if state.find_workload_refusal(app).is_some() {
                 add_throttle(ThrottledResource::Workloads, Some(app));
             }
         }

@@ -26,8 +26,8 @@ impl Describer<'_, '_> {
         let workload = &self.state.workloads[index];
         let duration = self.measure_age(workload.find_oldest_input_time()?);
         let stall = self.measure_age(workload.last_progress_at);
-        let blocker = if self.proposals.is_outbox_full(workload.app) {
-            Blocker::Outbox
+        let blocker = if let Some(blocker) = self.proposals.find_blocker(workload.app) {
+            blocker
         } else if stall > MAX_WAIT {
             Blocker::Owner(self.dispatcher.get_assignment(index, workload.app).0)
         } else {
@@ -77,10 +77,8 @@ impl Describer<'_, '_> {
     fn find_timer_blocker(&self, app: AppId) -> Blocker {
         if self.context.consensus.find_full_disk().is_some() {
             Blocker::Storage
-        } else if self.proposals.is_outbox_full(app) {
-            Blocker::Outbox
         } else {
-            Blocker::Backlog
+            self.proposals.find_blocker(app).unwrap_or(Blocker::Backlog)
         }
     }
 

@@ -12,6 +12,7 @@ use tailfold_protocol::{
     input_digest::InputDigest,
     kafka::{KafkaCommand, KafkaResponse},
     origin::InputOrigin,
+    pause::PauseCause,
     records::{
         AppendBatch, AppendOutcome, AppendRecord, InputRecord, OutputBody, OutputRecord,
         hash_payload,
@@ -28,8 +29,9 @@ use crate::{
     command::Command,
     entry_compression::with_decompressed_entry,
     history::OutputRange,
-    keys::{FoundKeys, hash_idempotency_key},
+    keys::{FoundKeys, find_retry_outcome, hash_idempotency_key},
     logged_step::{LoggedPosition, LoggedStep},
+    producers::stops_session,
     state::ShardState,
     workload::{SnapshotRefusal, StepSummary, Workload},
     workload_table::{LOOKUP_GROUP_SIZE, RecordGroup},
@@ -42,7 +44,8 @@ pub enum CommandResult<'a> {
     Appended(Result<&'a AppendResult, Error>),
     Kafka(Result<KafkaResponse, Error>),
     Redriven(Result<Vec<(InputOffset, InputOrigin)>, Error>),
-    Delivered(DeliveryReceipt),
+    /// With the receiving application.
+    Delivered(AppId, DeliveryReceipt),
 }
 
 /// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
@@ -178,7 +181,11 @@ impl ShardState {
                 Command::EndRestorePause { .. } => self.end_restore_pause(observer),
                 Command::ReviewPauses { app } => self.review_pauses(app, observer),
                 Command::InvalidModule { workload, revision, deployment, reason } => {
-                    self.apply_invalid_module((workload, revision), deployment, reason, observer);
+                    let cause = PauseCause::Module { deployment, reason };
+                    self.halt_revision((workload, revision), cause, observer);
+                }
+                Command::PauseLoop { workload, revision } => {
+                    self.halt_revision((workload, revision), PauseCause::MessageLoop, observer);
                 }
                 Command::Redrive(redrive) => {
                     let result = self.apply_redrive(&redrive, store, observer);
@@ -196,7 +203,10 @@ impl ShardState {
                 }
                 Command::DeliverMessages(delivery) => {
                     let receipt = self.apply_delivery(&delivery, store, observer);
-                    observer.handle_result(CommandResult::Delivered(receipt));
+                    observer.handle_result(CommandResult::Delivered(
+                        delivery.channel.receiver,
+                        receipt,
+                    ));
                 }
                 Command::RemoveMessages { receipts, .. } => {
                     let chunks = &mut self.workloads.effect_rows.messages;
@@ -227,6 +237,11 @@ impl ShardState {
             store.set_changed_auxiliary_count(self.workloads.effect_rows.count_changes());
             self.output_times.record_tail(self.time, self.next_output_sequence, self.horizon_start);
         }
+        let counters = &self.counters;
+        assert!(
+            counters.processed_input_count + counters.paused_input_count <= counters.input_count,
+            "more inputs are processed or paused than saved: {counters:?}"
+        );
         Ok(())
     }
 
@@ -247,11 +262,18 @@ impl ShardState {
     fn apply_retention(&mut self, store: &mut GroupStore) {
         let horizon_start = self.time.saturating_sub(self.retention.audit_horizon);
         self.horizon_start = self.horizon_start.max(horizon_start);
-        if self.restore_pause.is_none() {
-            let key_expiry = self.time.saturating_sub(self.retention.idempotency_key_lifetime);
-            self.key_expiry = self.key_expiry.max(key_expiry);
-        }
+        self.key_expiry = self.compute_key_expiry(self.time);
         store.set_times(self.time, self.horizon_start, self.key_expiry);
+    }
+
+    /// Returns the value of `key_expiry` in an entry at `time`.
+    pub(crate) fn compute_key_expiry(&self, time: Timestamp) -> Timestamp {
+        match self.restore_pause {
+            Some(_) => self.key_expiry,
+            None => {
+                self.key_expiry.max(time.saturating_sub(self.retention.idempotency_key_lifetime))
+            }
+        }
     }
 
     fn apply_append(
@@ -267,7 +289,9 @@ impl ShardState {
                 let outcomes =
                     self.apply_records(&append.records, Some(append), found_keys, store, observer)?;
                 let result = AppendResult { timestamp: self.time, outcomes };
-                Ok(self.producers.record_result(append, result))
+                let first_record = append.records.iter().next().and_then(Result::ok);
+                let app = first_record.filter(|_| self.active_version >= FormatVersion::V3);
+                Ok(self.producers.record_result(append, app.map(|record| record.app), result))
             }
         };
         observer.handle_result(CommandResult::Appended(result));
@@ -307,8 +331,7 @@ impl ShardState {
                     Err(refusal) => AppendOutcome::Refused(refusal),
                 };
                 if let Some(append) = append
-                    && append.stops_at_conflict
-                    && matches!(outcome, AppendOutcome::KeyConflict { .. })
+                    && stops_session(append, outcome)
                 {
                     self.producers.stop_session(append.producer);
                     is_stopped = true;
@@ -331,19 +354,14 @@ impl ShardState {
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");
         if !record.idempotency_key.is_empty() {
             let key_hash = hash_idempotency_key(index, record.idempotency_key);
-            let payload_hash = hash_payload(record.data);
             let original = match self.active_version {
                 FormatVersion::V1 => store.find_key(key_hash, self.key_expiry)?,
                 _ => store.find_unsealed_key(key_hash).or(found_key.copied()),
             };
-            if let Some(original) = original.filter(|record| record.timestamp >= self.key_expiry) {
-                let KeyRecord { offset, timestamp, .. } = original;
-                return Ok(if original.payload_hash == payload_hash {
-                    AppendOutcome::Duplicate { offset, timestamp }
-                } else {
-                    AppendOutcome::KeyConflict { offset }
-                });
+            if let Some(outcome) = find_retry_outcome(original, self.key_expiry, record.data) {
+                return Ok(outcome);
             }
+            let payload_hash = hash_payload(record.data);
             let (offset, timestamp) = (workload.input_tail, self.time);
             store.insert_key(key_hash, KeyRecord { offset, timestamp, payload_hash });
             if self.active_version >= FormatVersion::V2 {
@@ -456,6 +474,11 @@ impl ShardState {
             }
         };
         workload.commit_step(step, output_count, self.time);
+        let (position, input_tail) = (&workload.position, workload.input_tail);
+        assert!(
+            (workload.snapshots.latest_offset..=input_tail).contains(&position.next_input_offset),
+            "{position:?} precedes the snapshot or follows input_tail={input_tail}"
+        );
         let (time_ms, is_v3) =
             (self.time.get_unsigned_millis(), self.active_version >= FormatVersion::V3);
         for (output_index, output) in (0..).zip(step.decode_outputs().map_while(Result::ok)) {

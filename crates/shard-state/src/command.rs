@@ -141,6 +141,11 @@ pub enum Command {
     EndRestorePause {
         map_version: u64,
     },
+    /// Pauses a workload that is part of a message loop. Ignored unless it has `revision`.
+    PauseLoop {
+        workload: WorkloadIndex,
+        revision: Revision,
+    },
 }
 
 impl Command {

@@ -3,6 +3,7 @@
 //!
 //! # Invariants
 //!
+//! - Each rule is a function that `apply` calls too. This module adds only what is not yet applied.
 //! - A speculative input is saved exactly as predicted if its entry commits. Speculation stops at the
 //!   first command or record whose effect is uncertain, until that entry is applied.
 //! - An input is predicted only after its entry is proposed. A step that this leader proposes for it
@@ -12,11 +13,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tailfold_protocol::{
     InputOffset, ProducerId, Timestamp, WorkloadIndex,
-    effect::{EncodedCause, TimerId},
-    kafka::{KafkaCommand, Part},
-    records::{AppendBatch, InputRecord, hash_payload},
+    effect::EncodedCause,
+    kafka::KafkaCommand,
+    records::InputRecord,
     relay::{Delivery, InboundChannel},
-    shard::Append,
     version::FormatVersion,
 };
 
@@ -24,23 +24,17 @@ use crate::{
     apply::compute_entry_time,
     command::Command,
     kafka::SpeculativeStreams,
-    keys::{FoundKeys, fingerprint_key, fingerprint_workload},
+    keys::{find_retry_outcome, fingerprint_key, fingerprint_workload},
+    producers::stops_session,
     state::ShardState,
     workload::Workload,
     workload_table::{LOOKUP_GROUP_SIZE, RecordGroup},
 };
 
-enum ProposedAppend {
-    Session(Append),
-    Kafka(Part),
-    Delivery(Delivery),
-    Timers(Vec<(WorkloadIndex, TimerId)>),
-}
-
 struct ProposedEntry {
     time: Timestamp,
-    /// The appends before the first command that can change the effect of later ones.
-    appends: Vec<(ProposedAppend, FoundKeys)>,
+    /// The commands with inputs, before the first one that can change the effect of later ones.
+    appends: Vec<Command>,
     /// Whether the entry's effect on later appends is known.
     is_certain: bool,
 }
@@ -87,23 +81,13 @@ impl SpeculativeInputs {
     pub fn push_command(&mut self, command: Command) {
         let entry = self.entries.back_mut().expect("begin_entry precedes push_command");
         match command {
-            Command::Append(append) if entry.is_certain => {
-                entry.appends.push((ProposedAppend::Session(append), FoundKeys::new()))
-            }
-            Command::RetriedAppend { append, found_keys } if entry.is_certain => {
-                entry.appends.push((ProposedAppend::Session(append), found_keys))
-            }
-            Command::Kafka(KafkaCommand::AppendPart(part)) if entry.is_certain => {
-                entry.appends.push((ProposedAppend::Kafka(part), FoundKeys::new()))
-            }
-            Command::RetriedPart { part, found_keys } if entry.is_certain => {
-                entry.appends.push((ProposedAppend::Kafka(part), found_keys))
-            }
-            Command::DeliverMessages(delivery) if entry.is_certain => {
-                entry.appends.push((ProposedAppend::Delivery(delivery), FoundKeys::new()))
-            }
-            Command::FireTimers { timers, .. } if entry.is_certain => {
-                entry.appends.push((ProposedAppend::Timers(timers), FoundKeys::new()))
+            Command::Append(_)
+            | Command::RetriedAppend { .. }
+            | Command::Kafka(KafkaCommand::AppendPart(_))
+            | Command::RetriedPart { .. }
+            | Command::DeliverMessages(_)
+            | Command::FireTimers { .. } => {
+                entry.appends.extend(entry.is_certain.then_some(command))
             }
             Command::Kafka(
                 KafkaCommand::ResumeStream { epoch: 1.., .. } | KafkaCommand::SealStream { .. },
@@ -115,8 +99,7 @@ impl SpeculativeInputs {
             | Command::Redrive(_)
             | Command::Deploy { .. }
             | Command::SetRetention { .. } => entry.is_certain = false,
-            Command::Append(_)
-            | Command::AdvanceTime
+            Command::AdvanceTime
             | Command::Kafka(_)
             | Command::Directives { .. }
             | Command::ReviewPauses { .. }
@@ -128,11 +111,8 @@ impl SpeculativeInputs {
             | Command::ShortenedSteps { .. }
             | Command::BacklogStep { .. }
             | Command::Snapshot { .. }
-            | Command::RetriedAppend { .. }
-            | Command::RetriedPart { .. }
             | Command::SetWorkloadLimit(_)
-            | Command::DeliverMessages(_)
-            | Command::FireTimers { .. }
+            | Command::PauseLoop { .. }
             | Command::RemoveMessages { .. }
             | Command::SetDirectory { .. }
             | Command::SetPlacement(_) => {}
@@ -147,12 +127,12 @@ impl SpeculativeInputs {
     ) -> bool {
         let input_count = self.inputs.len();
         while let Some(entry) = self.entries.pop_front_if(|_| self.blocked_until <= state.time) {
-            let predict_append = |append: &(ProposedAppend, FoundKeys)| match &append.0 {
-                ProposedAppend::Delivery(delivery) => {
+            let predict_append = |append: &Command| match append {
+                Command::DeliverMessages(delivery) => {
                     self.predict_delivery(state, entry.time, delivery, &mut visit)
                 }
                 // An unapplied step can cancel a timer.
-                ProposedAppend::Timers(timers) => {
+                Command::FireTimers { timers, .. } => {
                     let workloads = timers.iter().map(|(index, _)| &state.workloads[*index]);
                     self.unpredicted_workloads.extend(workloads.map(|workload| {
                         (fingerprint_workload(workload.app, &workload.key), entry.time)
@@ -171,46 +151,41 @@ impl SpeculativeInputs {
         self.inputs.len() > input_count
     }
 
-    /// Returns the records of `append` if its sequence is certain to be accepted at `time`.
-    fn find_accepted_records<'a>(
-        &mut self,
-        state: &ShardState,
-        time: Timestamp,
-        append: &'a ProposedAppend,
-    ) -> Option<&'a AppendBatch> {
-        match append {
-            ProposedAppend::Session(append) => {
-                let next_sequence =
-                    self.next_sequences.get(&append.producer).map(|(next, _)| *next);
-                state.producers.will_accept(append, next_sequence, time).then(|| {
-                    self.next_sequences.insert(append.producer, (append.sequence + 1, time));
-                    &append.records
-                })
+    /// Returns whether the sequence of `command` is certain to be accepted at `time`.
+    fn predict_sequence(&mut self, state: &ShardState, time: Timestamp, command: &Command) -> bool {
+        match command {
+            Command::Append(append) | Command::RetriedAppend { append, .. } => {
+                let next = self.next_sequences.get(&append.producer).map(|(next, _)| *next);
+                let is_accepted = state.producers.will_accept(append, next, time);
+                self.next_sequences
+                    .extend(is_accepted.then(|| (append.producer, (append.sequence + 1, time))));
+                is_accepted
             }
             // Version 2 refuses a whole part at the workload quota.
-            ProposedAppend::Kafka(_) if state.active_version < FormatVersion::V3 => None,
-            ProposedAppend::Kafka(part) => {
-                self.kafka_streams.predict_part(&state.kafka, part, time).then_some(&part.records)
+            Command::Kafka(KafkaCommand::AppendPart(part)) | Command::RetriedPart { part, .. } => {
+                state.active_version >= FormatVersion::V3
+                    && self.kafka_streams.predict_part(&state.kafka, part, time)
             }
-            ProposedAppend::Delivery(_) | ProposedAppend::Timers(_) => None,
+            _ => false,
         }
     }
 
-    /// Returns whether every record of `append` is certain.
+    /// Returns whether every record of `command` is certain.
     fn predict_append(
         &mut self,
         state: &ShardState,
         timestamp: Timestamp,
-        (append, found_keys): &(ProposedAppend, FoundKeys),
+        command: &Command,
         visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
-        let Some(records) = self.find_accepted_records(state, timestamp, append) else {
-            return false;
+        let is_accepted = self.predict_sequence(state, timestamp, command);
+        let Some(records) = command.get_records().filter(|_| is_accepted) else { return false };
+        let (append, found_keys) = match command {
+            Command::RetriedAppend { append, found_keys } => (Some(append), Some(found_keys)),
+            Command::RetriedPart { found_keys, .. } => (None, Some(found_keys)),
+            _ => (None, None),
         };
-        let stops_at_conflict =
-            matches!(append, ProposedAppend::Session(Append { stops_at_conflict: true, .. }));
-        let lifetime = state.retention.idempotency_key_lifetime;
-        let key_expiry = state.key_expiry.max(timestamp.saturating_sub(lifetime));
+        let key_expiry = state.compute_key_expiry(timestamp);
         let (mut records, mut group) = (records.0.as_slice(), RecordGroup::new());
         for record_index in 0u32.. {
             let group_index = record_index as usize % LOOKUP_GROUP_SIZE;
@@ -224,10 +199,9 @@ impl SpeculativeInputs {
                     .insert(fingerprint_workload(record.app, record.key), timestamp);
                 continue;
             };
-            if let Some(found) =
-                found_keys.get(&record_index).filter(|found| found.timestamp >= key_expiry)
-            {
-                if stops_at_conflict && found.payload_hash != hash_payload(record.data) {
+            let original = found_keys.and_then(|keys| keys.get(&record_index)).copied();
+            if let Some(outcome) = find_retry_outcome(original, key_expiry, record.data) {
+                if append.is_some_and(|append| stops_session(append, outcome)) {
                     return false;
                 }
                 continue;
@@ -255,10 +229,8 @@ impl SpeculativeInputs {
         delivery: &Delivery,
         visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
-        let (channel, last_id) =
-            (delivery.channel, state.channels.get_last_saved(delivery.channel));
-        let mut messages =
-            delivery.messages.iter().flatten().filter(|message| message.id > last_id);
+        let (channel, mut messages) =
+            (delivery.channel, state.channels.list_new_messages(delivery));
         // The refusal of a new workload ends a delivery.
         self.delivery_times.insert(channel, timestamp) <= Some(state.time)
             && messages.all(|message| {
@@ -283,7 +255,7 @@ impl SpeculativeInputs {
         visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
         let workload @ Workload { app, key, .. } = &state.workloads[index];
-        if workload.input_deployment != state.get_releases(*app).select_target(key).id
+        if workload.needs_boundary(state.get_releases(*app))
             || (!self.unpredicted_workloads.is_empty()
                 && self.unpredicted_workloads.contains_key(&fingerprint_workload(*app, key)))
         {

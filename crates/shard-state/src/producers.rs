@@ -11,8 +11,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Error, ProducerId, Timestamp,
+    AppId, Error, ProducerId, Timestamp,
     limits::MAX_UNACKNOWLEDGED_BATCHES,
+    records::AppendOutcome,
     shard::{Append, AppendResult},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A session expires after this much shard time without an append.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
-/// At this count, the least recently active half of the sessions expires.
+/// At this count, the least recently active half of the largest application's sessions expires.
 const MAX_SESSION_COUNT: usize = 32_768;
 const MAX_SKIPPED_RANGE_COUNT: usize = 64;
 
@@ -44,6 +45,9 @@ pub(crate) struct ProducerSession {
     pub(crate) is_stopped: bool,
     /// For an append with another secret, the session does not exist.
     pub(crate) secret: u64,
+    /// The application of the first record. Sessions without one count as an application.
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub(crate) app: Option<AppId>,
 }
 
 impl ProducerSession {
@@ -56,17 +60,44 @@ impl ProducerSession {
     }
 }
 
-fn has_valid_window(append: &Append) -> bool {
-    let unacknowledged_count = append.sequence.checked_sub(append.first_unacknowledged_sequence);
-    unacknowledged_count.is_some_and(|count| count <= MAX_UNACKNOWLEDGED_BATCHES as u64)
+/// Returns whether `append` is the batch with the `expected` sequence, and false for an earlier one.
+fn check_order(append: &Append, expected: u64) -> Result<bool, Error> {
+    let Append { sequence, first_unacknowledged_sequence, .. } = *append;
+    // A rewind has lost acknowledged batches, which the producer cannot send again.
+    if first_unacknowledged_sequence.min(sequence) > expected {
+        return Err(Error::ProducerRewound);
+    }
+    if sequence > expected {
+        return Err(Error::SequenceGap { expected, actual: sequence });
+    }
+    let window = sequence.saturating_sub(MAX_UNACKNOWLEDGED_BATCHES as u64)..=sequence;
+    if sequence == expected && !window.contains(&first_unacknowledged_sequence) {
+        return Err(Error::InvalidRequest(format!(
+            "sequence={sequence} must be 0 to {MAX_UNACKNOWLEDGED_BATCHES} above \
+             first_unacknowledged_sequence={first_unacknowledged_sequence}"
+        )));
+    }
+    Ok(sequence == expected)
+}
+
+/// Returns whether the session saves no record after one of `append` that has `outcome`.
+pub fn stops_session(append: &Append, outcome: AppendOutcome) -> bool {
+    append.stops_at_conflict && matches!(outcome, AppendOutcome::KeyConflict { .. })
 }
 
 impl Producers {
     pub fn open_session(&mut self, time: Timestamp, secret: u64) -> ProducerId {
         if self.sessions.len() >= MAX_SESSION_COUNT {
-            let mut times: Vec<_> = self.sessions.values().map(|s| s.last_active_at).collect();
-            let median = *times.select_nth_unstable(MAX_SESSION_COUNT / 2).1;
-            self.sessions.retain(|_, session| session.last_active_at > median);
+            let mut times_by_app = BTreeMap::<_, Vec<_>>::new();
+            for session in self.sessions.values() {
+                times_by_app.entry(session.app).or_default().push(session.last_active_at);
+            }
+            let largest = times_by_app.into_iter().max_by_key(|(_, times)| times.len());
+            let (app, mut times) = largest.expect("the table is full");
+            let median_index = times.len() / 2;
+            let median = *times.select_nth_unstable(median_index).1;
+            self.sessions
+                .retain(|_, session| session.app != app || session.last_active_at > median);
         }
         let id = self.next_id;
         self.next_id = id + 1;
@@ -111,22 +142,7 @@ impl Producers {
             if is_lost { Error::ProducerRewound } else { Error::ProducerExpired }
         })?;
         let sequence = append.sequence;
-        let expected = session.get_next_sequence();
-        // A rewind has lost acknowledged batches, which the producer cannot send again.
-        if append.first_unacknowledged_sequence.min(sequence) > expected {
-            return Err(Error::ProducerRewound);
-        }
-        if sequence > expected {
-            return Err(Error::SequenceGap { expected, actual: sequence });
-        }
-        if sequence == expected {
-            if !has_valid_window(append) {
-                return Err(Error::InvalidRequest(format!(
-                    "sequence={sequence} must be 0 to {MAX_UNACKNOWLEDGED_BATCHES} above \
-                     first_unacknowledged_sequence={}",
-                    append.first_unacknowledged_sequence
-                )));
-            }
+        if check_order(append, session.get_next_sequence())? {
             return Ok(None);
         }
         let index = sequence.checked_sub(session.first_sequence);
@@ -145,16 +161,22 @@ impl Producers {
         time: Timestamp,
     ) -> bool {
         self.find_session(append).is_some_and(|session| {
-            append.sequence == next_sequence.unwrap_or(session.get_next_sequence())
+            check_order(append, next_sequence.unwrap_or(session.get_next_sequence())) == Ok(true)
                 && session.is_active(time)
                 && !session.is_stopped
-                && has_valid_window(append)
         })
     }
 
     /// Records the result of a batch for which [`Self::check_sequence`] returned `None`.
-    pub fn record_result(&mut self, append: &Append, result: AppendResult) -> &AppendResult {
+    pub fn record_result(
+        &mut self,
+        append: &Append,
+        app: Option<AppId>,
+        result: AppendResult,
+    ) -> &AppendResult {
         let session = self.sessions.get_mut(&append.producer).expect("the session was checked");
+        assert_eq!(append.sequence, session.get_next_sequence(), "the batch is out of order");
+        session.app = session.app.or(app);
         while session.first_sequence < append.first_unacknowledged_sequence {
             session.results.pop_front();
             session.first_sequence += 1;
@@ -178,6 +200,22 @@ mod tests {
             assert_eq!(producers.check_sequence(&append).is_ok(), is_accepted);
             assert_eq!(producers.will_accept(&append, None, Timestamp(1)), is_accepted);
         }
+    }
+
+    #[test]
+    fn evicts_only_the_sessions_of_the_largest_application() {
+        let mut producers = Producers::default();
+        let mut save_batch = |app, time| {
+            let append = Append { producer: producers.open_session(time, 0), ..Append::default() };
+            let result = AppendResult { timestamp: time, outcomes: Vec::new() };
+            producers.record_result(&append, Some(AppId(app)), result);
+            append
+        };
+        let [idle, evicted] = [0, 1].map(|app| save_batch(app, Timestamp(1)));
+        (0..2 * MAX_SESSION_COUNT as i64).for_each(|time| drop(save_batch(1, Timestamp(2 + time))));
+        assert!(producers.sessions.len() <= MAX_SESSION_COUNT);
+        assert!(producers.check_sequence(&idle).is_ok());
+        assert_eq!(producers.check_sequence(&evicted), Err(Error::ProducerExpired));
     }
 
     #[test]

@@ -119,9 +119,15 @@ impl ShardState {
         DeploymentId(self.list_deployments(app).len() as u32)
     }
 
+    /// Returns the memory of each application's workloads, timers and Kafka producers.
+    pub fn list_table_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        let timers = &self.workloads.effect_rows.timers;
+        self.workloads.list_sizes().chain(timers.list_sizes()).chain(self.kafka.list_sizes())
+    }
+
     /// Returns why `app` cannot have another workload.
-    pub(crate) fn find_workload_refusal(&self, app: AppId) -> Option<WorkloadRefusal> {
-        self.workload_limit?.find_refusal(&self.workloads, app)
+    pub fn find_workload_refusal(&self, app: AppId) -> Option<WorkloadRefusal> {
+        self.workload_limit.as_ref()?.find_refusal(&self.workloads, app)
     }
 
     #[cold]

@@ -52,19 +52,19 @@ pub struct WorkloadTable {
     key_index: Vec<HashTable<KeyEntry>>,
     /// Random for each process. The index is never iterated, so the seed has no visible effect.
     key_hasher: foldhash::quality::RandomState,
-    application_counts: BTreeMap<AppId, u64>,
+    /// The number of each application's workloads, and the size of their keys.
+    application_counts: BTreeMap<AppId, (u64, usize)>,
     pub incidents: IncidentIndex,
     /// The workloads' timers and messages, which a checkpoint stores with them.
     pub effect_rows: EffectRows,
     changed: Vec<WorkloadIndex>,
-    key_bytes: usize,
     /// Why a stored workload did not decode. The table lacks that workload and all later ones.
     pub(crate) load_error: Option<DecodeError>,
 }
 
 impl Default for WorkloadTable {
     fn default() -> Self {
-        let (pages, len, key_hasher, application_counts, changed, key_bytes) = Default::default();
+        let (pages, len, key_hasher, application_counts, changed) = Default::default();
         let key_index = vec![HashTable::new()];
         Self {
             incidents: IncidentIndex::default(),
@@ -75,7 +75,6 @@ impl Default for WorkloadTable {
             key_hasher,
             application_counts,
             changed,
-            key_bytes,
             load_error: None,
         }
     }
@@ -100,21 +99,21 @@ impl WorkloadTable {
         self.len == 0
     }
 
-    /// Returns the memory that the workloads take in this table and in the store.
-    pub fn get_size_bytes(&self) -> usize {
+    /// Returns the memory that each application's workloads take in this table and in the store.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
         /// The index by key, the store's tails, and their copies during a merge.
         const EXTERNAL_BYTES: usize = 176;
-        self.len * (size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES)
-            + self.key_bytes
-            + self.effect_rows.timers.get_size_bytes()
+        let row_bytes = size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES;
+        (self.application_counts.iter())
+            .map(move |(app, (count, key_bytes))| (*app, *count as usize * row_bytes + key_bytes))
     }
 
     pub fn get_largest_application_count(&self) -> u64 {
-        self.application_counts.values().copied().max().unwrap_or(0)
+        self.application_counts.values().map(|(count, _)| *count).max().unwrap_or(0)
     }
 
     pub fn count_workloads(&self, app: AppId) -> u64 {
-        self.application_counts.get(&app).copied().unwrap_or(0)
+        self.application_counts.get(&app).map_or(0, |(count, _)| *count)
     }
 
     #[inline]
@@ -218,13 +217,13 @@ impl WorkloadTable {
             entries.for_each(|entry| self.insert_key(entry));
         }
         self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
-        *self.application_counts.entry(workload.app).or_default() += 1;
+        let (count, key_bytes) = self.application_counts.entry(workload.app).or_default();
+        (*count, *key_bytes) = (*count + 1, *key_bytes + workload.key.len());
         self.incidents.insert_workload(index, &workload);
         if let Some(timers) = &workload.timers {
             let table = &mut self.effect_rows.timers;
             table.replace_summary((workload.app, index), &Default::default(), &timers.summary);
         }
-        self.key_bytes += workload.key.len();
         let (page_index, _) = split_index(index);
         if page_index == self.pages.len() {
             let capacity = if page_index == 0 { 0 } else { WORKLOADS_PER_PAGE };

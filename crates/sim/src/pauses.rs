@@ -119,7 +119,7 @@ impl Simulation {
             PauseCause::Migration { .. } => {
                 deployments.iter().any(|later| later.withdraws.contains(&running))
             }
-            PauseCause::Restore => false,
+            PauseCause::Restore | PauseCause::MessageLoop => false,
             PauseCause::StateChange { deployment, .. } => {
                 self.history.workloads[workload].state_change_offsets.push(pause.offset);
                 has_reserve(find_version(running))

@@ -110,7 +110,7 @@ impl From<UndeliveredMessage> for UndeliveredReport {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct PauseReport {
     pub offset: u64,
-    /// `operator`, `restore`, `limit`, `trap`, `panic`, `migration`, `state_change` or `module`.
+    /// `operator`, `restore`, `limit`, `trap`, `panic`, `migration`, `state_change`, `module` or `message_loop`.
     pub cause: &'static str,
     pub reason: String,
     pub paused_at: String,
@@ -222,6 +222,10 @@ pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> 
     let action = match cause {
         PauseCause::Restore => RESUME_ACTION.into(),
         PauseCause::Operator => format!("Run `tailfold resume {app} {key}`."),
+        PauseCause::MessageLoop => format!(
+            "Deploy a module that ends the loop, which then processes the waiting messages. If the \
+             messages end by themselves, run `tailfold resume {app}`."
+        ),
         PauseCause::Fault { .. } => {
             format!(
                 "Deploy a fix or higher limits, which resumes at that input. To reject the input \

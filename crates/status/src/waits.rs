@@ -137,6 +137,15 @@ pub(super) fn diagnose_wait(app: &str, shard: GroupId, wait: &Wait) -> Option<Pr
             "Remove the cause for which `tailfold status` says that they are undelivered."
                 .to_owned(),
         ),
+        Blocker::Receiver => (
+            " for the receivers of the application's messages, which are behind".to_owned(),
+            "Wait if their backlog shrinks. Otherwise add agents, or pause the receiving application."
+                .to_owned(),
+        ),
+        Blocker::TimerMemory => (
+            " for memory, because the application's timers fill its share".to_owned(),
+            format!("Deploy {app} again, so that only agents hold its new timers, or raise the budget."),
+        ),
         Blocker::Owner(Some(owner)) => (
             format!(" for its owner {owner}, which has committed no step of the workload"),
             format!(

@@ -6,9 +6,9 @@ mod requests;
 use std::{sync::Arc, time::Duration};
 
 use tailfold_dispatch::{DispatchConfig, Dispatcher, ShardAccess};
-use tailfold_flow_control::{Admission, Isolation};
+use tailfold_flow_control::Isolation;
 use tailfold_protocol::{
-    ConnectionId, Error, MonotonicTime, Term, agent::AgentMessage, message::Message,
+    AppId, ConnectionId, Error, MonotonicTime, Term, agent::AgentMessage, message::Message,
     shard::ShardResponse, time::select_earliest, version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, Session};
@@ -27,7 +27,7 @@ use crate::{
     key_queries::KeyQueries,
     latency::LatencyRecorder,
     live_queries::LiveQueries,
-    proposals::Proposals,
+    proposals::{Proposals, credit::Credit},
     reads::Reads,
     relay::Relay,
     scans::{Listings, SummaryScanner},
@@ -90,7 +90,7 @@ impl Leader {
             key_queries: KeyQueries::default(),
             listings: Listings::default(),
             summary_scanner: SummaryScanner::default(),
-            proposed_workload_limit: state.workload_limit,
+            proposed_workload_limit: state.workload_limit.clone(),
             calls: Calls::default(),
             live_queries: LiveQueries::default(),
             subscriptions: Subscriptions::new(isolation.clone()),
@@ -157,7 +157,7 @@ impl Leader {
             store,
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;
-        self.proposals.record_applied_entry(context.consensus.get_commit_latency());
+        self.proposals.record_applied_entry();
         self.proposals.speculative_inputs.record_applied_entry(state.time);
         self.timeline.record_entry(context.now.monotonic, state.time);
         self.last_entry_at = context.now.monotonic;
@@ -227,12 +227,8 @@ impl Leader {
             self.subscriptions.deliver_outputs(context, state),
             self.configuration.poll(context, state, store, &mut self.proposals),
             self.relay.poll(context, state, &mut self.proposals),
-            self.timer_scheduler.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
-            self.proposals.propose_entry(context, state, store, |app| match app {
-                Some(_) if is_store_full => Admission::Closed,
-                _ => app.map(|app| self.dispatcher.get_admission(app)).unwrap_or_default(),
-            }),
+            self.propose_entry(context, state, store, is_store_full),
             self.dispatch_proposed_inputs(context, state).then_some(now),
         ];
         if is_store_full || self.dispatcher.has_backpressure() || self.proposals.is_pipeline_full()
@@ -240,6 +236,23 @@ impl Leader {
             self.dispatcher.record_backpressure(now);
         }
         deadlines.into_iter().fold(dispatch_deadline, select_earliest)
+    }
+
+    /// Queues the due timers, and proposes the commands that have credit.
+    fn propose_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+        is_store_full: bool,
+    ) -> Option<MonotonicTime> {
+        let Self { isolation, dispatcher, relay, proposals, .. } = self;
+        let (now, is_disk_full) =
+            (context.now.monotonic, context.consensus.find_full_disk().is_some());
+        let credit =
+            &Credit { now, state, isolation, dispatcher, relay, is_store_full, is_disk_full };
+        let timer_deadline = self.timer_scheduler.poll(context, credit, proposals);
+        select_earliest(timer_deadline, proposals.propose_entry(context, store, credit))
     }
 
     /// Does a bounded part of the work that neither a producer nor a subscriber at the tail waits for.
@@ -272,10 +285,14 @@ impl Leader {
         deadlines.into_iter().fold(None, select_earliest)
     }
 
-    /// Returns the size of the commands and outputs that wait, and of the tables by workload.
+    /// Returns the sizes of the commands that wait, with their applications.
+    pub fn list_queued_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.proposals.list_sizes()
+    }
+
+    /// Returns the size of the outputs that wait, and of the tables by workload.
     pub fn get_size_bytes(&self) -> usize {
-        self.proposals.get_queued_bytes()
-            + self.subscriptions.get_size_bytes()
+        self.subscriptions.get_size_bytes()
             + self.dispatcher.get_size_bytes()
             + self.latency.get_size_bytes()
     }
@@ -301,17 +318,19 @@ impl Leader {
     }
 
     fn replicate_workload_limit(&mut self, context: &Context<'_>, state: &ShardState) {
-        let memory = &self.isolation.workload_memory;
+        let apps = (0..state.deployments.len() as u32).map(AppId);
+        let full_apps = Vec::from_iter(apps.filter(|app| !self.isolation.tables.has_credit(*app)));
+        let is_v3 = state.active_version >= FormatVersion::V3;
         let limit = WorkloadLimit {
             quota: self.isolation.config.max_workloads_per_application,
             shard_count: context.cluster_map.shards.len().max(1) as u64,
-            full_node: (memory.get_used_bytes() > memory.get_limit_bytes()).then_some(context.node),
-            max_kafka_producer_count: (state.active_version >= FormatVersion::V3)
+            full_node: (!full_apps.is_empty()).then_some(context.node),
+            full_apps: is_v3.then_some(full_apps),
+            max_kafka_producer_count: is_v3
                 .then_some(self.isolation.config.max_kafka_producers_per_application),
         };
-        if !state.deployments.is_empty()
-            && self.proposed_workload_limit.replace(limit) != Some(limit)
-        {
+        if !state.deployments.is_empty() && self.proposed_workload_limit.as_ref() != Some(&limit) {
+            self.proposed_workload_limit = Some(limit.clone());
             self.proposals.push_command(Command::SetWorkloadLimit(limit));
         }
     }

@@ -3,6 +3,7 @@
 use tailfold_protocol::{
     AppId, NodeId, OutputSequence, Timestamp, WorkloadIndex,
     records::{InputRecord, OutputRecord},
+    relay::ReceiverLoad,
     shard::ShardResponse,
     step::{Step, StepVerdict},
 };
@@ -12,7 +13,10 @@ use tailfold_shard_state::{
 };
 
 use super::Leader;
-use crate::{proposals::Waiter, reads::WaitCondition};
+use crate::{
+    proposals::{Waiter, credit::measure_receiver_load},
+    reads::WaitCondition,
+};
 
 /// Routes the effects of an applied entry to the parts of a leader.
 pub(super) struct LeaderObserver<'a, 'b> {
@@ -105,7 +109,13 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         let response = match result {
             CommandResult::TimeAdvanced => None,
             CommandResult::Kafka(result) => Some(result.map(Box::new).map(ShardResponse::Kafka)),
-            CommandResult::Delivered(receipt) => Some(Ok(ShardResponse::Delivered(receipt))),
+            CommandResult::Delivered(receiver, mut receipt) => {
+                if receipt.receiver_load == ReceiverLoad::Normal {
+                    let backlog = self.leader.dispatcher.get_backlog(receiver);
+                    receipt.receiver_load = measure_receiver_load(backlog);
+                }
+                Some(Ok(ShardResponse::Delivered(receipt)))
+            }
             CommandResult::Redriven(result) => Some(result.map(ShardResponse::Origins)),
             CommandResult::ProducerOpened(producer) => Some(Ok(ShardResponse::Producer(producer))),
             CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),

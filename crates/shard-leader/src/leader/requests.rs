@@ -16,7 +16,6 @@ use super::Leader;
 use crate::{
     admission::check_request,
     answers::{Answer, select_answer},
-    proposals::append_queue::QueuedAppend,
     reads::PendingRead,
 };
 
@@ -33,29 +32,21 @@ impl Leader {
             return Err(Error::InvalidRequest(format!("group {} is a shard", context.group)));
         };
         check_request(context, state, &session, &request)?;
-        let mut push_append = |command| {
-            let append = QueuedAppend::new(
-                context.now.monotonic,
-                state,
-                command,
-                requester,
-                session.token_hash,
-            );
-            self.proposals.push_append(context, append)
-        };
+        let origin = (Some(requester), session.token_hash);
+        let mut push_inputs = |command| self.proposals.push_inputs(context, state, command, origin);
         match request {
-            ShardRequest::OpenProducer => push_append(Command::OpenProducer)?,
+            ShardRequest::OpenProducer => push_inputs(Command::OpenProducer)?,
             ShardRequest::OpenPortableProducer { secret } => {
-                push_append(Command::OpenPortableProducer { secret })?
+                push_inputs(Command::OpenPortableProducer { secret })?
             }
-            ShardRequest::Append(append) => push_append(Command::Append(append))?,
+            ShardRequest::Append(append) => push_inputs(Command::Append(append))?,
             ShardRequest::KafkaCommand(command) => match *command {
-                part @ KafkaCommand::AppendPart(_) => push_append(Command::Kafka(part))?,
+                part @ KafkaCommand::AppendPart(_) => push_inputs(Command::Kafka(part))?,
                 other => self.proposals.push_kafka_command(other, requester),
             },
-            ShardRequest::Redrive(redrive) => push_append(Command::Redrive(redrive))?,
+            ShardRequest::Redrive(redrive) => push_inputs(Command::Redrive(redrive))?,
             ShardRequest::DeliverMessages(delivery) => {
-                self.proposals.push_delivery(context, state, delivery, requester)
+                push_inputs(Command::DeliverMessages(delivery))?
             }
             ShardRequest::AddCredit { subscription: id, credit_bytes } => {
                 self.subscriptions.add_credit(

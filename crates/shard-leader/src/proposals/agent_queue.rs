@@ -1,25 +1,27 @@
-//! Holds agents' steps and snapshot parts until their application's turn.
+//! Holds agents' steps and snapshot parts until their application has a turn and credit.
 //!
-//! An application's steps keep their order, and so do its snapshot parts. A snapshot part follows
-//! the steps that arrived before it.
+//! A workload's steps keep their order, and so do its snapshot parts. A snapshot part follows the
+//! steps that arrived before it, unless those are held.
 
 use std::collections::BTreeMap;
 
-use tailfold_flow_control::{FairQueue, Isolation, Tenant, WorkClass, WorkSize};
+use tailfold_flow_control::{FairQueue, Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{
     AppId, MonotonicTime, WorkloadIndex,
     codec::decode_prefix,
     step::{Step, StepBatch},
+    wait::Blocker,
 };
 use tailfold_shard_state::{Command, ShardState};
 
-/// Each queue contributes up to its budget to an entry, plus one command.
-const STEP_BUDGET_BYTES: usize = 1 << 20;
+use super::{
+    ENTRY_BUDGET_BYTES,
+    credit::Credit,
+    held_steps::{HeldSteps, decode_first_step},
+};
+
+/// Snapshots contribute up to this much to an entry, plus one command.
 const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
-/// An application's steps wait while its undelivered messages in the shard exceed this size.
-const MAX_OUTBOX_BYTES: usize = 64 << 20;
-/// The same while the node's memory budget is used up.
-const MIN_OUTBOX_BYTES: usize = 1 << 20;
 
 /// A command and its number in the order of arrival.
 type NumberedCommand = (Command, u64);
@@ -32,12 +34,11 @@ pub(super) struct AgentQueue {
     command_count: u64,
     steps: FairQueue<NumberedCommand>,
     snapshots: FairQueue<NumberedCommand>,
-    /// The applications whose outbox is full.
-    blocked_senders: Vec<AppId>,
+    held_steps: HeldSteps,
 }
 
 fn get_step_tenant(app: Option<AppId>) -> Tenant {
-    Tenant { class: WorkClass::Steps, app, token_hash: None }
+    Tenant::new(WorkClass::Steps, app)
 }
 
 fn find_application(state: &ShardState, index: WorkloadIndex) -> Option<AppId> {
@@ -69,39 +70,51 @@ impl AgentQueue {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.arrived_bytes + self.steps.get_size_bytes() + self.snapshots.get_size_bytes()
+        self.arrived_bytes
+            + self.steps.get_size_bytes()
+            + self.snapshots.get_size_bytes()
+            + self.held_steps.list_sizes().map(|(_, size_bytes)| size_bytes).sum::<usize>()
+    }
+
+    /// Omits the commands that are not divided by application.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.steps
+            .list_sizes()
+            .chain(self.snapshots.list_sizes())
+            .chain(self.held_steps.list_sizes())
     }
 
     pub fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool {
-        self.steps.is_delayed(now, get_step_tenant(Some(app))) || self.is_outbox_full(app)
+        self.steps.is_delayed(now, get_step_tenant(Some(app))) || self.find_blocker(app).is_some()
     }
 
-    pub fn is_outbox_full(&self, app: AppId) -> bool {
-        self.blocked_senders.contains(&app)
+    pub fn find_blocker(&self, app: AppId) -> Option<Blocker> {
+        self.held_steps.find_blocker(app)
     }
 
     /// Adds the next entry's commands to `commands`. Returns whether it stopped at a budget.
-    pub fn take_commands(
-        &mut self,
-        now: MonotonicTime,
-        state: &ShardState,
-        isolation: &Isolation,
-        commands: &mut Vec<Command>,
-    ) -> bool {
-        let (shares, outbox) = (&isolation.shares, &state.channels.outbox);
-        let limit_bytes =
-            if isolation.is_memory_exhausted() { MIN_OUTBOX_BYTES } else { MAX_OUTBOX_BYTES };
-        self.blocked_senders = outbox.list_senders_above(limit_bytes).collect();
-        self.divide_arrivals(state);
-        let is_admitted = |tenant: Tenant, _: &_| {
-            tenant.app.is_none_or(|app| !self.blocked_senders.contains(&app))
-        };
+    pub fn take_commands(&mut self, credit: &Credit<'_>, commands: &mut Vec<Command>) -> bool {
+        if self.get_size_bytes() == 0 {
+            return false;
+        }
+        let (now, shares, limits) =
+            (credit.now, &credit.isolation.shares, credit.find_step_limits());
+        self.divide_arrivals(credit.state);
+        let admission = (credit, &limits);
+        let released_bytes = self.held_steps.release_steps(admission, ENTRY_BUDGET_BYTES, commands);
         let (mut step_bytes, mut snapshot_bytes) = (0, 0);
-        while step_bytes < STEP_BUDGET_BYTES
-            && let Some((_, (command, _), size)) = self.steps.pop(now, shares, is_admitted)
+        while step_bytes < ENTRY_BUDGET_BYTES
+            && let Some((tenant, (command, _), size)) = self.steps.pop(now, shares, |_, _| true)
         {
             step_bytes += size.size_bytes;
-            commands.push(command);
+            let is_limited = match tenant.app {
+                Some(app) => limits.limited_apps.contains(&app) || self.find_blocker(app).is_some(),
+                None => !limits.limited_apps.is_empty() || self.held_steps.list_sizes().count() > 0,
+            };
+            match is_limited {
+                true => self.held_steps.admit_steps(admission, command, commands),
+                false => commands.push(command),
+            }
         }
         let follows_steps = |tenant: Tenant, (_, number): &NumberedCommand| {
             let first_steps =
@@ -114,7 +127,8 @@ impl AgentQueue {
             snapshot_bytes += size.size_bytes;
             commands.push(command);
         }
-        step_bytes >= STEP_BUDGET_BYTES || snapshot_bytes >= SNAPSHOT_BUDGET_BYTES
+        step_bytes.max(released_bytes) >= ENTRY_BUDGET_BYTES
+            || snapshot_bytes >= SNAPSHOT_BUDGET_BYTES
     }
 
     fn divide_arrivals(&mut self, state: &ShardState) {
@@ -122,19 +136,15 @@ impl AgentQueue {
         // A sole application needs no share, which saves decoding its steps. They keep their order
         // when a second one is deployed.
         let has_steps = |app| self.steps.get_first_item(get_step_tenant(app)).is_some();
-        let is_undivided = self.blocked_senders.is_empty()
-            && (has_steps(None) || (state.deployments.len() == 1 && !has_steps(Some(AppId(0)))));
+        let is_undivided =
+            has_steps(None) || (state.deployments.len() == 1 && !has_steps(Some(AppId(0))));
         for command in self.arrived.drain(..) {
             self.command_count += 1;
             let mut push_command = |class, app, command: Command, record_count| {
                 let queue =
                     if class == WorkClass::Steps { &mut self.steps } else { &mut self.snapshots };
                 let size = WorkSize::new(command.estimate_size_bytes(), record_count);
-                queue.push(
-                    Tenant { class, app, token_hash: None },
-                    (command, self.command_count),
-                    size,
-                );
+                queue.push(Tenant::new(class, app), (command, self.command_count), size);
             };
             match &command {
                 Command::Steps { .. } | Command::BacklogStep { .. } if is_undivided => {
@@ -150,8 +160,8 @@ impl AgentQueue {
                         );
                     }
                 }
-                Command::BacklogStep { step, .. } => {
-                    let step = step.iter().find_map(Result::ok).expect("the leader encoded it");
+                Command::BacklogStep { .. } => {
+                    let step = decode_first_step(&command);
                     let (app, input_count) =
                         (find_application(state, step.workload), step.input_count);
                     push_command(WorkClass::Steps, app, command, input_count as usize);

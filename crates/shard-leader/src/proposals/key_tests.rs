@@ -8,7 +8,7 @@ use tailfold_protocol::{
 use tailfold_service::Requester;
 use tailfold_shard_state::{Command, ShardState, testing::*};
 
-use super::append_queue::{AppendQueue, QueuedAppend};
+use super::input_queue::{InputQueue, QueuedInputs};
 
 fn build_append_of(producer: u64, sequence: u64, idempotency_keys: &[&str]) -> Command {
     let Command::Append(append) = build_append(sequence, "merchant", idempotency_keys) else {
@@ -27,26 +27,31 @@ fn apply_proposed(shard: &mut TestShard, commands: Vec<Command>) -> Vec<bool> {
     outcomes.map(|outcome| matches!(outcome, AppendOutcome::Duplicate { .. })).collect()
 }
 
-fn take_appends(shard: &TestShard, queue: &mut AppendQueue) -> Vec<Command> {
+fn take_appends(shard: &TestShard, queue: &mut InputQueue) -> Vec<Command> {
     let (shares, mut commands) = (Isolation::default().shares, Vec::new());
     queue.collect_searches(|_, error| panic!("{error}"));
     while let Some(append) = queue.pop(MonotonicTime(0), &shares, |_| true) {
         let checked = queue.check_keys(&shard.state, &shard.store, append);
-        commands.extend(checked.map(QueuedAppend::into_command));
+        commands.extend(checked.map(QueuedInputs::into_command));
     }
     queue.start_searches(MonotonicTime(0), &shares, &*shard.executor);
     commands
 }
 
-fn push_append(queue: &mut AppendQueue, command: Command) {
-    let append =
-        QueuedAppend::new(MonotonicTime(0), &ShardState::default(), command, Requester::MIN, None);
+fn push_append(queue: &mut InputQueue, command: Command) {
+    let append = QueuedInputs::new(
+        MonotonicTime(0),
+        &ShardState::default(),
+        command,
+        Some(Requester::MIN),
+        None,
+    );
     queue.push(MonotonicTime(0), &Isolation::default(), append).unwrap();
 }
 
 #[test]
 fn reads_a_stored_key_in_a_job_while_other_producers_continue() {
-    let (mut shard, mut queue) = (TestShard::new(), AppendQueue::default());
+    let (mut shard, mut queue) = (TestShard::new(), InputQueue::default());
     shard.apply_command(Command::OpenProducer);
     shard.apply_command(build_append_of(0, 0, &["id-1"]));
     shard.restart_from_checkpoint();
@@ -64,12 +69,12 @@ fn reads_a_stored_key_in_a_job_while_other_producers_continue() {
     shard.executor.run_all_jobs();
     let commands = take_appends(&shard, &mut queue);
     assert_eq!(apply_proposed(&mut shard, commands), [false, true]);
-    assert_eq!(queue.get_size_bytes(), 0);
+    assert_eq!(queue.list_sizes().count(), 0);
 }
 
 #[test]
 fn finds_a_key_that_was_saved_and_flushed_during_its_search() {
-    let (mut shard, mut queue) = (TestShard::new(), AppendQueue::default());
+    let (mut shard, mut queue) = (TestShard::new(), InputQueue::default());
     shard.apply_command(Command::OpenProducer);
     shard.apply_command(build_append_of(0, 0, &["id-1"]));
     shard.write_checkpoint();
@@ -85,7 +90,7 @@ fn finds_a_key_that_was_saved_and_flushed_during_its_search() {
 
 #[test]
 fn holds_a_key_until_the_entry_that_has_it_is_applied() {
-    let (mut shard, mut queue) = (TestShard::new(), AppendQueue::default());
+    let (mut shard, mut queue) = (TestShard::new(), InputQueue::default());
     push_append(&mut queue, build_append_of(0, 0, &["id-1", "id-1"]));
     let first_entry = take_appends(&shard, &mut queue);
     queue.record_proposed_entry();

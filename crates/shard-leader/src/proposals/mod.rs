@@ -1,27 +1,31 @@
 //! Queues a leader's commands and packs them into Raft entries.
 //!
-//! An entry has control commands, then steps and snapshot parts, then appends, then timers and
-//! messages. Each kind has a budget of its own, so none waits behind another.
+//! An entry has control commands, then steps and snapshot parts, then the commands that save
+//! inputs. Each kind has a budget of its own, so none waits behind another.
 //!
 //! A replica leads only after it has applied an entry of its term, so every entry that it applies
 //! while leading is its own. Results therefore arrive in the order of `proposed_waiters`.
 
 mod agent_queue;
-pub(crate) mod append_queue;
-mod caused_queue;
+pub(crate) mod credit;
+mod held_steps;
+mod input_queue;
 #[cfg(test)]
 mod key_tests;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
-use tailfold_flow_control::{Admission, Isolation};
+use tailfold_flow_control::{Isolation, Tenant, WorkClass};
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, MonotonicTime, Timestamp, WorkloadIndex,
+    AppId, ConnectionId, Digest, Error, MonotonicTime, Timestamp,
     codec::{encode_into, encode_into_in, write_version_marker},
-    effect::TimerId,
     kafka::KafkaCommand,
-    relay::Delivery,
     version::FormatVersion,
+    wait::Blocker,
 };
 use tailfold_service::{Context, Requester};
 use tailfold_shard_state::{Command, ShardState, SpeculativeInputs, compress_entry, shorten_steps};
@@ -29,22 +33,17 @@ use tailfold_storage::GroupStore;
 
 use self::{
     agent_queue::AgentQueue,
-    append_queue::{AppendQueue, QueuedAppend},
-    caused_queue::CausedQueue,
+    credit::Credit,
+    input_queue::{InputQueue, QueuedInputs},
 };
 use crate::reads::PendingRead;
 
 /// Each kind contributes up to its budget to an entry, plus one command.
-const CONTROL_BUDGET_BYTES: usize = 1 << 20;
-const APPEND_BUDGET_BYTES: usize = 1 << 20;
-const CAUSED_INPUT_BUDGET_BYTES: usize = 512 << 10;
-const SERIAL_APPEND_BUDGET_BYTES: usize = 256 << 10;
+const ENTRY_BUDGET_BYTES: usize = 1 << 20;
 const MAX_UNAPPLIED_BYTES: usize = 8 << 20;
 const MAX_UNAPPLIED_ENTRIES: usize = 32;
-/// A larger entry is slow because of its own size, which is no sign of congestion.
-const MAX_SAMPLED_ENTRY_BYTES: usize = 512 << 10;
 /// The retry interval while commands wait for consensus, for the agents or for their share.
-const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What waits for the result of a command.
 pub(super) enum Waiter {
@@ -65,15 +64,14 @@ impl Waiter {
 
 struct UnappliedEntry {
     size_bytes: usize,
-
-    has_serial_append: bool,
+    input_counts: Vec<(AppId, u64)>,
 }
 
 /// The content of the entry that is being built.
 #[derive(Default)]
 struct EntryContent {
     commands: Vec<Command>,
-    serial_append_bytes: usize,
+    input_counts: Vec<(AppId, u64)>,
     /// Whether more commands can be ready than a budget allowed.
     is_full: bool,
 }
@@ -82,15 +80,15 @@ pub struct Proposals {
     isolation: Arc<Isolation>,
     control_commands: VecDeque<(Command, Option<Waiter>)>,
     agent_queue: AgentQueue,
-    appends: AppendQueue,
-    caused_inputs: CausedQueue,
+    inputs: InputQueue,
     proposed_waiters: VecDeque<Waiter>,
     pub(super) speculative_inputs: SpeculativeInputs,
     unapplied_entries: VecDeque<UnappliedEntry>,
-
+    /// Includes the entry that is being built.
+    unapplied_input_counts: BTreeMap<AppId, u64>,
     /// The next multiple of the proposal interval.
     due_at: MonotonicTime,
-    /// Whether the next poll proposes everything but appends before `due_at`.
+    /// Whether the next poll proposes everything but inputs before `due_at`.
     are_steps_due: bool,
     /// The version of the next entry, unless the shard's active version is higher.
     version: FormatVersion,
@@ -102,12 +100,11 @@ impl Proposals {
             isolation,
             control_commands: VecDeque::new(),
             agent_queue: AgentQueue::default(),
-            appends: AppendQueue::default(),
-            caused_inputs: CausedQueue::default(),
+            inputs: InputQueue::default(),
             proposed_waiters: VecDeque::new(),
             speculative_inputs: SpeculativeInputs::default(),
             unapplied_entries: VecDeque::new(),
-
+            unapplied_input_counts: BTreeMap::new(),
             due_at: MonotonicTime::default(),
             are_steps_due: false,
             version: FormatVersion::default(),
@@ -151,33 +148,25 @@ impl Proposals {
             .push_back((Command::Kafka(command), Some(Waiter::Request(requester))));
     }
 
-    pub(super) fn push_append(
+    /// Queues a command that saves inputs or opens a session. Only a client's can be refused.
+    pub(super) fn push_inputs(
         &mut self,
         context: &mut Context<'_>,
-        append: QueuedAppend,
+        state: &ShardState,
+        command: Command,
+        (requester, token_hash): (Option<Requester>, Option<Digest>),
     ) -> Result<(), Error> {
-        if let Some(replaced) = self.appends.push(context.now.monotonic, &self.isolation, append)? {
+        let now = context.now.monotonic;
+        let inputs = QueuedInputs::new(now, state, command, requester, token_hash);
+        if let Some(replaced) = self.inputs.push(now, &self.isolation, inputs)? {
             replaced
                 .send_error(context, Error::OutcomeUnknown("a retry replaced the request".into()));
         }
         Ok(())
     }
 
-    pub(super) fn push_timers(&mut self, app: AppId, timers: Vec<(WorkloadIndex, TimerId)>) {
-        self.caused_inputs.push_timers(app, timers);
-    }
-
-    pub(super) fn push_delivery(
-        &mut self,
-        context: &mut Context<'_>,
-        state: &ShardState,
-        delivery: Delivery,
-        requester: Requester,
-    ) {
-        if let Some(replaced) = self.caused_inputs.push_delivery(state, delivery, requester) {
-            replaced
-                .send_error(context, Error::OutcomeUnknown("a retry replaced the delivery".into()));
-        }
+    pub(super) fn has_queued_timers(&self, app: AppId) -> bool {
+        self.inputs.has_commands(Tenant::new(WorkClass::Timers, Some(app)))
     }
 
     /// Returns whether new inputs must wait for the disk.
@@ -186,7 +175,7 @@ impl Proposals {
     }
 
     pub(super) fn handle_disconnection(&mut self, connection: ConnectionId) {
-        self.appends.handle_disconnection(connection);
+        self.inputs.handle_disconnection(connection);
     }
 
     /// Returns the size of the steps and snapshot parts that are not yet proposed.
@@ -194,10 +183,9 @@ impl Proposals {
         self.agent_queue.get_size_bytes()
     }
 
-    pub(super) fn get_queued_bytes(&self) -> usize {
-        self.agent_queue.get_size_bytes()
-            + self.appends.get_size_bytes()
-            + self.caused_inputs.get_size_bytes()
+    /// Returns the sizes of the commands that wait, with their applications.
+    pub(super) fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.agent_queue.list_sizes().chain(self.inputs.list_sizes())
     }
 
     /// Returns whether steps of `app` wait for its share of the node.
@@ -205,20 +193,21 @@ impl Proposals {
         self.agent_queue.has_delayed_steps(now, app)
     }
 
-    pub fn is_outbox_full(&self, app: AppId) -> bool {
-        self.agent_queue.is_outbox_full(app)
+    /// Returns why steps of `app` are held.
+    pub fn find_blocker(&self, app: AppId) -> Option<Blocker> {
+        self.agent_queue.find_blocker(app)
     }
 
     pub(super) fn pop_waiter(&mut self) -> Waiter {
         self.proposed_waiters.pop_front().expect("each proposed command with a result has a waiter")
     }
 
-    pub(super) fn record_applied_entry(&mut self, commit_latency: Duration) {
+    pub(super) fn record_applied_entry(&mut self) {
         if let Some(entry) = self.unapplied_entries.pop_front() {
-            if entry.size_bytes <= MAX_SAMPLED_ENTRY_BYTES {
-                self.isolation.shares.record_commit(commit_latency);
+            for (app, count) in entry.input_counts {
+                *self.unapplied_input_counts.entry(app).or_default() -= count;
             }
-            self.appends.record_applied_entry();
+            self.inputs.record_applied_entry();
         }
     }
 
@@ -231,25 +220,23 @@ impl Proposals {
     fn has_commands(&self) -> bool {
         !self.control_commands.is_empty()
             || self.agent_queue.get_size_bytes() > 0
-            || !self.appends.is_idle()
-            || self.caused_inputs.get_size_bytes() > 0
+            || !self.inputs.is_idle()
     }
 
     /// Proposes one entry if commands are due, and returns the time of the next attempt.
     pub(super) fn propose_entry(
         &mut self,
         context: &mut Context<'_>,
-        state: &ShardState,
         store: &GroupStore,
-        get_admission: impl Fn(Option<AppId>) -> Admission,
+        credit: &Credit<'_>,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let interval = context.consensus.get_proposal_interval();
         // An append that waited for a file search was due when the search started.
         let has_overdue_append =
-            self.appends.collect_searches(|requester, error| requester.send_error(context, error));
+            self.inputs.collect_searches(|requester, error| requester.send_error(context, error));
         let shares = &self.isolation.shares;
-        self.appends.refuse_overdue_appends(now, shares, |requester, error| {
+        self.inputs.refuse_overdue_appends(now, shares, |requester, error| {
             requester.send_error(context, error)
         });
         let is_due = interval.is_zero() || now >= self.due_at || has_overdue_append;
@@ -261,19 +248,16 @@ impl Proposals {
         let can_propose = !self.is_pipeline_full() && context.consensus.can_propose();
         if can_propose && let Some(time) = context.consensus.get_majority_time(context.now) {
             let mut content = self.take_control_commands();
-            content.is_full |=
-                self.agent_queue.take_commands(now, state, &self.isolation, &mut content.commands);
+            content.is_full |= self.agent_queue.take_commands(credit, &mut content.commands);
             if is_due {
-                self.take_appends(context, (state, store), &get_admission, &mut content);
-                self.take_caused_inputs(context, store, &get_admission, &mut content);
+                self.take_inputs(store, credit, &mut content);
             }
-            self.appends.start_searches(now, &self.isolation.shares, &**context.executor);
+            self.inputs.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {
-                let entry = self.encode_entry(state, time, content.commands);
-                let (size_bytes, has_serial_append) =
-                    (entry.len(), content.serial_append_bytes > 0);
-                self.unapplied_entries.push_back(UnappliedEntry { size_bytes, has_serial_append });
-                self.appends.record_proposed_entry();
+                let entry = self.encode_entry(credit.state, time, content.commands);
+                let (size_bytes, input_counts) = (entry.len(), content.input_counts);
+                self.unapplied_entries.push_back(UnappliedEntry { size_bytes, input_counts });
+                self.inputs.record_proposed_entry();
                 context.consensus.propose_entry(compress_entry(entry));
             }
             if content.is_full {
@@ -290,71 +274,35 @@ impl Proposals {
             && let Some((command, waiter)) = self.control_commands.pop_front()
         {
             size_bytes += command.estimate_size_bytes();
-            content.is_full = size_bytes >= CONTROL_BUDGET_BYTES;
+            content.is_full = size_bytes >= ENTRY_BUDGET_BYTES;
             content.commands.push(command);
             self.proposed_waiters.extend(waiter);
         }
         content
     }
 
-    fn take_appends(
-        &mut self,
-        context: &Context<'_>,
-        (state, store): (&ShardState, &GroupStore),
-        get_admission: impl Fn(Option<AppId>) -> Admission,
-        content: &mut EntryContent,
-    ) {
-        let has_serial_entry = self.unapplied_entries.iter().any(|entry| entry.has_serial_append);
+    fn take_inputs(&mut self, store: &GroupStore, credit: &Credit<'_>, content: &mut EntryContent) {
         let mut examined_bytes = 0;
-        while examined_bytes < APPEND_BUDGET_BYTES {
-            let is_admitted = |app: Option<AppId>| match get_admission(app) {
-                _ if app.is_some_and(|app| has_excess_timers(state, &self.isolation, app)) => false,
-                Admission::Open => true,
-                Admission::Serial => {
-                    !has_serial_entry && content.serial_append_bytes < SERIAL_APPEND_BUDGET_BYTES
-                }
-                Admission::Closed => false,
+        while examined_bytes < ENTRY_BUDGET_BYTES {
+            let is_admitted = |tenant: Tenant| {
+                let unapplied = tenant.app.and_then(|app| self.unapplied_input_counts.get(&app));
+                credit.admits_inputs(tenant, unapplied.copied().unwrap_or(0))
             };
-            let shares = &self.isolation.shares;
-            let Some(append) = self.appends.pop(context.now.monotonic, shares, is_admitted) else {
+            let Some(inputs) = self.inputs.pop(credit.now, &self.isolation.shares, is_admitted)
+            else {
                 return;
             };
-            examined_bytes += append.size.size_bytes;
-            if let Some(append) = self.appends.check_keys(state, store, append) {
-                if get_admission(append.tenant.app) == Admission::Serial {
-                    content.serial_append_bytes += append.size.size_bytes;
+            examined_bytes += inputs.size.size_bytes;
+            if let Some(inputs) = self.inputs.check_keys(credit.state, store, inputs) {
+                if let Some((app, count)) = inputs.input_count {
+                    *self.unapplied_input_counts.entry(app).or_default() += count;
+                    content.input_counts.push((app, count));
                 }
-                self.proposed_waiters.push_back(Waiter::Request(append.requester));
-                content.commands.push(append.into_command());
+                self.proposed_waiters.extend(inputs.requester.map(Waiter::Request));
+                content.commands.push(inputs.into_command());
             }
         }
         content.is_full = true;
-    }
-
-    fn take_caused_inputs(
-        &mut self,
-        context: &Context<'_>,
-        store: &GroupStore,
-        get_admission: impl Fn(Option<AppId>) -> Admission,
-        content: &mut EntryContent,
-    ) {
-        if self.caused_inputs.get_size_bytes() == 0
-            || self.is_store_full(store)
-            || context.consensus.find_full_disk().is_some()
-        {
-            return;
-        }
-        let (now, mut size_bytes) = (context.now.monotonic, 0);
-        let admits_timers = |app| get_admission(app) != Admission::Closed;
-        while size_bytes < CAUSED_INPUT_BUDGET_BYTES
-            && let Some((command, requester)) =
-                self.caused_inputs.pop(now, &self.isolation.shares, admits_timers)
-        {
-            size_bytes += command.estimate_size_bytes();
-            self.proposed_waiters.extend(requester.map(Waiter::Request));
-            content.commands.push(command);
-        }
-        content.is_full |= size_bytes >= CAUSED_INPUT_BUDGET_BYTES;
     }
 
     fn encode_entry(
@@ -402,18 +350,9 @@ impl Proposals {
         }
         let queued =
             self.control_commands.into_iter().filter_map(|(_, waiter)| waiter?.get_requester());
-        for requester in
-            queued.chain(self.appends.into_requesters()).chain(self.caused_inputs.into_requesters())
-        {
+        for requester in queued.chain(self.inputs.into_requesters()) {
             let error = context.build_not_leader_error();
             requester.send_error(context, error);
         }
     }
-}
-
-/// Returns whether the workloads' memory is used up, mostly by the timers of `app`.
-fn has_excess_timers(state: &ShardState, isolation: &Isolation, app: AppId) -> bool {
-    let (table, memory) = (&state.workloads, &isolation.workload_memory);
-    table.effect_rows.timers.get_application_bytes(app) > table.get_size_bytes() / 2
-        && memory.get_used_bytes() > memory.get_limit_bytes()
 }

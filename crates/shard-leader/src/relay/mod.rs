@@ -4,21 +4,26 @@
 //! never skips a message, whichever earlier ones were lost, repeated or sent by another leader.
 
 mod connections;
+mod receivers;
 mod status;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
-    ConnectionId, Error, MonotonicTime, RequestId, Timestamp,
+    AppId, ConnectionId, Error, MonotonicTime, RequestId, Timestamp,
     message::{Message, Request, Response},
     relay::{Delivery, InboundChannel, MessageBatch, MessageId},
     shard::{ShardRequest, ShardResponse},
     time::select_earliest,
 };
 use tailfold_service::Context;
-use tailfold_shard_state::{Channel, Command, Destination, OutboundChannel, ShardState};
+use tailfold_shard_state::{Command, Destination, OutboundChannel, ShardState};
 
-use self::connections::{LeaderConnections, Peer};
+pub use self::receivers::ReceiverState;
+use self::{
+    connections::{LeaderConnections, Peer},
+    receivers::Receivers,
+};
 use crate::proposals::Proposals;
 
 /// A delivery ends with the message that reaches this size.
@@ -52,6 +57,9 @@ struct ChannelProgress {
 
 #[derive(Default)]
 pub struct Relay {
+    pub receivers: Receivers,
+    /// Each sender's messages in the channels whose last attempt did not fail, at the last pass.
+    deliverable_counts: BTreeMap<AppId, u64>,
     connections: LeaderConnections,
     channels: BTreeMap<OutboundChannel, ChannelProgress>,
     attempts: BTreeMap<RequestId, Attempt>,
@@ -66,6 +74,10 @@ pub struct Relay {
 }
 
 impl Relay {
+    pub fn count_deliverable_messages(&self, sender: AppId) -> u64 {
+        self.deliverable_counts.get(&sender).copied().unwrap_or(0)
+    }
+
     pub fn poll(
         &mut self,
         context: &mut Context<'_>,
@@ -73,6 +85,7 @@ impl Relay {
         proposals: &mut Proposals,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
+        self.receivers.expire_reports(now);
         if self.scanned_time != state.time || self.next_scan_at.is_some_and(|time| time <= now) {
             self.scanned_time = state.time;
             self.expire_attempts(context);
@@ -93,26 +106,36 @@ impl Relay {
         )
     }
 
-    /// Returns the earliest time at which a channel that failed tries again.
+    /// Returns the earliest time at which a channel retries or probes.
     fn start_deliveries(
         &mut self,
         context: &mut Context<'_>,
         state: &ShardState,
     ) -> Option<MonotonicTime> {
         let (now, mut retry_at) = (context.now.monotonic, None);
+        let mut due_times = BTreeMap::from_iter(self.receivers.list_probes());
+        self.deliverable_counts.clear();
         for (destination, channel) in state.channels.outbox.list_channels() {
             let &Destination::Channel(key) = destination else { continue };
             let progress = self.channels.entry(key).or_default();
-            if progress.is_in_flight || channel.last_id <= progress.delivered_id {
-                continue;
+            if progress.last_error.is_none() {
+                *self.deliverable_counts.entry(key.sender).or_default() += channel.message_count;
             }
-            if progress.retry_at <= now
+            if !progress.is_in_flight && channel.last_id > progress.delivered_id {
+                due_times.insert(key, now);
+            }
+        }
+        for (key, due_at) in due_times {
+            let progress = self.channels.entry(key).or_default();
+            let due_at = due_at.max(progress.retry_at);
+            if progress.is_in_flight {
+                continue;
+            } else if due_at <= now
                 && let Some(peer) = self.connections.connect_to_leader(context, key.target)
             {
                 progress.is_in_flight = true;
                 self.last_request_id = self.last_request_id + 1;
-                let delivery =
-                    build_delivery(context, state, (key, channel), progress.delivered_id);
+                let delivery = build_delivery(context, state, key, progress.delivered_id);
                 let (id, request) =
                     (self.last_request_id, Request::Shard(ShardRequest::DeliverMessages(delivery)));
                 context
@@ -125,8 +148,7 @@ impl Relay {
                     Attempt { channel: key, peer, started_at: now, deadline: now + timeout },
                 );
             } else {
-                retry_at =
-                    select_earliest(retry_at, Some(progress.retry_at.max(now + RETRY_DELAY)));
+                retry_at = select_earliest(retry_at, Some(due_at.max(now + RETRY_DELAY)));
             }
         }
         retry_at
@@ -193,6 +215,7 @@ impl Relay {
                 return self.record_failure(now, &attempt, error.clone());
             }
         };
+        self.receivers.record_load(now, attempt.channel, receipt.receiver_load);
         let progress = self.channels.entry(attempt.channel).or_default();
         if receipt.last_id > progress.delivered_id {
             *progress = ChannelProgress { delivered_id: receipt.last_id, ..Default::default() };
@@ -230,11 +253,14 @@ impl Relay {
 fn build_delivery(
     context: &Context<'_>,
     state: &ShardState,
-    (key, channel): (OutboundChannel, &Channel),
+    key: OutboundChannel,
     delivered_id: MessageId,
 ) -> Delivery {
     let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), delivered_id);
-    for message in channel.list_messages_after(&state.workloads.effect_rows.messages, delivered_id)
+    let (channel, chunks) =
+        (state.channels.outbox.find_channel(key), &state.workloads.effect_rows.messages);
+    for message in
+        channel.into_iter().flat_map(|channel| channel.list_messages_after(chunks, delivered_id))
     {
         messages.push(&message);
         last_id = message.id;

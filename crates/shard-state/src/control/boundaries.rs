@@ -12,11 +12,17 @@ use tailfold_protocol::{
 use crate::workload::Workload;
 
 impl Workload {
+    /// Returns whether a boundary precedes the next input to be saved.
+    #[inline]
+    pub(crate) fn needs_boundary(&self, releases: Releases<'_>) -> bool {
+        releases.select_target(&self.key).id != self.input_deployment
+    }
+
     /// Records the boundaries that precede the next input to be saved. A deployment therefore costs
     /// nothing for a dormant workload.
     #[inline]
     pub(crate) fn add_boundaries(&mut self, releases: Releases<'_>, version: FormatVersion) {
-        if releases.select_target(&self.key).id == self.input_deployment {
+        if !self.needs_boundary(releases) {
             return;
         }
         let newer = releases.list_after(self.input_deployment).iter().map(|newer| newer.id);

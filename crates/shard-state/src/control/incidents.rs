@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tailfold_protocol::{AppId, DeploymentId, WorkloadIndex, pause::Incident};
+use tailfold_protocol::{
+    AppId, DeploymentId, WorkloadIndex,
+    pause::{Incident, PauseCause},
+};
 
 use crate::{state::ShardState, workload::Workload};
 
@@ -11,6 +14,8 @@ type IndexSet = BTreeSet<WorkloadIndex>;
 #[derive(Debug, Default)]
 pub struct IncidentIndex {
     paused: BTreeMap<AppId, IndexSet>,
+    /// The paused workloads whose cause is a message loop.
+    looping: BTreeMap<AppId, IndexSet>,
     faulted: BTreeMap<AppId, IndexSet>,
     /// By the deployment of each workload's last migration, which failed.
     unmigrated: BTreeMap<(AppId, DeploymentId), IndexSet>,
@@ -20,8 +25,11 @@ impl IncidentIndex {
     #[inline]
     pub fn insert_workload(&mut self, index: WorkloadIndex, workload: &Workload) {
         let app = workload.app;
-        if workload.is_paused() {
+        if let Some(pause) = workload.get_pause() {
             self.paused.entry(app).or_default().insert(index);
+            if pause.cause == PauseCause::MessageLoop {
+                self.looping.entry(app).or_default().insert(index);
+            }
         }
         if !workload.get_faults().list_open().is_empty() {
             self.faulted.entry(app).or_default().insert(index);
@@ -34,9 +42,14 @@ impl IncidentIndex {
     fn remove_workload(&mut self, app: AppId, index: WorkloadIndex) {
         let deployments = (app, DeploymentId(0))..(app + 1, DeploymentId(0));
         let unmigrated = self.unmigrated.range_mut(deployments).map(|(_, set)| set);
-        for set in unmigrated.chain(self.paused.get_mut(&app)).chain(self.faulted.get_mut(&app)) {
+        let others = [&mut self.paused, &mut self.looping, &mut self.faulted];
+        for set in unmigrated.chain(others.into_iter().filter_map(|sets| sets.get_mut(&app))) {
             set.remove(&index);
         }
+    }
+
+    pub(crate) fn has_message_loop(&self, app: AppId) -> bool {
+        self.looping.get(&app).is_some_and(|set| !set.is_empty())
     }
 
     pub(super) fn count_paused(&self, app: AppId) -> u64 {

@@ -147,18 +147,17 @@ impl ShardState {
         }
     }
 
-    /// Handles an agent's report that it cannot load a module that the workload needs.
-    pub(crate) fn apply_invalid_module(
+    /// Halts a workload for a `cause` that the leader or an agent found in `revision`.
+    pub(crate) fn halt_revision(
         &mut self,
         (index, revision): (WorkloadIndex, Revision),
-        deployment: DeploymentId,
-        reason: String,
+        cause: PauseCause,
         observer: &mut impl ApplyObserver,
     ) {
         let is_current =
             |workload: &Workload| workload.revision == revision && !workload.is_paused();
         if self.get_workload(index).is_some_and(is_current) {
-            self.halt_workload(index, PauseCause::Module { deployment, reason }, observer);
+            self.halt_workload(index, cause, observer);
         }
     }
 

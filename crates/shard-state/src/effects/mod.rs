@@ -19,7 +19,7 @@ use tailfold_protocol::{
     codec::{DecodeError, encode_into},
     effect::{Effect, EncodedCause, InputCause, TimerId},
     limits::{MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_RECORD_BYTES},
-    relay::{Delivery, DeliveryReceipt, GuestMessage, InboundChannel, MessageId},
+    relay::{Delivery, DeliveryReceipt, GuestMessage, InboundChannel, MessageId, ReceiverLoad},
     step::Step,
     timer::{NextTimer, TimerSummary},
 };
@@ -48,6 +48,15 @@ pub struct Channels {
 impl Channels {
     pub fn get_last_saved(&self, channel: InboundChannel) -> MessageId {
         self.inbound.get(&channel).copied().unwrap_or_default()
+    }
+
+    /// Returns the messages of `delivery` that the shard has not saved.
+    pub(crate) fn list_new_messages<'a>(
+        &self,
+        delivery: &'a Delivery,
+    ) -> impl Iterator<Item = GuestMessage<'a>> + use<'a> {
+        let last_id = self.get_last_saved(delivery.channel);
+        delivery.messages.iter().flatten().skip_while(move |message| message.id <= last_id)
     }
 }
 
@@ -198,10 +207,8 @@ impl ShardState {
         observer: &mut impl ApplyObserver,
     ) -> DeliveryReceipt {
         let (mut last_id, mut refusal) = (self.channels.get_last_saved(delivery.channel), None);
-        for message in delivery.messages.iter().flatten() {
-            if message.id <= last_id {
-                continue;
-            }
+        for message in self.channels.list_new_messages(delivery) {
+            assert!(message.id > last_id, "message {:?} follows {last_id:?}", message.id);
             match self.find_or_create_workload(delivery.channel.receiver, message.key) {
                 Ok(index) => self.save_input(index, (message.cause, message.data), store, observer),
                 Err(cause) => {
@@ -212,6 +219,11 @@ impl ShardState {
             last_id = message.id;
         }
         self.channels.inbound.insert(delivery.channel, last_id);
-        DeliveryReceipt { last_id, shard_time: self.time, refusal }
+        let receiver_load =
+            match self.workloads.incidents.has_message_loop(delivery.channel.receiver) {
+                true => ReceiverLoad::Looping,
+                false => ReceiverLoad::Normal,
+            };
+        DeliveryReceipt { last_id, shard_time: self.time, refusal, receiver_load }
     }
 }

@@ -22,6 +22,23 @@ pub struct Directory {
     pub applications: BTreeMap<String, AppId>,
 }
 
+impl Directory {
+    /// Returns the channel of a message to the workload `receiver`/`key`, if that application exists.
+    pub fn find_channel(
+        &self,
+        sender: AppId,
+        receiver: &str,
+        key: &str,
+    ) -> Option<OutboundChannel> {
+        let receiver = *self.applications.get(receiver)?;
+        Some(OutboundChannel {
+            sender,
+            receiver,
+            target: locate_shard(self.shard_count, receiver, key),
+        })
+    }
+}
+
 /// Names a channel in its sending shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OutboundChannel {
@@ -93,11 +110,13 @@ impl Outbox {
         self.channels.iter()
     }
 
-    pub fn list_senders_above(&self, limit_bytes: usize) -> impl Iterator<Item = AppId> {
-        self.bytes_by_sender
-            .iter()
-            .filter(move |(_, bytes)| **bytes > limit_bytes)
-            .map(|(app, _)| *app)
+    pub fn find_channel(&self, key: OutboundChannel) -> Option<&Channel> {
+        self.channels.get(&Destination::Channel(key))
+    }
+
+    /// Returns the size of each sender's messages.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.bytes_by_sender.iter().map(|(app, size_bytes)| (*app, *size_bytes))
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -112,17 +131,19 @@ impl Outbox {
         receiver: &str,
         mut message: GuestMessage<'_>,
     ) {
-        let destination = match self.directory.applications.get(receiver) {
-            Some(&receiver) => {
-                let target = locate_shard(self.directory.shard_count, receiver, message.key);
-                Destination::Channel(OutboundChannel { sender, receiver, target })
-            }
+        let destination = match self.directory.find_channel(sender, receiver, message.key) {
+            Some(channel) => Destination::Channel(channel),
             None => Destination::UnknownApplication { sender, receiver: receiver.to_owned() },
         };
         let channel = self.channels.entry(destination).or_default();
         if channel.last_id.sent_at == message.id.sent_at {
             message.id.index = channel.last_id.index + 1;
         }
+        assert!(
+            message.id > channel.last_id,
+            "message {:?} precedes its channel's last",
+            message.id
+        );
         let is_full = |row: &u32| chunks[*row].messages.get_size_bytes() >= CHUNK_BYTES;
         if channel.chunk_rows.back().is_none_or(is_full) {
             channel.chunk_rows.push_back(chunks.insert(MessageChunk {
@@ -164,6 +185,7 @@ impl Outbox {
             chunks.remove(row);
             channel.chunk_rows.pop_front();
         }
+        assert_eq!(channel.message_count, 0, "{key:?} has messages and no chunk");
         self.channels.remove(&Destination::Channel(key));
     }
 

@@ -112,12 +112,9 @@ impl TimerTable {
         self.pending_counts.get(&app).copied().unwrap_or(0)
     }
 
-    pub fn get_application_bytes(&self, app: AppId) -> usize {
-        self.deadlines_by_app.get(&app).map_or(0, BTreeSet::len) * TIMER_BYTES
-    }
-
-    pub fn get_size_bytes(&self) -> usize {
-        self.deadlines_by_app.values().map(BTreeSet::len).sum::<usize>() * TIMER_BYTES
+    /// Returns the memory of each application's timers.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.deadlines_by_app.iter().map(|(app, timers)| (*app, timers.len() * TIMER_BYTES))
     }
 
     pub(super) fn count_changes(&self) -> usize {

@@ -24,7 +24,10 @@ impl ShardState {
             time: self.time,
             version: self.active_version,
             audit_horizon: self.retention.audit_horizon,
-            max_stream_count: self.workload_limit.and_then(|limit| limit.max_kafka_producer_count),
+            max_stream_count: self
+                .workload_limit
+                .as_ref()
+                .and_then(|limit| limit.max_kafka_producer_count),
         }
     }
 

@@ -38,9 +38,9 @@ pub struct KafkaState {
 }
 
 impl KafkaState {
-    /// Returns the memory of the producers' state.
-    pub fn get_stream_bytes(&self) -> usize {
-        self.streams.values().map(Streams::get_size_bytes).sum()
+    /// Returns the memory of each application's producers.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.streams.iter().map(|(app, streams)| (*app, streams.get_size_bytes()))
     }
 
     /// Returns the response, and the records that the caller must save.

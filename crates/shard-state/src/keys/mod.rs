@@ -15,7 +15,11 @@ mod lookup;
 pub use bounds::KeyBounds;
 pub use lookup::{FileSearch, FoundKeys, KeyLookup};
 
-use tailfold_protocol::{AppId, WorkloadIndex, records::AppendRecord};
+use tailfold_protocol::{
+    AppId, Timestamp, WorkloadIndex,
+    records::{AppendOutcome, AppendRecord, hash_payload},
+};
+use tailfold_storage::KeyRecord;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Scopes `key` to its workload. The hash is cryptographic, so that no producer can construct a
@@ -25,6 +29,20 @@ pub(super) fn hash_idempotency_key(workload: WorkloadIndex, key: &[u8]) -> u128 
     scope[..4].copy_from_slice(&workload.0.to_le_bytes());
     let hash = blake3::keyed_hash(&scope, key);
     u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Returns the outcome of a record with `data` if its idempotency key has an unexpired `original`.
+#[inline]
+pub(crate) fn find_retry_outcome(
+    original: Option<KeyRecord>,
+    key_expiry: Timestamp,
+    data: &[u8],
+) -> Option<AppendOutcome> {
+    let KeyRecord { offset, timestamp, payload_hash } = original?;
+    (timestamp >= key_expiry).then(|| match payload_hash == hash_payload(data) {
+        true => AppendOutcome::Duplicate { offset, timestamp },
+        false => AppendOutcome::KeyConflict { offset },
+    })
 }
 
 /// Identifies a workload that can lack an index. A collision must cost only time.

@@ -1,4 +1,5 @@
-//! Holds clients' appends until their tenant's turn, and until their idempotency keys are looked up.
+//! Holds the commands that save inputs until their tenant has a turn and credit, and until their
+//! idempotency keys are looked up. Appends, Kafka parts, redrives, timers and messages all pass here.
 //!
 //! A producer's appends keep their order, whatever their applications. One that waits for a lookup
 //! delays no other producer.
@@ -15,6 +16,7 @@ use tailfold_protocol::{
     kafka::{KafkaCommand, StreamId},
     machine::Executor,
     records::AppendRecord,
+    relay::Delivery,
 };
 use tailfold_service::Requester;
 use tailfold_shard_state::{
@@ -24,16 +26,12 @@ use tailfold_storage::GroupStore;
 
 use crate::key_reader::KeyReader;
 
-/// A tenant's request is refused while its queue is this large.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// The same while it waits for its rate limit, so that a queued request does not time out.
+/// A tenant that waits for its rate limit is refused at this cost, so that no queued request times out.
 const MAX_DELAYED_COST: u64 = 5 << 20;
-/// A retry is compared with this many of its tenant's queued appends.
+/// A retry is compared with this many of its tenant's queued commands.
 const MAX_COMPARED_COUNT: usize = 64;
-/// The same as `MAX_QUEUED_BYTES`, while the node's memory budget is used up.
-const MIN_QUEUED_BYTES: usize = 256 << 10;
-/// A tenant's queue stops while this much has left it and waits for lookups.
-const MAX_HELD_BYTES: usize = 16 << 20;
+/// A workload without progress for this long can have been evicted.
+const IDLE_DURATION: Duration = Duration::from_secs(1);
 /// A tenant's queue is refused after this wait, before a client's attempt times out.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer wait is reported as throttling.
@@ -46,11 +44,14 @@ enum Producer {
     Kafka(StreamId),
 }
 
-/// A command that a client waits for.
-pub struct QueuedAppend {
+/// A command that saves inputs or opens a session.
+pub struct QueuedInputs {
     pub command: Command,
-    pub requester: Requester,
+    /// `None` for timers.
+    pub requester: Option<Requester>,
     pub tenant: Tenant,
+    /// The application that receives the inputs, and their number.
+    pub input_count: Option<(AppId, u64)>,
     pub size: WorkSize,
     queued_at: MonotonicTime,
     key_fingerprints: Vec<u64>,
@@ -62,17 +63,17 @@ fn list_records(command: &Command) -> impl Iterator<Item = AppendRecord<'_>> {
     records.map(|record| record.expect("the leader validated the records"))
 }
 
-impl QueuedAppend {
-    /// A batch counts for the application of its first record.
+impl QueuedInputs {
+    /// A batch counts for the application of its first record, and a delivery for its sender.
     pub fn new(
         queued_at: MonotonicTime,
         state: &ShardState,
         command: Command,
-        requester: Requester,
+        requester: Option<Requester>,
         token_hash: Option<Digest>,
     ) -> Self {
         let (mut app, mut record_count, mut key_fingerprints) = (None, 0, Vec::new());
-        let (mut new_workloads, mut lookup_count) = (HashSet::new(), 0);
+        let (mut new_workloads, mut added_cost) = (HashSet::new(), 0);
         let records = command.get_records().map_or(&[][..], |records| &records.0);
         state
             .workloads
@@ -85,7 +86,7 @@ impl QueuedAppend {
                     Some(index) => {
                         let earliest_use =
                             state.find_earliest_key_use(index, record.idempotency_key);
-                        lookup_count += u64::from(earliest_use.is_some());
+                        added_cost += earliest_use.map_or(0, |_| WorkSize::KEY_LOOKUP_COST);
                     }
                 }
                 app.get_or_insert(record.app);
@@ -93,14 +94,39 @@ impl QueuedAppend {
                 key_fingerprints.extend(fingerprint_key(record));
             })
             .expect("the leader validated the records");
+        let mut tenant = Tenant { class: WorkClass::Appends, app, token_hash };
+        match &command {
+            Command::Redrive(redrive) => {
+                (app, record_count) = (Some(redrive.app), redrive.inputs.iter().count());
+                tenant.app = app;
+            }
+            Command::FireTimers { app: owner, timers } => {
+                (app, record_count) = (Some(*owner), timers.len());
+                tenant = Tenant::new(WorkClass::Timers, app);
+                let idle_before = state.time.saturating_sub(IDLE_DURATION);
+                let idle = (timers.iter())
+                    .filter(|(index, _)| state.workloads[*index].last_progress_at < idle_before);
+                added_cost = idle.count() as u64 * WorkSize::IDLE_WORKLOAD_COST;
+            }
+            Command::DeliverMessages(Delivery { channel, messages, .. }) => {
+                app = Some(channel.receiver);
+                tenant = Tenant::new(WorkClass::Messages, Some(channel.sender));
+                for message in messages.iter().flatten() {
+                    record_count += 1;
+                    if state.find_workload(channel.receiver, message.key).is_none() {
+                        new_workloads.insert(fingerprint_workload(channel.receiver, message.key));
+                    }
+                }
+            }
+            _ => {}
+        }
         let mut size = WorkSize::new(command.estimate_size_bytes(), record_count);
-        size.cost += new_workloads.len() as u64 * WorkSize::NEW_WORKLOAD_COST
-            + lookup_count * WorkSize::KEY_LOOKUP_COST;
-        let tenant = Tenant { class: WorkClass::Appends, app, token_hash };
+        size.cost += added_cost + new_workloads.len() as u64 * WorkSize::NEW_WORKLOAD_COST;
         Self {
             command,
             requester,
             tenant,
+            input_count: app.map(|app| (app, record_count as u64)),
             size,
             queued_at,
             key_fingerprints,
@@ -116,9 +142,18 @@ impl QueuedAppend {
         }
     }
 
-    fn is_same_batch(&self, other: &Self) -> bool {
-        matches!((&self.command, &other.command), (Command::Append(left), Command::Append(right))
-            if (left.producer, left.sequence, &left.records) == (right.producer, right.sequence, &right.records))
+    /// Returns whether the result of this command also answers `other`.
+    fn is_retried_by(&self, other: &Self) -> bool {
+        match (&self.command, &other.command) {
+            (Command::Append(left), Command::Append(right)) => {
+                (left.producer, left.sequence, &left.records)
+                    == (right.producer, right.sequence, &right.records)
+            }
+            (Command::DeliverMessages(left), Command::DeliverMessages(right)) => {
+                left.channel == right.channel
+            }
+            _ => false,
+        }
     }
 
     /// Returns the command with the records that the lookup found.
@@ -132,17 +167,17 @@ impl QueuedAppend {
 struct QueuedProducers(hashbrown::HashMap<Producer, (Tenant, usize)>);
 
 impl QueuedProducers {
-    fn find_tenant(&self, append: &QueuedAppend) -> Option<Tenant> {
+    fn find_tenant(&self, append: &QueuedInputs) -> Option<Tenant> {
         Some(self.0.get(&append.get_producer()?)?.0)
     }
 
-    fn add_append(&mut self, append: &QueuedAppend) {
+    fn add_append(&mut self, append: &QueuedInputs) {
         if let Some(producer) = append.get_producer() {
             self.0.entry(producer).or_insert((append.tenant, 0)).1 += 1;
         }
     }
 
-    fn remove_append(&mut self, append: &QueuedAppend) {
+    fn remove_append(&mut self, append: &QueuedInputs) {
         let Some(producer) = append.get_producer() else { return };
         let (_, count) = self.0.get_mut(&producer).expect("the append was queued");
         *count -= 1;
@@ -153,14 +188,14 @@ impl QueuedProducers {
 }
 
 #[derive(Default)]
-pub struct AppendQueue {
-    queue: FairQueue<QueuedAppend>,
+pub struct InputQueue {
+    queue: FairQueue<QueuedInputs>,
     producers: QueuedProducers,
     /// The first of each waits for a file search, or for an entry that has one of its keys.
-    held: BTreeMap<Producer, VecDeque<QueuedAppend>>,
+    held: BTreeMap<Producer, VecDeque<QueuedInputs>>,
     waiting_for_entry: Vec<Producer>,
     /// Were held, and precede those in `queue`.
-    released: VecDeque<QueuedAppend>,
+    released: VecDeque<QueuedInputs>,
     /// The size of each tenant's appends in `held` and `released`.
     held_bytes: BTreeMap<Tenant, usize>,
     searches: FairQueue<(Producer, FileSearch)>,
@@ -171,9 +206,15 @@ pub struct AppendQueue {
     next_check_at: MonotonicTime,
 }
 
-impl AppendQueue {
-    pub fn get_size_bytes(&self) -> usize {
-        self.queue.get_size_bytes() + self.held_bytes.values().sum::<usize>()
+impl InputQueue {
+    /// Returns the size of each tenant's commands, with its application.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        let held = self.held_bytes.iter().filter_map(|(tenant, bytes)| Some((tenant.app?, *bytes)));
+        self.queue.list_sizes().chain(held)
+    }
+
+    pub fn has_commands(&self, tenant: Tenant) -> bool {
+        self.queue.get_first_item(tenant).is_some()
     }
 
     /// Returns whether every append, if there is any, waits for a job or for an entry.
@@ -186,28 +227,31 @@ impl AppendQueue {
         &mut self,
         now: MonotonicTime,
         isolation: &Isolation,
-        mut append: QueuedAppend,
+        mut append: QueuedInputs,
     ) -> Result<Option<Requester>, Error> {
         // Another tenant's queue could let the append overtake its predecessor in the session.
         append.tenant = self.producers.find_tenant(&append).unwrap_or(append.tenant);
         let (tenant, size) = (append.tenant, append.size);
         let is_delayed = self.queue.is_delayed(now, tenant);
-        if is_delayed
+        // Timers and deliveries have one transmission at a time, and saving them frees memory.
+        let is_append = tenant.class == WorkClass::Appends;
+        if (is_delayed || !is_append)
             && let Some(queued) = self
                 .queue
                 .list_items_mut(tenant)
                 .take(MAX_COMPARED_COUNT)
-                .find(|queued| queued.is_same_batch(&append))
+                .find(|queued| queued.is_retried_by(&append))
         {
-            return Ok(Some(std::mem::replace(&mut queued.requester, append.requester)));
+            return Ok(std::mem::replace(&mut queued.requester, append.requester));
         }
         let WorkSize { size_bytes, cost } = self.queue.get_tenant_size(tenant);
-        let cause = if size_bytes >= MAX_QUEUED_BYTES {
-            "the agents or the disks are behind"
-        } else if cost >= MAX_DELAYED_COST && is_delayed {
+        let size_bytes = size_bytes + self.held_bytes.get(&tenant).unwrap_or(&0);
+        let cause = if is_append && cost >= MAX_DELAYED_COST && is_delayed {
             "they exceed its share of the log node"
-        } else if size_bytes >= MIN_QUEUED_BYTES && isolation.is_memory_exhausted() {
-            "the log node's memory budget is used up"
+        } else if is_append
+            && tenant.app.is_some_and(|app| !isolation.has_buffer_credit(app, size_bytes))
+        {
+            "they fill its share of the log node's memory"
         } else {
             self.producers.add_append(&append);
             self.queue.push(tenant, append, size);
@@ -224,16 +268,13 @@ impl AppendQueue {
         &mut self,
         now: MonotonicTime,
         shares: &Shares,
-        is_admitted: impl Fn(Option<AppId>) -> bool,
-    ) -> Option<QueuedAppend> {
+        is_admitted: impl Fn(Tenant) -> bool,
+    ) -> Option<QueuedInputs> {
         if let Some(append) = self.released.pop_front() {
             self.subtract_held_bytes(&append);
             return Some(append);
         }
-        let is_admitted = |tenant: Tenant, _: &_| {
-            self.held_bytes.get(&tenant) < Some(&MAX_HELD_BYTES) && is_admitted(tenant.app)
-        };
-        let (_, append, _) = self.queue.pop(now, shares, is_admitted)?;
+        let (_, append, _) = self.queue.pop(now, shares, |tenant, _| is_admitted(tenant))?;
         self.producers.remove_append(&append);
         Some(append)
     }
@@ -243,8 +284,8 @@ impl AppendQueue {
         &mut self,
         state: &ShardState,
         store: &GroupStore,
-        mut append: QueuedAppend,
-    ) -> Option<QueuedAppend> {
+        mut append: QueuedInputs,
+    ) -> Option<QueuedInputs> {
         let Some(producer) = append.get_producer() else { return Some(append) };
         let fingerprints = &append.key_fingerprints;
         if !self.held.contains_key(&producer) {
@@ -299,7 +340,7 @@ impl AppendQueue {
                 Err(error) => {
                     let append = self.released.pop_front().expect("a search has its append");
                     self.subtract_held_bytes(&append);
-                    refuse_append(append.requester, error.into());
+                    refuse_append(append.requester.expect("a client sent the keys"), error.into());
                 }
             }
         }
@@ -325,16 +366,19 @@ impl AppendQueue {
             .for_each(|first| shares.record_throttle(now, first.tenant));
         let tenants: BTreeSet<_> = list_waiting(QUEUE_TIMEOUT).map(|first| first.tenant).collect();
         self.retain_queued(|append| {
-let is_overdue = tenants.contains(&append.tenant);
-if is_overdue {
-                let cause = format!("the application's appends waited {QUEUE_TIMEOUT:?} for its guests, the disks or its share of the log node");
-                refuse_append(append.requester, Error::Overloaded(cause));
+            let is_overdue = append.tenant.class == WorkClass::Appends && tenants.contains(&append.tenant);
+            if let Some(requester) = append.requester.filter(|_| is_overdue) {
+                let cause = format!(
+                    "the application's appends waited {QUEUE_TIMEOUT:?} for its guests, the disks or \
+                     its share of the log node"
+                );
+                refuse_append(requester, Error::Overloaded(cause));
             }
             !is_overdue
         });
     }
 
-    fn retain_queued(&mut self, mut should_keep: impl FnMut(&QueuedAppend) -> bool) {
+    fn retain_queued(&mut self, mut should_keep: impl FnMut(&QueuedInputs) -> bool) {
         self.queue.retain(|append| {
             let is_kept = should_keep(append);
             if !is_kept {
@@ -351,7 +395,7 @@ if is_overdue {
         }
     }
 
-    fn subtract_held_bytes(&mut self, append: &QueuedAppend) {
+    fn subtract_held_bytes(&mut self, append: &QueuedInputs) {
         let held_bytes = self.held_bytes.get_mut(&append.tenant).expect("the append was held");
         *held_bytes -= append.size.size_bytes;
         if *held_bytes == 0 {
@@ -360,11 +404,13 @@ if is_overdue {
     }
 
     pub fn handle_disconnection(&mut self, connection: ConnectionId) {
-        self.retain_queued(|append| append.requester.connection != connection);
+        self.retain_queued(|append| {
+            append.requester.is_none_or(|requester| requester.connection != connection)
+        });
     }
 
     pub fn into_requesters(self) -> impl Iterator<Item = Requester> {
         let held = self.held.into_values().flatten().chain(self.released);
-        held.chain(self.queue.into_items()).map(|append| append.requester)
+        held.chain(self.queue.into_items()).filter_map(|append| append.requester)
     }
 }
