@@ -63,6 +63,8 @@ pub struct RedriveSummary {
     pub input_count: u64,
     /// Further faults, whose inputs are past the audit horizon and cannot be appended again.
     pub expired_count: u64,
+    /// Further faults, of timers, which stay open until the input that they precede is processed.
+    pub waiting_count: u64,
 }
 
 /// Reads the faults of one workload in order.
@@ -223,7 +225,7 @@ impl FaultScanner {
 
     /// Closes the workload's open faults in order.
     async fn close_faults(mut self, is_dismissal: bool) -> Result<RedriveSummary, Error> {
-        let mut closed_count = 0;
+        let (mut closed_count, mut waiting_count) = (0, 0);
         let mut expired_count: u64 =
             self.info.open_faults.iter().map(|range| range.fault_count).sum();
         while let faults = self.read_faults().await?
@@ -234,8 +236,8 @@ impl FaultScanner {
                 FaultRange::contains_offset(&self.info.open_faults, fault.input_offset)
             });
             expired_count = expired_count.saturating_sub(tracked.count() as u64);
-            // The faults of timers stay open until the input that they precede is processed.
-            open.retain(|fault| fault.input_offset < self.info.position.next_input_offset);
+            let processed = self.info.position.next_input_offset;
+            waiting_count += open.extract_if(.., |fault| fault.input_offset >= processed).count();
             closed_count +=
                 if is_dismissal { open.len() } else { self.redrive_inputs(&open).await? };
         }
@@ -246,6 +248,7 @@ impl FaultScanner {
             workload_count: (closed_count > 0).into(),
             input_count: closed_count as u64,
             expired_count,
+            waiting_count: waiting_count as u64,
         })
     }
 
@@ -381,6 +384,7 @@ impl Client {
             summary.workload_count += part.workload_count;
             summary.input_count += part.input_count;
             summary.expired_count += part.expired_count;
+            summary.waiting_count += part.waiting_count;
         }
         Ok(summary)
     }

@@ -3,6 +3,7 @@
 use futures_util::future::try_join_all;
 use tailfold_protocol::{
     AppId, Error, WorkloadIndex,
+    effect::InputCause,
     metadata::Change,
     pause::{ApplicationStatus, Directive, DirectiveAction, Incident, Pause, PauseCause},
     shard::{ShardRequest, ShardResponse, WorkloadInfo},
@@ -24,6 +25,7 @@ impl Client {
     }
 
     /// Resumes the workload `key`, or every paused one of the application, on its latest deployment.
+    /// One that no operator had paused pauses again while its cause remains.
     pub async fn resume_workloads(
         &self,
         app_name: &str,
@@ -61,7 +63,8 @@ impl Client {
     ) -> Result<(), Error> {
         let (mut expected_offset, mut expected_timer_index) = (None, None);
         if let Some(key) = key {
-            let info = self.describe_workload(self.find_application(app_name).await?, key).await?;
+            let app = self.find_application(app_name).await?;
+            let info = self.describe_workload(app, key).await?;
             let refusal = match info.and_then(|info| Some((info.pause?, info.input_tail))) {
                 None => Some("it is not paused".to_owned()),
                 Some((pause, tail)) if pause.offset == tail => {
@@ -72,7 +75,7 @@ impl Client {
                 }
                 Some((pause, _)) => {
                     expected_offset = Some(pause.offset);
-                    expected_timer_index = pause.find_timer_index();
+                    expected_timer_index = self.find_skipped_timer(app, key, &pause).await?;
                     (!pause.cause.is_skippable())
                         .then(|| format!("it needs another deployment, because {}", pause.cause))
                 }
@@ -90,6 +93,32 @@ impl Client {
             actor,
         )
         .await
+    }
+
+    /// Returns the index of the timer at which the workload is paused, or `None` if that is an input.
+    /// Skipping an input that only stands for a timer would not stop that timer.
+    async fn find_skipped_timer(
+        &self,
+        app: AppId,
+        key: &str,
+        pause: &Pause,
+    ) -> Result<Option<u32>, Error> {
+        if pause.cause != PauseCause::Operator
+            || self.fetch_cluster_map().await?.active_version < FormatVersion::V3
+        {
+            return Ok(pause.find_timer_index());
+        }
+        let inputs = match self.read_inputs(app, key, pause.offset, 1).await {
+            // A waiting input past the audit horizon cannot be read, and can still be skipped.
+            Err(Error::Trimmed { .. }) => return Ok(None),
+            result => result?,
+        };
+        let Some(input) = inputs.iter().next() else { return Ok(None) };
+        Ok(input?
+            .cause
+            .decode()?
+            .is_some_and(InputCause::fires_timers)
+            .then_some(pause.timer_count))
     }
 
     async fn issue_directive(

@@ -16,11 +16,11 @@ use tailfold_protocol::{
     DeploymentId, Digest, Error, GroupId,
     deployment::{Deployment, GuestLimits},
     fault::{FaultAction, FaultKind},
-    release::{Canary, ReleaseOptions},
+    release::{Canary, ReleaseOptions, Releases},
 };
 
 pub use crate::limits::LimitOverrides;
-use crate::limits::find_latest_deployment;
+use crate::limits::{find_latest_deployment, list_deployments};
 
 /// The settings of [`deploy_source`].
 #[derive(Clone, Debug, Default)]
@@ -162,7 +162,7 @@ pub async fn deploy_source(
 }
 
 /// Deploys the canary of `app` to every workload, after a dry run. A state change
-/// that the canary allows stays allowed.
+/// that the canary allows stays allowed, unless the canary has the stable deployment's module.
 pub async fn promote_canary(
     client: &Client,
     auditor: &Auditor,
@@ -171,14 +171,13 @@ pub async fn promote_canary(
     actor: Option<String>,
 ) -> Result<DeployReport, DeployError> {
     let mut dry_run = None;
-    if let Some(latest) = find_latest_deployment(client, app).await?
-        && latest.canary.is_some()
-    {
-        allowances.state_change |= latest.allows_state_change;
+    let deployments = list_deployments(client, app).await?;
+    if let Some(latest) = deployments.last().filter(|latest| latest.canary.is_some()) {
+        allowances.state_change |= Releases(&deployments).is_allowance_promoted(latest);
         let app_id = client.find_application(app).await?;
         let module = client.read_module(GroupId(0), app_id, latest.id).await?;
         let limits = latest.limits.adopt_rules(client.get_cluster_map().active_version);
-        let candidate = Deployment { canary: None, limits, ..latest };
+        let candidate = Deployment { canary: None, limits, ..latest.clone() };
         dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
     }
     let options = CopyOptions { allows_state_change: allowances.state_change, actor };

@@ -46,12 +46,14 @@ pub(crate) async fn find_latest_deployment(
     client: &Client,
     app: &str,
 ) -> Result<Option<Deployment>, Error> {
-    let list_deployments =
-        async { client.list_deployments(GroupId(0), client.find_application(app).await?).await };
-    match list_deployments.await {
+    match list_deployments(client, app).await {
         Err(Error::UnknownApplication(_)) => Ok(None),
         result => Ok(result?.pop()),
     }
+}
+
+pub(crate) async fn list_deployments(client: &Client, app: &str) -> Result<Vec<Deployment>, Error> {
+    client.list_deployments(GroupId(0), client.find_application(app).await?).await
 }
 
 /// Replaces the defaults of release 0.1, which are too low for ordinary code, with the present ones.

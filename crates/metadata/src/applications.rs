@@ -136,7 +136,7 @@ impl Applications {
             )));
         };
         let (id, mut copy) = (canary.id, copy_deployment(canary, map, name, created_at));
-        copy.allows_state_change = canary.allows_state_change || allows_state_change;
+        copy.allows_state_change = releases.is_allowance_promoted(canary) || allows_state_change;
         copy.withdraws = releases.select_withdrawals(&copy);
         Ok(format!("promoted deployment {id}: {}", self.add_deployment(map, app, copy)))
     }

@@ -65,6 +65,13 @@ pub enum InputCause<'a> {
     DismissTimers { end: InputOffset },
 }
 
+impl InputCause<'_> {
+    /// Returns whether the input exists only to make timers fire.
+    pub fn fires_timers(self) -> bool {
+        matches!(self, Self::Timer { .. } | Self::RedriveTimers { .. })
+    }
+}
+
 /// Starts a cause that has a restored time. No variant of [`InputCause`] has this index.
 const RESTORE_MARK: u8 = 0x7f;
 

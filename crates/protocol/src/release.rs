@@ -205,6 +205,12 @@ impl<'a> Releases<'a> {
         self.0.last().filter(|latest| latest.is_rollback && !latest.allows_state_change)
     }
 
+    /// Returns whether promoting `canary` keeps its allowance of state changes. A canary of the
+    /// stable module releases nothing: it accepts a loss in its own workloads only.
+    pub fn is_allowance_promoted(self, canary: &Deployment) -> bool {
+        canary.allows_state_change && !have_same_module(canary, self.get_stable())
+    }
+
     /// Returns the deployment that a rollback copies: the stable one while canaries follow it,
     /// otherwise the last one before it that was not withdrawn and whose copy would differ from it.
     pub fn find_rollback_source(self, active_version: FormatVersion) -> Option<&'a Deployment> {

@@ -40,7 +40,7 @@ pub struct ApplicationHealth {
     pub paused_input_count: u64,
     /// The guests' deliberate rejections.
     pub rejection_count: u64,
-    /// All faults so far, by kind: `limit`, `trap`, `panic`, `skip`, `message` and `redrive`.
+    /// All faults so far, by kind: `limit`, `trap`, `panic`, `skip`, `timer`, `message` and `redrive`.
     pub fault_counts: BTreeMap<&'static str, u64>,
     /// The faults that are neither redriven nor dismissed.
     pub open_fault_count: u64,
@@ -226,10 +226,11 @@ pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> 
             "Deploy a module that ends the loop, which then processes the waiting messages. If the \
              messages end by themselves, run `tailfold resume {app}`."
         ),
-        PauseCause::Fault { .. } => {
+        PauseCause::Fault { timer_id, .. } => {
+            let subject = if timer_id.is_some() { "timer" } else { "input" };
             format!(
-                "Deploy a fix or higher limits, which resumes at that input. To reject the input \
-                 instead, run `tailfold resume {app} {key} --skip-input`."
+                "Deploy a fix or higher limits, which resumes at that {subject}. To reject the \
+                 {subject} instead, run `tailfold resume {app} {key} --skip-input`."
             )
         }
         PauseCause::Migration { .. } => {

@@ -58,6 +58,13 @@ def _build_path(app: str, key: str | None = None, resource: str = "", /, **query
     return path + resource + (f"?{parameters}" if parameters else "")
 
 
+def _count_closed_faults(app: str, summary: dict[str, int]) -> int:
+    if waiting_count := summary.get("waiting_count"):
+        message = f"{waiting_count} timer faults of {app} precede unprocessed inputs: still open"
+        warnings.warn(message, RuntimeWarning, stacklevel=3)
+    return summary["input_count"]
+
+
 def _build_allowances(allow_state_change: bool, allow_new_traps: bool) -> dict[str, object]:
     """Omits the defaults, because an older gateway refuses a parameter that it does not know."""
     return {
@@ -184,20 +191,21 @@ class Client:
     def redrive(self, app: str, key: str | None = None, *, scan_history: bool = False) -> int:
         """Appends the input of each open fault again, once. Returns their number.
 
-        Issues a `RuntimeWarning` if it also closed faults whose inputs are past the audit horizon.
+        Issues a `RuntimeWarning` if it also closed faults whose inputs are past the audit horizon,
+        or left open those of timers that precede an unprocessed input.
         """
         path = _build_path(app, None, "/redrive", key=key, all=scan_history)
         summary = json.loads(self._send_request("POST", path, None, _SCAN_TIMEOUT_S))
         if expired_count := summary["expired_count"]:
             message = f"{expired_count} faults of {app} are past the audit horizon: not redriven"
             warnings.warn(message, RuntimeWarning, stacklevel=2)
-        return int(summary["input_count"])
+        return _count_closed_faults(app, summary)
 
     def dismiss_faults(self, app: str, key: str | None = None) -> int:
         """Closes each open fault without appending its input. Returns their number."""
         path = _build_path(app, None, "/rejections", key=key)
         response = self._send_request("DELETE", path, None, _SCAN_TIMEOUT_S)
-        return int(json.loads(response)["input_count"])
+        return _count_closed_faults(app, json.loads(response))
 
     def append(
         self, app: str, key: str, data: bytes, idempotency_key: str | None = None

@@ -79,7 +79,9 @@ class Pause(NamedTuple):
     """Why a workload processes no input from `offset` on."""
 
     offset: int
-    cause: Literal["operator", "restore", "limit", "trap", "panic", "migration", "module"]
+    cause: Literal[
+        "operator", "restore", "limit", "trap", "panic", "migration", "state_change", "module"
+    ]
     reason: str
 
 

@@ -37,10 +37,16 @@ impl Arguments {
     }
 
     fn print_summary(&self, verb: &str, summary: RedriveSummary) -> anyhow::Result<()> {
-        let RedriveSummary { workload_count, input_count, expired_count } = summary;
+        let RedriveSummary { workload_count, input_count, expired_count, waiting_count } = summary;
         if expired_count > 0 {
             print_note(&format!(
                 "closed {expired_count} faults whose inputs are past the audit horizon"
+            ));
+        }
+        if waiting_count > 0 {
+            print_note(&format!(
+                "{waiting_count} faults of timers stay open, because the inputs that they precede \
+                 are not processed; end the workloads' pauses, and repeat this command"
             ));
         }
         self.output.print_result(&summary, |_| {

@@ -2,10 +2,11 @@
 
 use serde::Serialize;
 use tailfold_client::Client;
+use tailfold_protocol::pause::{Incident, PauseCause};
 
 use crate::{
     connection::ClusterArguments,
-    output::{OutputArguments, print_note},
+    output::{OutputArguments, escape_controls, print_note},
 };
 
 #[derive(clap::Args)]
@@ -100,6 +101,34 @@ async fn resume_cluster(cluster: &ClusterArguments, output: OutputArguments) -> 
     })
 }
 
+/// Describes a pause of the selected workloads whose cause `resume` does not remove.
+async fn describe_remaining_pause(
+    client: &Client,
+    app: &str,
+    key: Option<&str>,
+) -> anyhow::Result<Option<String>> {
+    let map = client.fetch_cluster_map().await?;
+    if map.restore_pause.is_some() {
+        return Ok(Some(format!("no input is processed yet: {}", PauseCause::Restore)));
+    }
+    let app_id = map.find_application(app)?;
+    let workloads = match key {
+        Some(key) => Vec::from_iter(client.describe_workload(app_id, key).await?),
+        None => client.list_incidents(app_id, Incident::Paused).await?,
+    };
+    let mut causes = (workloads.iter())
+        .filter_map(|info| Some((&info.key, &info.pause.as_ref()?.cause)))
+        .filter(|(_, cause)| !matches!(cause, PauseCause::Operator | PauseCause::MessageLoop));
+    Ok(causes.next().map(|(key, cause)| {
+        format!(
+            "{} workloads pause again, because their causes remain; `tailfold status {app} KEY` \
+             has the remedy\n  {}",
+            causes.count() + 1,
+            escape_controls(&format!("{key}: {cause}"))
+        )
+    }))
+}
+
 pub async fn resume_workloads(
     ResumeArguments { app, key, skip_input, output, cluster, .. }: ResumeArguments,
 ) -> anyhow::Result<()> {
@@ -112,7 +141,10 @@ pub async fn resume_workloads(
         return workloads
             .print_confirmation(false, " `tailfold rejections` lists the skipped inputs.");
     }
+    // A fault recurs only after the request has returned, so the causes are read before it.
+    let remaining_pause = describe_remaining_pause(&client, app, key).await?;
     client.resume_workloads(app, key, None).await?;
     workloads.note_absent_workload(&client).await?;
+    remaining_pause.as_deref().into_iter().for_each(print_note);
     workloads.print_confirmation(false, "")
 }

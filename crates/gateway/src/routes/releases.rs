@@ -191,7 +191,7 @@ pub(super) async fn list_faults(
 /// Append the input of each open fault again, once
 #[utoipa::path(
     post, path = "/v1/apps/{app}/redrive", tag = "applications", params(AppPath, FaultParameters),
-    responses((status = 200, body = Object, description = "input_count, workload_count and expired_count"))
+    responses((status = 200, body = Object, description = "input_count, workload_count, expired_count and waiting_count"))
 )]
 pub(super) async fn redrive_faults(
     caller: Caller,
@@ -211,7 +211,7 @@ pub(super) async fn redrive_faults(
 /// Close each open fault without appending its input again
 #[utoipa::path(
     delete, path = "/v1/apps/{app}/rejections", tag = "applications", params(AppPath, FaultParameters),
-    responses((status = 200, body = Object, description = "input_count, workload_count and expired_count"))
+    responses((status = 200, body = Object, description = "input_count, workload_count, expired_count and waiting_count"))
 )]
 pub(super) async fn dismiss_faults(
     caller: Caller,

@@ -5,6 +5,7 @@ use tailfold_protocol::{
     codec::encode_into,
     effect::{InputCause, TimerId},
     fault::FaultKind,
+    pause::Skip,
     records::{InputRecord, OutputBody},
     step::StepOutput,
     version::FormatVersion,
@@ -218,7 +219,15 @@ impl Workload {
         let offset = self.position.next_input_offset;
         let timer_index = is_due_timer.then_some(self.position.timer_count);
         let mut skips = self.skips.iter().rev().take_while(|skip| skip.offset == offset);
-        if let Some(skip) = skips.find(|skip| skip.timer_index == timer_index) {
+        // An input that stands for a timer takes the skip of a timer that did not precede it, which
+        // under the rules of format version 2 is its own.
+        let next_timer_index = Some(self.position.timer_count);
+        let is_selected = |skip: &&Skip| {
+            skip.timer_index == timer_index
+                || (skip.timer_index == next_timer_index
+                    && cause.is_some_and(InputCause::fires_timers))
+        };
+        if let Some(skip) = skips.find(is_selected) {
             return Handler::Host { rejection: Some(skip.reason.clone()) };
         }
         match cause {

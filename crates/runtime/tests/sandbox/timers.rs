@@ -157,6 +157,18 @@ fn a_skip_rejects_one_timer_and_its_redrive_has_the_time_of_the_redrive() {
 }
 
 #[test]
+fn a_skip_of_the_next_timer_rejects_it_under_the_rules_of_either_version() {
+    for (version, timer_id) in [(V2, None), (V3, Some(1))] {
+        let (mut workload, mut encoded) = (start_workload(version, &[(1, 110)]), Vec::new());
+        let (reason, cause) =
+            ("skipped by an operator".into(), encode_value(&build_timer_cause(1, 110)));
+        workload.set_skips(&[Skip { offset: InputOffset(1), reason, timer_index: Some(0) }]);
+        workload.apply_input(&build_input(&workload, 200, &cause), 0, &mut encoded).unwrap();
+        assert_eq!(list_firings(&encoded), [(timer_id, None)], "{version:?}");
+    }
+}
+
+#[test]
 fn an_input_from_a_restore_s_pause_precedes_only_the_timers_after_the_restored_time() {
     let (mut workload, mut buffer) = (start_workload(V3, &[(1, 150), (2, 151)]), Vec::new());
     let cause = EncodedCause::default().mark_restored(Timestamp(150), &mut buffer);

@@ -108,18 +108,25 @@ impl ShardState {
             {
                 self.set_pause(index, Some(PauseCause::Operator), observer);
             }
-            DirectiveAction::Resume if workload.is_paused() => {
-                self.end_pause(index, false, observer)
-            }
+            DirectiveAction::Resume if workload.is_paused() => self.end_pause(index, observer),
             DirectiveAction::Pause | DirectiveAction::Resume => {}
             DirectiveAction::SkipInput { expected_offset, expected_timer_index } => {
                 // The pause of a whole application may not have reached the workload.
-                let is_expected = expected_offset == Some(workload.position.next_input_offset)
-                    && expected_timer_index
-                        == workload.get_pause().and_then(Pause::find_timer_index);
-                if workload.is_paused() || is_expected {
-                    self.end_pause(index, is_expected || expected_offset.is_none(), observer);
+                let (pause, point) = (workload.get_pause(), workload.position.get_point());
+                let faulted_index = pause.and_then(Pause::find_timer_index);
+                // Only a fault tells the shard whether the next transaction is a timer.
+                let names_next_timer = expected_timer_index == Some(point.timer_count)
+                    && pause.is_none_or(|pause| pause.cause == PauseCause::Operator);
+                let is_expected = expected_offset == Some(point.offset)
+                    && (expected_timer_index == faulted_index || names_next_timer);
+                if is_expected {
+                    self.add_skip(index, expected_timer_index);
+                } else if pause.is_none() {
+                    return;
+                } else if expected_offset.is_none() {
+                    self.add_skip(index, faulted_index);
                 }
+                self.end_pause(index, observer);
             }
         }
     }
@@ -141,8 +148,10 @@ impl ShardState {
             let workload = &self.workloads[index];
             let pause = workload.get_pause().expect("the index lists paused workloads");
             if self.is_pause_over(workload, pause) {
-                let skips_input = self.find_control(app).is_some_and(|app| app.skips_input(pause));
-                self.end_pause(index, skips_input, observer);
+                if self.find_control(app).is_some_and(|app| app.skips_input(pause)) {
+                    self.add_skip(index, pause.find_timer_index());
+                }
+                self.end_pause(index, observer);
             }
         }
     }
@@ -181,31 +190,27 @@ impl ShardState {
         self.set_pause(index, cause, observer);
     }
 
-    /// Continues on the workload's target, unless an imposed pause still applies. The pause of a
-    /// restore moves no boundary, so the waiting inputs are folded as in the source cluster.
-    fn end_pause(
-        &mut self,
-        index: WorkloadIndex,
-        skips_input: bool,
-        observer: &mut impl ApplyObserver,
-    ) {
-        let (workload, releases) = self.get_workload_and_releases(index);
-        let cause = workload.get_pause().map_or(PauseCause::Operator, |pause| pause.cause.clone());
-        let offset = workload.position.next_input_offset;
-        let timer_index = workload.get_pause().and_then(Pause::find_timer_index);
+    /// Makes the fold reject the workload's next input, or else the timer `timer_index` before it.
+    fn add_skip(&mut self, index: WorkloadIndex, timer_index: Option<u32>) {
+        let (workload, _) = self.get_workload_and_releases(index);
+        let (cause, offset) = (get_pause_cause(workload), workload.position.next_input_offset);
         let mut skips = workload.list_skips().iter().rev().take_while(|skip| skip.offset == offset);
         let is_skipped = skips.any(|skip| skip.timer_index == timer_index);
-        if skips_input && cause.is_skippable() && workload.has_waiting_inputs() && !is_skipped {
+        if cause.is_skippable() && workload.has_waiting_inputs() && !is_skipped {
             let reason = match &cause {
                 PauseCause::Fault { reason, .. } => format!("{SKIP_REASON}: {reason}"),
                 _ => SKIP_REASON.to_owned(),
             };
-            workload.control.get_or_insert_default().skips.push(Skip {
-                offset,
-                reason,
-                timer_index,
-            });
+            let skip = Skip { offset, reason, timer_index };
+            workload.control.get_or_insert_default().skips.push(skip);
         }
+    }
+
+    /// Continues on the workload's target, unless an imposed pause still applies. The pause of a
+    /// restore moves no boundary, so the waiting inputs are folded as in the source cluster.
+    fn end_pause(&mut self, index: WorkloadIndex, observer: &mut impl ApplyObserver) {
+        let (workload, releases) = self.get_workload_and_releases(index);
+        let (cause, offset) = (get_pause_cause(workload), workload.position.next_input_offset);
         if cause != PauseCause::Restore {
             workload.move_boundaries(releases, offset, find_blocking_deployment(&cause));
         }
@@ -248,6 +253,11 @@ impl ShardState {
         let releases = Releases(&self.deployments[workload.app.0 as usize]);
         (workload, releases)
     }
+}
+
+/// A workload without a pause is one that its application's pause has not reached.
+fn get_pause_cause(workload: &Workload) -> PauseCause {
+    workload.get_pause().map_or(PauseCause::Operator, |pause| pause.cause.clone())
 }
 
 /// Returns the deployment that the workload cannot enter, and bypasses once a newer one exists.

@@ -248,6 +248,8 @@ async fn a_restore_to_a_time_with_transfers_in_flight_conserves_money() -> anyho
         .await
     };
     let transfers = deploy_guest(&fixture).await?;
+    // No restore can stop before the first checkpoint of every group.
+    wait_for_backup(&fixture).await;
     start_transfers(&transfers).await?;
     let time = Timestamp(jiff::Timestamp::now().as_microsecond());
     start_transfers(&transfers).await?;

@@ -76,5 +76,8 @@ async fn redrive_reports_the_faults_whose_inputs_have_expired() {
     let faults = fixture.get("/v1/apps/echo/rejections").await.parse_lines();
     assert_eq!((faults.len(), &faults[0]["kind"]), (1, &json!("expired")));
     let summary = fixture.send("POST /v1/apps/echo/redrive", "").await.parse_json();
-    assert_eq!(summary, json!({"workload_count": 0, "input_count": 0, "expired_count": 1}));
+    assert_eq!(
+        summary,
+        json!({"workload_count": 0, "input_count": 0, "expired_count": 1, "waiting_count": 0})
+    );
 }

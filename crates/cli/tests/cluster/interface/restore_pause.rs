@@ -65,7 +65,8 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
             authorization["timestamp"]
         );
         assert_eq!(append_action(&fixture, "shop", "capture").await["offset"], 1);
-        fixture.run_checked("resume payments shop").await;
+        let reply = fixture.run_command("resume payments shop", "").await;
+        assert!(reply.status == 0 && reply.stderr.contains("resume --all"), "{reply:?}");
         fixture.run_command("state payments shop", "").await.assert_command_failure("resume --all");
         let reply = fixture.run_command("status --check", "").await;
         assert!(reply.status == 1 && reply.text.contains("tailfold resume --all"), "{reply:?}");

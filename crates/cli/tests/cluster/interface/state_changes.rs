@@ -1,6 +1,7 @@
 //! Migrations that would lose values, the ways out of their pauses, and the dry run's coverage.
 
 use serde_json::{Value, json};
+use tailfold_client::Client;
 
 use super::fixture::Fixture;
 
@@ -85,6 +86,36 @@ async fn a_rollback_pauses_only_the_workloads_that_would_lose_a_value() {
     assert_eq!(fixture.fetch_last_output("kept").await, "3");
     fixture.wait_until_healthy().await;
     fixture.run_checked("verify bank").await;
+}
+
+#[tokio::test]
+async fn promote_does_not_extend_one_workload_s_accepted_loss_to_the_others() {
+    let fixture = Fixture::start_narrow_bank().await;
+    fixture.run_checked("deploy bank wide.wat").await;
+    for key in ["dropped", "kept"] {
+        fixture.append_and_wait(key, "1k").await;
+    }
+    fixture.run_checked("rollback bank").await;
+    fixture.run_checked("deploy bank narrow.wat --canary-key dropped --allow-state-change").await;
+    assert_eq!(fixture.append_and_wait("dropped", "2").await, "2");
+    let reply = fixture.run_command("promote bank", "").await;
+    reply.assert_command_failure("1 states would lose");
+
+    // The Rust method has no dry run.
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    client.promote_canary("bank", None).await.unwrap();
+    fixture.append_amounts("kept", "2").await;
+    assert_eq!(fixture.wait_for_pause("kept").await, json!([1, "state_change"]));
+    for command in ["resume bank", "resume bank kept"] {
+        let reply = fixture.run_command(command, "").await;
+        assert!(reply.stderr.contains("1 workloads pause again"), "{reply:?}");
+        assert_eq!(fixture.wait_for_pause("kept").await, json!([1, "state_change"]));
+    }
+
+    // The canary of another module is the same change for every workload.
+    fixture.run_checked("deploy bank trapping.wat --canary-key dropped --allow-state-change").await;
+    fixture.run_checked("promote bank").await;
+    assert_eq!(fixture.fetch_last_output("kept").await, "2");
 }
 
 #[tokio::test]

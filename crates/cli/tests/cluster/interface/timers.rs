@@ -125,8 +125,13 @@ async fn a_timer_and_the_input_behind_it_are_skipped_and_redriven_separately() {
     wait_for_pause(&fixture, "timer 2, which precedes the input, faulted").await;
     let state = fetch_state_after(&fixture, &receipts[0]).await;
     assert_eq!(state["unfired_timer_count"], 1);
+    assert!(fixture.run_checked("status shop a").await.contains("To reject the timer instead"));
     fixture.run_checked("resume shop a --skip-input").await;
     wait_for_pause(&fixture, "trap").await;
+    for command in ["redrive shop", "rejections shop --dismiss"] {
+        let reply = fixture.run_command(command, "").await;
+        assert!(reply.stderr.contains("1 faults of timers stay open"), "{reply:?}");
+    }
     assert_eq!(list_faults(&fixture).await, json!([[1, 2, "skip"]]));
     fixture.run_checked("verify shop").await;
     fixture.run_checked("resume shop a --skip-input").await;
@@ -139,6 +144,24 @@ async fn a_timer_and_the_input_behind_it_are_skipped_and_redriven_separately() {
     assert_eq!(outputs.as_array().unwrap()[3..], [json!([2, "repaired"]), json!([null, "x"])]);
     let outputs = &call_workload(&fixture, 'x', "wait=30s&encoding=text").await["outputs"];
     assert_eq!(outputs[0]["text"], "x");
+    verify_history(&fixture).await;
+    fixture.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn a_skip_after_an_operator_s_pause_rejects_the_timer_that_the_next_input_stands_for() {
+    let (fixture, _) = start_backlog("", "t").await;
+    wait_until("the timer faults", async || list_faults(&fixture).await != json!([]))
+        .await
+        .unwrap();
+    fixture.send("PUT /v1/apps/shop", build_module(false)).await.parse_json();
+    for command in ["state shop a", "pause shop a", "redrive shop", "resume shop a --skip-input"] {
+        fixture.run_checked(command).await;
+    }
+    assert_eq!(read_outputs(&fixture).await, json!([[2, null], [2, null]]));
+    assert_eq!(list_faults(&fixture).await, json!([[2, 2, "skip"]]));
+    fixture.run_checked("redrive shop").await;
+    assert_eq!(read_outputs(&fixture).await, json!([[2, null], [2, null], [2, "repaired"]]));
     verify_history(&fixture).await;
     fixture.wait_until_healthy().await;
 }
