@@ -54,6 +54,10 @@ missing:
 
 A promotion keeps the canary's allowance, because it is the same change. A rollback never keeps its source's.
 
+That first held for every canary, including the one that accepts a loss in a single paused workload. `deploy` then advised
+`promote`, which dropped the field in all the others. Such a canary has the stable deployment's module, so it passes nothing on.
+Requiring the option at every promotion would have broken the scripts that follow the manual of 0.2.
+
 ## Simulation
 
 Operators' actions were too rare in the plain variant: 300 seeds had 3 such pauses. The variant `releases` has 91 in 200

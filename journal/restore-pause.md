@@ -35,6 +35,9 @@ keys' lifetime it would have predicted a save for a duplicate, which fails an as
 The reverse risk remains: a capture that was really late also precedes its expiry if it arrives during the pause. The cluster cannot tell it
 from a resend, so the runbook admits only resends.
 
+A message that a resent input sends is saved after the resumption, so it follows its receiver's overdue timers. Holding those until
+every such message has arrived needs a second phase that ends on all shards together, and is not built.
+
 ## Evidence
 
 Failing seeds of `tailfold-sim --variant restored-payments --count 16`, with one part removed. With all of them, 200 seeds pass.

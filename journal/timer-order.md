@@ -54,6 +54,8 @@ timers would have fired dismissed ones. Only those that are due after the deploy
 
 ## Wrong guesses
 
+- A skip after an operator's pause named the next input. If that only advanced the time, it was rejected and the payout before it
+  fired. The shard cannot read an input's cause while it applies an entry, so the client does, and names the timer.
 - A versioned field on `StepOutput` changed the bytes of version 2, because a step's outputs are not transcoded. A timer's
   output is a third variant of the body's encoding instead, which also costs other outputs no byte.
 - The reference fold's first failures were the test guest's: a deposit overwrote its own trap flag, so no trap had followed a send.

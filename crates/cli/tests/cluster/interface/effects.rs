@@ -86,6 +86,10 @@ async fn audits_cover_a_marketplace_split() {
             .await
             .contains("0 have other outputs")
     );
+    fixture
+        .run_command("deploy marketplace sink.wat", "")
+        .await
+        .assert_command_failure("does not export `import_state`");
     let importer = r#"(func (export "import_state") (param i32)) (memory"#;
     fixture.write_file("importing_sink.wat", SINK.replace("(memory", importer));
     fixture
