@@ -52,3 +52,7 @@ Where both followers remember a pause, the election still takes 400 ms.
 
 The first version replaced a leader with recurring pauses twice. Only the election's winner had learned the pause's length: the resumed
 leader became a follower and sent the other one nothing for 500 ms more. A lane now contacts every peer after a pause.
+
+## Hedges in the stability run of release 0.2
+
+The 30-minute run on commit cf4b9a4 had 122 hedges. About a quarter of them occurred while 190 MB of unrelated files were copied to every machine.

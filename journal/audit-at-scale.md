@@ -95,7 +95,7 @@ deployment. The shard's leader therefore writes its entry's time into the deploy
 
 ## State queries in release 0.1
 
-Three runs on a busy machine, with the method of [audit.md](../docs/audit.md#state-queries) and MinIO on loopback.
+Three runs on a busy machine, with the method of [performance.md](../docs/performance.md#state-queries) and MinIO on loopback.
 
 | History | Merchant | Local disk, p50 / p99 in ms | MinIO, p50 / p99 in ms |
 |---|---|---|---|

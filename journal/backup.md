@@ -66,6 +66,6 @@ costs at least 2,016 manifests for each deletion. The leader now lists its expir
 
 ## Results
 
-See [Backup](../docs/backup.md#measurements).
+See [Performance](../docs/performance.md#backup-and-restore).
 
 Later work on restores is in [restore-faults.md](restore-faults.md) and [clock-corrections.md](clock-corrections.md).

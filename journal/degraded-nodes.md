@@ -5,7 +5,7 @@
 A leader was judged by its disk alone. On separate machines, one with delayed or lost packets or a capped link kept its
 shards, stalled them for 1.5 to 3.5 s, hedged against healthy agents, and did not appear in `status`.
 
-All figures are single runs on 12 machines like those that [docs/internals/failover.md](../docs/internals/failover.md#separate-machines) describes.
+All figures are single runs on 12 machines like those that [docs/performance.md](../docs/performance.md#faults-on-separate-machines) describes.
 
 ## What to measure
 

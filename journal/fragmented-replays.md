@@ -3,7 +3,7 @@
 ## Problem
 
 A lost zone had been measured a few seconds after the start of a benchmark, and stalled for 534 ms. On the machines of
-[docs/internals/failover.md](../docs/internals/failover.md#separate-machines) it stalled for 1.35 s after 3 minutes at the peak, and for 3.26 s after 6.
+[docs/performance.md](../docs/performance.md#faults-on-separate-machines) it stalled for 1.35 s after 3 minutes at the peak, and for 3.26 s after 6.
 The elections and hedges took 0.7 s both times. A log of each new leader's queues showed inputs waiting for restores during the rest.
 
 An agent takes a snapshot after about 500 ledger inputs, and assumes 0.5 µs to read each. Most workloads of a Zipf load need minutes

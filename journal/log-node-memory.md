@@ -56,7 +56,7 @@ On an idle machine, with at least three alternating runs each and the changes of
 ## Long histories on release 0.1
 
 A log node of version 0.1.0 with 24 shards, one replica and 40,000 workloads, on a busy 32-vCPU AMD EPYC virtual machine.
-[Audit](../docs/audit.md#state-queries) has the commands and the query times. A range covers three runs.
+[Performance](../docs/performance.md#state-queries) has the commands and the query times. A range covers three runs.
 
 | | 51 million inputs | 513 million inputs |
 |---|---|---|

@@ -329,7 +329,7 @@ No run on separate machines had a violation. The stalls include the outages of a
 | Longest stall | 3.5 s | 2.4 s | 3.7 s | 3.3 s |
 
 The first two runs had three power losses of all log nodes, and the first also one of a single node. A 30-minute run of
-cf4b9a4 at 250,000 inputs/s had no violation either; `docs/internals/failover.md` has its figures.
+cf4b9a4 at 250,000 inputs/s had no violation either; `docs/performance.md` has its figures.
 
 ### Restores
 

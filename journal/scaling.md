@@ -4,7 +4,7 @@
 
 Everything had been tuned on one machine, where a round trip takes microseconds and all nodes are equally fast. The
 targets are 1,000 processes on one machine, a p99 of 20 ms on 300 machines, and 80% of linear growth to 24 log nodes.
-[docs/scaling.md](../docs/scaling.md) has the results and describes the machines.
+[docs/performance.md](../docs/performance.md) has the results and describes the machines.
 
 ## Latency between machines
 

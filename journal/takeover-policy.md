@@ -37,7 +37,7 @@ Unless stated otherwise, these are single runs on the busy machine.
 | The rest of that backlog | Each time appends were admitted, up to 8 MiB entered the pipeline | One entry at a time while an agent is saturated | 657,000; 56 hedges | 186,000; 2 hedges |
 | Agent memory grew in overload | Each false hedge restores a second copy of an agent's workloads | A 500 ms timeout after 1 s of backpressure | 208 hedges in 15 s | 95 in 25 s; none on the quiet machine |
 
-Three of the five runs of each row in `docs/internals/failover.md` are of commit 8d3a0f0 and two of 9ffcfda. The
+Three of the five runs of each row in `docs/performance.md` are of commit 8d3a0f0 and two of 9ffcfda. The
 slow follower's three runs are all of the later commit.
 
 ## Restore threads

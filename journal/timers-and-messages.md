@@ -1,7 +1,7 @@
 # Timers and messages
 
 Expiry needed an outside scheduler for each key, and a transfer needed a relay whose idempotency keys last 24 hours. Both
-had to become inputs without changing any stored history. docs/timers-and-messages.md has the figures of the final design.
+had to become inputs without changing any stored history. docs/performance.md has the figures of the final design.
 timer-order.md has the rules that replaced those for timers in format version 3.
 Options without numbers below were argued, not built.
 
