@@ -78,7 +78,7 @@ impl ClusterAccess {
 
 /// Has no effect if the guest is already deployed.
 pub async fn deploy_guest(client: &Client, guest: Guest) -> anyhow::Result<AppId> {
-    deploy_module(client, guest.get_app_name(), guest.get_module(), GuestLimits::default()).await
+    deploy_module(client, guest.get_app_name(), guest.get_module(), guest.get_limits()).await
 }
 
 /// Has no effect if `source` is the application's latest module. Some loads exceed a limit on
@@ -89,10 +89,20 @@ pub async fn deploy_module(
     source: &[u8],
     limits: GuestLimits,
 ) -> anyhow::Result<AppId> {
+    release_module(client, app_name, source, limits, ReleaseOptions::default()).await
+}
+
+/// Like [`deploy_module`], with `options`.
+pub(crate) async fn release_module(
+    client: &Client,
+    app_name: &str,
+    source: &[u8],
+    limits: GuestLimits,
+    mut options: ReleaseOptions,
+) -> anyhow::Result<AppId> {
     let module = block_in_place(|| {
         anyhow::Ok(Runtime::new(RuntimeConfig::default())?.prepare_module(source, &limits)?)
     })?;
-    let mut options = ReleaseOptions::default();
     options.fault_policy.on_limit = Some(FaultAction::Reject);
     let deployment =
         client.release_module(app_name, module.bytes, module.source_hash, limits, options, None);
@@ -117,7 +127,7 @@ pub struct DiskFault {
 }
 
 /// A stall starts whenever the Unix time plus `phase_ms` is a multiple of `period_ms`.
-#[derive(Clone, Copy, Debug, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
 pub struct PeriodicStall {
     pub length_ms: u64,
     pub period_ms: u64,
@@ -225,6 +235,19 @@ impl ManagedCluster {
 
     pub fn get_data_directory(&self, node: NodeId) -> anyhow::Result<PathBuf> {
         Ok(self.local.lock().get_config(node)?.data_dir.clone())
+    }
+
+    /// Returns the Prometheus metrics of `node`. A gateway serves them on its API port.
+    pub async fn fetch_metrics(&self, node: NodeId) -> anyhow::Result<String> {
+        let access = self.get_access();
+        let (gateway_url, token) = access.get_gateway(0)?;
+        let url = match self.local.lock().get_config(node)?.metrics_address {
+            Some(address) => format!("http://{address}"),
+            None if node == NodeId::new(Role::Gateway, 0) => gateway_url.to_owned(),
+            None => bail!("{node} has no metrics_address"),
+        };
+        let request = reqwest::Client::builder().no_proxy().build()?.get(format!("{url}/metrics"));
+        Ok(request.bearer_auth(&token.0).send().await?.error_for_status()?.text().await?)
     }
 
     pub fn measure_disk_bytes(&self) -> u64 {

@@ -1,17 +1,25 @@
 //! The guests under load: each one's module, seeded traffic and native reference fold.
 
 pub mod digest;
+pub mod synthetic;
 
-use std::io::Write;
+use std::{io::Write, sync::Arc};
 
 use serde_json::Value;
 use tailfold_fraud_scorer::FraudScorer;
 use tailfold_guest::{Input, Outputs, Workload};
 use tailfold_ledger::{Ledger, Payment, generate_record};
-use tailfold_protocol::records::{InputRecord, OutputBody};
+use tailfold_protocol::{
+    deployment::GuestLimits,
+    records::{InputRecord, OutputBody},
+    version::FormatVersion,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::digest::{DigestFold, Operation};
+use self::{
+    digest::{DigestFold, Operation},
+    synthetic::{Behavior, Effect, InputSpec, SyntheticFold},
+};
 
 const COUNTRIES: [&str; 8] = ["DE", "DE", "DE", "DE", "DE", "FR", "NL", "US"];
 const CARDS_PER_MERCHANT: u64 = 1000;
@@ -84,6 +92,9 @@ pub enum Guest {
     Fraud,
     /// A hash of all inputs, with a state of adjustable size
     Digest,
+    /// Only `--profile random` has it
+    #[value(skip)]
+    Synthetic,
 }
 
 impl Guest {
@@ -92,6 +103,7 @@ impl Guest {
             Self::Ledger | Self::JsonLedger => "bench-ledger",
             Self::Fraud => "bench-fraud",
             Self::Digest => "bench-digest",
+            Self::Synthetic => "bench-synthetic",
         }
     }
 
@@ -100,6 +112,36 @@ impl Guest {
             Self::Ledger | Self::JsonLedger => tailfold_example_modules::LEDGER,
             Self::Fraud => tailfold_example_modules::FRAUD_SCORER,
             Self::Digest => digest::MODULE,
+            Self::Synthetic => synthetic::MODULE,
+        }
+    }
+
+    pub fn get_limits(self) -> GuestLimits {
+        match self {
+            Self::Synthetic => {
+                GuestLimits { sandbox_version: FormatVersion::V2, ..Default::default() }
+            }
+            _ => GuestLimits::default(),
+        }
+    }
+
+    /// Returns a module that behaves like [`Self::get_module`], which is version 0, and has another
+    /// hash.
+    pub fn build_module_version(self, version: u8) -> Vec<u8> {
+        let module = self.get_module();
+        if version == 0 {
+            module.to_vec()
+        } else if module.starts_with(b"\0asm") {
+            // Instrumentation drops custom sections, so this changes a path in a panic message.
+            const PATH: &[u8] = b"/index.rs";
+            let offset = module.windows(PATH.len()).position(|window| window == PATH);
+            let mut module = module.to_vec();
+            module[offset.expect("a Rust guest has bounds checks") + 1] = b'0' + version;
+            module
+        } else {
+            let global = format!("(global i32 (i32.const {version})))");
+            let unclosed = module.trim_ascii_end().strip_suffix(b")");
+            [unclosed.expect("a text module ends with a parenthesis"), global.as_bytes()].concat()
         }
     }
 
@@ -108,12 +150,13 @@ impl Guest {
             Self::Ledger | Self::JsonLedger => Box::<NativeFold<Ledger>>::default(),
             Self::Fraud => Box::<NativeFold<FraudScorer>>::default(),
             Self::Digest => Box::<DigestFold>::default(),
+            Self::Synthetic => Box::<SyntheticFold>::default(),
         }
     }
 }
 
 /// One workload's inputs. They depend only on the fields.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Traffic {
     pub guest: Guest,
     pub seed: u64,
@@ -121,21 +164,43 @@ pub struct Traffic {
     pub record_bytes: u32,
     /// Adds random data to a fifth of the records: mostly up to 256 bytes, rarely up to 16 KiB.
     pub has_memos: bool,
-    /// The number of initial inputs that each extend the digest guest's state.
+    /// The number of initial inputs that each extend the digest or the synthetic guest's state.
     pub extension_count: u32,
     /// The number of later extensions, each after `INPUTS_PER_GROWTH` inputs.
     pub growth_count: u32,
     /// Makes the digest guest reject every later input, half of them by exceeding the gas limit.
     pub is_poisoned: bool,
+    /// The workload's rank and the behavior of the synthetic guest.
+    pub synthetic: Option<(u32, Arc<Behavior>)>,
 }
 
 impl Traffic {
+    fn draw_random(&self, offset: u64, stream: u64) -> u64 {
+        xxh3_64_with_seed(&offset.to_le_bytes(), self.seed ^ stream)
+    }
+
+    fn describe_synthetic_input(
+        &self,
+        sequence: u64,
+    ) -> Option<(InputSpec<impl Fn(u64) -> u64>, &Behavior)> {
+        let (rank, behavior) = self.synthetic.as_ref()?;
+        let extends_state = sequence < self.extension_count.into();
+        let draw_random = move |stream| self.draw_random(sequence, stream);
+        Some((InputSpec { rank: *rank, sequence, extends_state, draw_random }, behavior))
+    }
+
+    /// Visits each timer and message of an input, with the rank of the workload that outputs it.
+    pub fn visit_effects(&self, sequence: u64, visit: impl FnMut(u32, Effect)) {
+        if let Some((input, behavior)) = self.describe_synthetic_input(sequence) {
+            input.visit_effects(behavior, visit);
+        }
+    }
+
     /// Replaces the contents of `record` with the input at `offset`.
     #[inline]
     pub fn generate_input(&self, offset: u64, record: &mut Vec<u8>) {
         record.clear();
-        let draw_random =
-            |stream: u64| xxh3_64_with_seed(&offset.to_le_bytes(), self.seed ^ stream);
+        let draw_random = |stream: u64| self.draw_random(offset, stream);
         let memo_bytes = if self.has_memos { select_memo_bytes(draw_random(5)) } else { 0 };
         match self.guest {
             Guest::Ledger => record.extend_from_slice(&generate_record(self.seed, offset)),
@@ -171,10 +236,15 @@ impl Traffic {
                 };
                 record.extend_from_slice(&digest::encode_input(operation, 1, draw_random(0)));
             }
+            Guest::Synthetic => {
+                let (input, behavior) =
+                    self.describe_synthetic_input(offset).expect("the guest has a behavior");
+                input.encode_input(behavior, record);
+            }
         }
-        if matches!(self.guest, Guest::Ledger | Guest::Digest) {
+        if matches!(self.guest, Guest::Ledger | Guest::Digest | Guest::Synthetic) {
             // The padding is incompressible.
-            let size_bytes = self.record_bytes as usize + memo_bytes;
+            let size_bytes = record.len().max(self.record_bytes as usize + memo_bytes);
             while record.len() < size_bytes {
                 record.extend_from_slice(&draw_random(record.len() as u64).to_le_bytes());
             }

@@ -5,14 +5,15 @@ use std::{fmt::Write, mem, sync::Arc};
 use anyhow::{Context, ensure};
 use base64::prelude::*;
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
-use tailfold_client::{PendingAppend, Producer, Receipt};
+use futures_util::{FutureExt, future::BoxFuture};
+use tailfold_client::{Client, PendingAppend, PendingBatch, Producer, Receipt};
 use tailfold_protocol::{
     AppId, GroupId, InputOffset, OutputOffset, Timestamp,
     records::{AppendBatch, AppendRecord, KeyedOutput, KeyedOutputBatch, OutputBody},
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, mpsc},
+    task::JoinHandle,
     time::Instant,
 };
 
@@ -20,6 +21,7 @@ use super::{
     checker::Findings,
     kafka::KafkaDestination,
     profile::WorkloadSpec,
+    readers::Application,
     verifier::{SentInput, Verifier},
 };
 use crate::{
@@ -40,10 +42,24 @@ const MAX_NATIVE_BATCHES: usize = 1 << 20;
 const CALL_QUERY: &str = "?wait=150s";
 
 pub enum Destination {
-    Shard { producer: Producer, app: AppId, shard: GroupId },
+    Shard {
+        producer: Producer,
+        app: AppId,
+        shard: GroupId,
+    },
+    /// Submits batches that span shards and applications, and waits for space as its callers do.
+    Producer {
+        client: Client,
+        producer: Arc<Mutex<Producer>>,
+        apps: Arc<[Application]>,
+    },
     Kafka(KafkaDestination),
     HttpLines(GatewayClient),
-    HttpSingle { connection: Arc<Mutex<HttpConnection>>, is_call: bool },
+    HttpSingle {
+        connection: Arc<Mutex<HttpConnection>>,
+        app_name: Arc<str>,
+        is_call: bool,
+    },
 }
 
 #[derive(PartialEq, Eq)]
@@ -55,11 +71,15 @@ pub enum SubmitStatus {
 
 enum Request {
     Submitted(PendingAppend),
+    SubmittedBatch(PendingBatch),
+    /// The producer waits for space in the client's buffer.
+    BlockedBatch(JoinHandle<PendingBatch>),
     /// With the offset that each input must have, which its outputs then confirm.
     Kafka(BoxFuture<'static, anyhow::Result<()>>, Vec<InputOffset>),
     HttpLines(GatewayClient, Bytes),
     HttpSingle {
         connection: OwnedMutexGuard<HttpConnection>,
+        app_name: Arc<str>,
         idempotency_key: String,
         data: Vec<u8>,
         is_call: bool,
@@ -95,7 +115,9 @@ impl Appender {
         // HTTP requests are sent one at a time, which keeps each workload's order.
         let is_pipelined = matches!(
             destination,
-            Destination::Shard { .. } | Destination::Kafka(KafkaDestination::Librdkafka(_))
+            Destination::Shard { .. }
+                | Destination::Producer { .. }
+                | Destination::Kafka(KafkaDestination::Librdkafka(_))
         );
         let (sent_batches, receiver) = mpsc::unbounded_channel();
         let window = Arc::new(Semaphore::new(if is_pipelined { MAX_NATIVE_BATCHES } else { 1 }));
@@ -121,7 +143,7 @@ impl Appender {
         match self.destination {
             Destination::HttpSingle { .. } => !self.inputs.is_empty(),
             Destination::HttpLines(_) => self.body.get_size_bytes() >= FULL_HTTP_BODY_BYTES,
-            Destination::Kafka(_) | Destination::Shard { .. } => {
+            Destination::Kafka(_) | Destination::Shard { .. } | Destination::Producer { .. } => {
                 self.body.get_size_bytes() >= FULL_BATCH_BYTES
             }
         }
@@ -143,7 +165,12 @@ impl Appender {
             );
         }
         self.inputs.push(input);
-        if let Destination::Shard { app, .. } = self.destination {
+        let native_app = match &self.destination {
+            Destination::Shard { app, .. } => Some(*app),
+            Destination::Producer { apps, .. } => Some(apps[workload.app_index].id),
+            _ => None,
+        };
+        if let Some(app) = native_app {
             let idempotency_key = key_order.map(|order| order.create_key(offset));
             let idempotency_key = idempotency_key.as_slice().as_flattened();
             return self.body.push(&AppendRecord { app, key, idempotency_key, data });
@@ -190,11 +217,19 @@ impl Appender {
                     }
                 }
             }
+            Destination::Producer { client, producer, .. } => {
+                let Ok(producer) = producer.clone().try_lock_owned() else {
+                    self.body = body;
+                    return SubmitStatus::Blocked;
+                };
+                submit_to_producer(client, producer, &body)
+            }
             Destination::Kafka(producer) => {
                 Request::Kafka(producer.submit_records(&body), mem::take(&mut self.offsets))
             }
             Destination::HttpLines(gateway) => Request::HttpLines(gateway.clone(), body.0.into()),
-            Destination::HttpSingle { connection, is_call } => Request::HttpSingle {
+            Destination::HttpSingle { connection, app_name, is_call } => Request::HttpSingle {
+                app_name: app_name.clone(),
                 is_call: *is_call,
                 connection: connection.clone().try_lock_owned().expect("one request is in flight"),
                 idempotency_key: self.idempotency_key.clone(),
@@ -207,6 +242,34 @@ impl Appender {
         let _ = self.sent_batches.send(batch);
         SubmitStatus::Submitted
     }
+}
+
+/// Holds `producer` until it has accepted all of `records`.
+fn submit_to_producer(
+    client: &Client,
+    mut producer: OwnedMutexGuard<Producer>,
+    records: &AppendBatch,
+) -> Request {
+    let mut batch = client.create_batch();
+    for record in records.iter().flatten() {
+        batch.push(&record).expect("generated records are within the limits");
+    }
+    let mut submission = Box::pin(async move { producer.submit_batch(batch).await });
+    match (&mut submission).now_or_never() {
+        Some(pending) => Request::SubmittedBatch(pending),
+        None => Request::BlockedBatch(tokio::spawn(submission)),
+    }
+}
+
+async fn collect_receipts(
+    pending: PendingBatch,
+    receipts: &mut Vec<(InputOffset, Timestamp)>,
+) -> anyhow::Result<()> {
+    for result in pending.wait_for_results().await {
+        let Receipt { offset, timestamp, .. } = result?;
+        receipts.push((offset, timestamp));
+    }
+    Ok(())
 }
 
 async fn receive_acknowledgements(
@@ -251,6 +314,8 @@ async fn complete_request(
                 receipts.push((offset, timestamp));
             }
         }
+        Request::SubmittedBatch(pending) => collect_receipts(pending, receipts).await?,
+        Request::BlockedBatch(task) => collect_receipts(task.await?, receipts).await?,
         Request::Kafka(acknowledgement, offsets) => {
             acknowledgement.await?;
             receipts.extend(offsets.into_iter().map(|offset| (offset, Timestamp(0))));
@@ -261,8 +326,8 @@ async fn complete_request(
             let saved: Vec<_> = retry_request(append).await?;
             receipts.extend(saved.into_iter().map(convert));
         }
-        Request::HttpSingle { mut connection, idempotency_key, data, is_call } => {
-            let workload = (first_workload.traffic.guest.get_app_name(), &*first_workload.key);
+        Request::HttpSingle { mut connection, app_name, idempotency_key, data, is_call } => {
+            let workload = (&*app_name, &*first_workload.key);
             let query = if is_call { CALL_QUERY } else { "" };
             let reply: AppendReply =
                 connection.append_record(workload, query, &idempotency_key, &data).await?;

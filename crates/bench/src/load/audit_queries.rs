@@ -27,7 +27,7 @@ pub async fn query_states(
     seed: u64,
 ) -> anyhow::Result<Latencies> {
     let Readers { apps, verifier, clock, .. } = readers;
-    let gateways = apps.iter().map(|app| access.connect_gateway(0, app.name, CLIENT_TIMEOUT));
+    let gateways = apps.iter().map(|app| access.connect_gateway(0, &app.plan.name, CLIENT_TIMEOUT));
     let gateways: Vec<_> = gateways.collect::<Result<_, _>>()?;
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut interval = tokio::time::interval(Duration::from_secs(1) / queries_per_s);
@@ -40,6 +40,9 @@ pub async fn query_states(
         let scheduled_at = interval.tick().await;
         // A log-uniform rank selects hot workloads as often as Zipf traffic does.
         let rank = (verifier.workloads.len() as f64).powf(random.random()) as usize - 1;
+        if verifier.workloads[rank].has_effect_inputs {
+            continue;
+        }
         let (offset, state) = verifier.lock_checker(rank).sample_state();
         samples.truncate(MAX_STATE_SAMPLES - 1);
         samples.push_front((rank, offset, hash_state(&state)));
@@ -48,7 +51,7 @@ pub async fn query_states(
             continue;
         }
         let (gateway, verifier) =
-            (gateways[readers.find_app_index(rank)].clone(), verifier.clone());
+            (gateways[verifier.workloads[rank].app_index].clone(), verifier.clone());
         queries.spawn(async move {
             let path = format!("workloads/{}/state?offset={offset}", verifier.workloads[rank].key);
             let answer = match retry_request(|| gateway.get_json::<StateBody>(&path)).await {

@@ -4,6 +4,9 @@
 //! overtake that acknowledgement. So expected and received outputs wait in two queues and are
 //! compared pairwise.
 //!
+//! Timers and messages add inputs that no producer sent. In a workload that has them, the queues hold
+//! only the producer's inputs and outputs, without their offsets, and an [`EffectChecker`] the rest.
+//!
 //! # Invariants
 //!
 //! - At most one of the queues is non-empty, so memory is proportional to the inputs in flight.
@@ -17,8 +20,9 @@ use tailfold_protocol::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::effects::EffectChecker;
 use crate::{
-    guests::ReferenceFold,
+    guests::{ReferenceFold, synthetic::Effect},
     violation::{Promise, Violations},
 };
 
@@ -46,10 +50,19 @@ pub struct Completion {
 #[derive(Default)]
 pub struct Findings {
     pub completions: Vec<Completion>,
+    /// The rank, the effect and its send time or deadline, of each output of a timer or a message.
+    pub effect_outputs: Vec<(u32, Effect, u64)>,
     pub violations: Violations,
     pub checked_output_count: u64,
-    /// Inputs that completed, or whose workload has a violation.
+    /// Inputs, timers and messages that completed, or whose workload has a violation.
     pub resolved_input_count: u64,
+}
+
+impl Findings {
+    fn add_matched_effect(&mut self) {
+        self.checked_output_count += 1;
+        self.resolved_input_count += 1;
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +120,7 @@ pub struct WorkloadChecker {
     expected: VecDeque<ExpectedOutput>,
     /// With the time of receipt.
     received: VecDeque<(OutputSummary, u64)>,
+    effects: Option<Box<EffectChecker>>,
     last_delivery_us: u64,
     has_violation: bool,
 }
@@ -121,9 +135,29 @@ impl WorkloadChecker {
             fold,
             expected: VecDeque::new(),
             received: VecDeque::new(),
+            effects: None,
             last_delivery_us: 0,
             has_violation: false,
         }
+    }
+
+    /// Makes the checker accept the outputs of timers and messages.
+    pub fn enable_effects(&mut self) {
+        self.effects = Some(Box::default());
+    }
+
+    /// Records that an acknowledged input causes an output of this workload.
+    pub fn record_effect_cause(&mut self, effect: Effect, findings: &mut Findings) {
+        let effects = self.effects.as_mut().expect("the workload has effect inputs");
+        if self.has_violation {
+            findings.resolved_input_count += 1;
+        } else if effects.record_cause(effect) {
+            findings.add_matched_effect();
+        }
+    }
+
+    fn mask_offset(&self, input_offset: InputOffset) -> InputOffset {
+        if self.effects.is_some() { InputOffset(0) } else { input_offset }
     }
 
     /// Folds an acknowledged input. Inputs must be passed in the order in which they were sent.
@@ -152,8 +186,9 @@ impl WorkloadChecker {
         }
         self.acknowledged_inputs.add_input(input);
         let previous_length = self.expected.len();
+        let input_offset = self.mask_offset(input.offset);
         self.fold.apply(input, &mut |body| {
-            let summary = OutputSummary::new(input.offset, body);
+            let summary = OutputSummary::new(input_offset, body);
             self.expected.push_back(ExpectedOutput { summary, times, is_last_of_input: false });
         });
         match self.expected.range_mut(previous_length..).next_back() {
@@ -184,7 +219,19 @@ impl WorkloadChecker {
             return;
         }
         self.received_outputs.add_output(output);
-        let summary = OutputSummary::new(output.input_offset, output.body);
+        if let Some(effects) = &mut self.effects
+            && let Some((effect, due_us)) = Effect::decode_output(output.body)
+        {
+            findings.effect_outputs.push((self.rank, effect, due_us));
+            return match effects.record_output(effect) {
+                Ok(true) => findings.add_matched_effect(),
+                Ok(false) => {}
+                Err(description) => {
+                    self.report_violation(Promise::ExactOutputs, description, findings)
+                }
+            };
+        }
+        let summary = OutputSummary::new(self.mask_offset(output.input_offset), output.body);
         if self.expected.is_empty() {
             self.received.push_back((summary, received_us));
         } else {
@@ -200,6 +247,10 @@ impl WorkloadChecker {
         } else if let Some((summary, _)) = self.received.front() {
             let (count, input_offset) = (self.received.len(), summary.input_offset);
             format!("{count} outputs match no acknowledged input, from input_offset={input_offset}")
+        } else if let Some(mismatch) =
+            self.effects.as_ref().and_then(|effects| effects.find_mismatch())
+        {
+            mismatch
         } else {
             return;
         };
@@ -232,6 +283,8 @@ impl WorkloadChecker {
         }
         let abandoned_inputs = self.expected.drain(..).filter(|output| output.is_last_of_input);
         findings.resolved_input_count += abandoned_inputs.count() as u64;
+        findings.resolved_input_count +=
+            self.effects.as_mut().map_or(0, |effects| effects.clear_effects());
         self.received.clear();
     }
 

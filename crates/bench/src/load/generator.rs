@@ -16,7 +16,7 @@ use std::{
 
 use super::{
     appender::{Appender, SubmitStatus},
-    schedule::{RateProfile, Schedule},
+    schedule::{InactivePolicy, RateProfile, Schedule},
     statistics::Latencies,
     verifier::{SentInput, Verifier},
 };
@@ -75,19 +75,27 @@ impl Source {
     /// Makes the inputs due that create each workload and build its initial state.
     pub fn start_initial_inputs(&mut self, verifier: &Verifier) {
         let indexes = self.workloads.iter().enumerate().flat_map(|(index, (rank, _))| {
-            let extension_count = verifier.workloads[*rank as usize].traffic.extension_count;
-            std::iter::repeat_n(index, extension_count.max(1) as usize)
+            std::iter::repeat_n(
+                index,
+                verifier.workloads[*rank as usize].initial_input_count as usize,
+            )
         });
         self.arrivals = Arrivals::Initial(indexes.collect());
     }
 
-    pub fn start_schedule(&mut self, profile: RateProfile, verifier: &Verifier) {
+    pub fn start_schedule(
+        &mut self,
+        profile: RateProfile,
+        policy: InactivePolicy,
+        verifier: &Verifier,
+    ) {
         let get_workload = |(rank, _): &(u32, u64)| &verifier.workloads[*rank as usize];
         let weights = self.workloads.iter().map(|entry| get_workload(entry).weight).collect();
         let seed = !get_workload(&self.workloads[0]).traffic.seed;
         let activities = self.workloads.iter().map(|entry| get_workload(entry).activity).collect();
-        self.arrivals =
-            Arrivals::Scheduled(Schedule::new(profile, weights, seed).with_activities(activities));
+        self.arrivals = Arrivals::Scheduled(
+            Schedule::new(profile, weights, seed).with_activities(activities, policy),
+        );
     }
 
     pub fn get_first_unsent_us(&self) -> Option<u64> {

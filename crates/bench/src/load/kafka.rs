@@ -15,7 +15,7 @@ use tokio::{
 use super::{
     checker::Findings,
     options::{AppendProtocol, LoadOptions},
-    readers::Readers,
+    readers::{Application, Readers},
 };
 use crate::{
     clock::RunClock,
@@ -62,20 +62,18 @@ impl KafkaDestination {
 
 /// Creates the Kafka clients of a run.
 pub struct KafkaClients<'a> {
-    options: &'a LoadOptions,
     access: &'a ClusterAccess,
     library: Option<&'static Librdkafka>,
 }
 
 impl<'a> KafkaClients<'a> {
-    pub fn new(options: &'a LoadOptions, access: &'a ClusterAccess) -> anyhow::Result<Self> {
+    pub fn new(options: &LoadOptions, access: &'a ClusterAccess) -> anyhow::Result<Self> {
         let library = (options.protocol == AppendProtocol::Librdkafka)
             .then(|| Librdkafka::load(&options.librdkafka, access, &options.librdkafka_setting));
-        Ok(Self { options, access, library: library.transpose()? })
+        Ok(Self { access, library: library.transpose()? })
     }
 
-    pub fn create_destination(&self) -> anyhow::Result<KafkaDestination> {
-        let app_name = self.options.guest.get_app_name();
+    pub fn create_destination(&self, app_name: &str) -> anyhow::Result<KafkaDestination> {
         if let Some(library) = self.library {
             return LibrdkafkaProducer::start(library, app_name).map(KafkaDestination::Librdkafka);
         }
@@ -83,19 +81,19 @@ impl<'a> KafkaClients<'a> {
         Ok(KafkaDestination::BuiltIn(Arc::new(producer.into())))
     }
 
-    /// Starts consumers that together pass every later output to the verifier.
+    /// Starts consumers that together pass every later output of `app` to the verifier.
     pub async fn start_consumers(
         &self,
         readers: &Readers,
+        app: &Application,
         tasks: &mut JoinSet<anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
-        let (app_name, clock) = (self.options.guest.get_app_name(), readers.clock);
-        let starts = vec![
-            Start::Latest;
-            self.options.consumers.min(readers.client.get_cluster_map().shards.len() as u32)
-                as usize
-        ];
-        for subscription in readers.open_subscriptions(starts).await? {
+        let (app_name, clock) = (&app.plan.name, readers.clock);
+        let count = app.plan.consumer_count.min(readers.client.get_cluster_map().shards.len());
+        for index in 0..count {
+            let subscription = readers
+                .open_subscription(&readers.client, app.id, (index, count), Start::Latest)
+                .await?;
             let offsets = list_partition_offsets(&readers.client, &subscription);
             let (sender, receiver) = mpsc::channel(MAX_UNCHECKED_BATCHES);
             tasks.spawn(verify_batches(readers.clone(), receiver));

@@ -72,13 +72,13 @@ pub async fn run_queries(
 }
 
 async fn serve_connection(
-    Readers { verifier, clock, .. }: Readers,
+    Readers { apps, verifier, clock, .. }: Readers,
     mut connection: HttpConnection,
     mut queries: mpsc::UnboundedReceiver<(usize, u64)>,
 ) -> anyhow::Result<Vec<Answer>> {
     let mut fetch_state = async |rank: usize| -> anyhow::Result<LiveStateBody<_>> {
         let workload = &verifier.workloads[rank];
-        let query = connection.query_state(workload.traffic.guest.get_app_name(), &workload.key);
+        let query = connection.query_state(&apps[workload.app_index].plan.name, &workload.key);
         query.await.context("a live query failed")
     };
     // Opens the connection before the measured time.

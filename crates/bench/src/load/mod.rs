@@ -9,13 +9,16 @@
 mod appender;
 mod audit_queries;
 mod checker;
+mod effects;
 mod generator;
 mod kafka;
 mod live_queries;
+mod memory;
 mod monitor;
 mod neighbor;
 pub mod options;
 pub mod profile;
+pub mod random;
 mod readers;
 pub mod report;
 pub mod resources;
@@ -31,7 +34,8 @@ use std::{fmt, path::Path};
 
 pub use self::run::run_load;
 use self::{
-    options::{BenchOptions, Profile, Tuning},
+    options::{BenchOptions, LoadOptions, Profile, Tuning},
+    random::shape::{Delays, Shape},
     report::{BenchReport, Second},
 };
 use crate::cluster::ManagedCluster;
@@ -72,18 +76,25 @@ pub async fn run_benchmark(
     options.load.validate()?;
     report_progress(Progress::Phase("starting the cluster"));
     let mut cluster_options = options.cluster.clone();
-    if options.load.profile == Profile::Mixed {
+    if options.load.profile != Profile::Steady {
         let timeout_ms = profile::compute_idle_timeout(options.load.duration).as_millis() as i64;
         let (section, name) = ("agent".into(), "idle_timeout_ms".into());
         // A later `--tuning` replaces it.
         cluster_options.tuning.insert(0, Tuning { section, name, value: timeout_ms.into() });
     }
-    let cluster =
-        ManagedCluster::start(binary, &cluster_options, options.load.fault.get_requirements())
-            .await?;
+    let seed = options.load.select_seed();
+    let delays = match options.load.profile {
+        Profile::Random => Shape::draw(seed, options.load.rate).delays,
+        _ => Delays::default(),
+    };
+    let mut requirements = options.load.fault.get_requirements();
+    requirements.has_proxies |= delays.get_requirements().has_proxies;
+    requirements.has_disk_faults |= delays.get_requirements().has_disk_faults;
+    let cluster = ManagedCluster::start(binary, &cluster_options, requirements).await?;
+    delays.apply_to_cluster(&cluster, seed)?;
     cluster
         .supervise_nodes(run_load(
-            &options.load,
+            &LoadOptions { seed: Some(seed), ..options.load.clone() },
             &cluster.get_access(),
             Some(&cluster),
             report_progress,

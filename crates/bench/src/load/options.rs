@@ -2,17 +2,20 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 use tailfold_ledger::BINARY_RECORD_BYTES;
 use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::parse_duration};
 
-use super::neighbor::NeighborLoad;
+use super::{neighbor::NeighborLoad, random::shape::MAX_RATE};
 use crate::{
     faults::Fault,
     guests::{Guest, digest},
 };
+
+const DEFAULT_WORKLOAD_COUNT: u32 = 40_000;
+const DEFAULT_CONNECTION_COUNT: u32 = 32;
 
 /// The values of `--profile`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
@@ -23,6 +26,8 @@ pub enum Profile {
     /// Three applications, varied records, growing states, new and evicted workloads, idempotency
     /// keys, several clients and audit queries, timed from the first input
     Mixed,
+    /// Applications, clients, timers, messages, deployments and delays that `--seed` draws
+    Random,
 }
 
 /// How the input rate is divided among workloads.
@@ -37,17 +42,21 @@ pub enum Distribution {
 impl Distribution {
     /// Returns each workload's fraction of the total rate, by popularity rank.
     pub fn compute_weights(self, workload_count: u32) -> Vec<f64> {
-        let get_weight = |rank: u32| match self {
-            Self::Zipf => 1.0 / f64::from(rank),
-            Self::Uniform => 1.0,
-        };
-        let total: f64 = (1..=workload_count).map(get_weight).sum();
-        (1..=workload_count).map(|rank| get_weight(rank) / total).collect()
+        compute_zipf_weights(workload_count, if self == Self::Zipf { 1.0 } else { 0.0 })
     }
 }
 
+/// Returns weights that are proportional to `rank ^ -exponent` and add up to 1.
+pub(super) fn compute_zipf_weights(workload_count: u32, exponent: f64) -> Vec<f64> {
+    let weights: Vec<_> =
+        (1..=workload_count).map(|rank| f64::from(rank).powf(-exponent)).collect();
+    let total: f64 = weights.iter().sum();
+    weights.iter().map(|weight| weight / total).collect()
+}
+
 /// The values of `--idempotency-keys`.
-#[derive(Clone, Copy, Debug, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum KeyOrder {
     /// Time-ordered ids, a quarter of which arrive after a greater one
     Ordered,
@@ -111,21 +120,23 @@ pub struct LoadOptions {
     #[arg(long, value_enum, default_value_t = Profile::Steady)]
     pub profile: Profile,
     /// The number of workloads
-    #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u32).range(1..=10_000_000))]
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_WORKLOAD_COUNT, value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub workloads: u32,
-    /// Scheduled inputs per second; 0 measures the idle cost
-    #[arg(long, value_name = "N", default_value_t = 25_000, value_parser = value_parser!(u64).range(..=100_000_000))]
+    /// Scheduled inputs per second; 0 measures the idle cost. The random profile scales its shape
+    /// by this over 250000, its default
+    #[arg(long, value_name = "N", default_value_t = 25_000, default_value_if("profile", "random", "250000"), value_parser = value_parser!(u64).range(..=100_000_000))]
     pub rate: u64,
     /// The measured time; a fault or a burst extends it to cover the recovery
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub duration: Duration,
-    /// Load before the measured time; its outputs are checked too; 0s in the mixed profile
-    #[arg(long, value_name = "DURATION", default_value = "2s", default_value_if("profile", "mixed", "0s"), value_parser = parse_duration)]
+    /// Load before the measured time; its outputs are checked too; 0s in the mixed and the random
+    /// profile
+    #[arg(long, value_name = "DURATION", default_value = "2s", default_value_ifs([("profile", "mixed", "0s"), ("profile", "random", "0s")]), value_parser = parse_duration)]
     pub warmup: Duration,
     /// The popularity of workloads
     #[arg(long, value_enum, default_value_t = Distribution::Zipf)]
     pub distribution: Distribution,
-    /// Determines the schedule and the records [default: random]
+    /// Determines the schedule, the records and the random profile's shape [default: random]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
     /// The module and its traffic
@@ -146,11 +157,14 @@ pub struct LoadOptions {
     /// How inputs are appended
     #[arg(long, value_enum, default_value_t = AppendProtocol::Native)]
     pub protocol: AppendProtocol,
+    /// Submit the inputs of all applications and shards through one Rust producer
+    #[arg(long)]
+    pub shared_producer: bool,
     /// Give each input of the native protocol an idempotency key
     #[arg(long, value_enum, value_name = "ORDER")]
     pub idempotency_keys: Option<KeyOrder>,
     /// The number of Kafka producers or HTTP connections, each with one request in flight
-    #[arg(long, value_name = "N", default_value_t = 32, value_parser = value_parser!(u32).range(1..=10_000))]
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_CONNECTION_COUNT, value_parser = value_parser!(u32).range(1..=10_000))]
     pub connections: u32,
     /// The number of Kafka consumers, among which the partitions are divided
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
@@ -162,7 +176,7 @@ pub struct LoadOptions {
     #[arg(long, value_name = "NAME=VALUE")]
     pub librdkafka_setting: Vec<String>,
     /// State queries per second, at random past offsets [default: 20 in the mixed profile with a
-    /// gateway, otherwise 0]
+    /// gateway, drawn in the random profile, otherwise 0]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=1000))]
     pub audit_rate: Option<u32>,
     /// Live queries per second over `--connections` HTTP connections; each answer is checked
@@ -205,7 +219,44 @@ pub struct LoadOptions {
 }
 
 impl LoadOptions {
+    /// Returns `--seed`, or a random seed.
+    pub fn select_seed(&self) -> u64 {
+        self.seed.unwrap_or_else(|| rand::random::<u32>().into())
+    }
+
+    fn validate_random_profile(&self) -> anyhow::Result<()> {
+        let options = [
+            ("--workloads", self.workloads != DEFAULT_WORKLOAD_COUNT),
+            ("--warmup", !self.warmup.is_zero()),
+            ("--distribution", self.distribution != Distribution::Zipf),
+            ("--guest", self.guest != Guest::Ledger),
+            ("--record-size", self.record_size != BINARY_RECORD_BYTES as u64),
+            ("--protocol", self.protocol != AppendProtocol::Native),
+            ("--shared-producer", self.shared_producer),
+            ("--idempotency-keys", self.idempotency_keys.is_some()),
+            ("--connections", self.connections != DEFAULT_CONNECTION_COUNT),
+            ("--consumers", self.consumers != 1),
+            ("--query-rate", self.query_rate > 0),
+        ];
+        if let Some((name, _)) = options.iter().find(|(_, is_set)| *is_set) {
+            bail!("--profile random draws its traffic from --seed; omit {name}");
+        }
+        ensure!(
+            (1..=MAX_RATE).contains(&self.rate),
+            "--rate must be from 1 to {MAX_RATE} with --profile random, not {}",
+            self.rate
+        );
+        Ok(())
+    }
+
     pub fn validate(&self) -> anyhow::Result<()> {
+        if self.profile == Profile::Random {
+            self.validate_random_profile()?;
+        }
+        ensure!(
+            !self.shared_producer || self.protocol == AppendProtocol::Native,
+            "--shared-producer needs --protocol native"
+        );
         if self.profile == Profile::Mixed {
             ensure!(
                 self.guest == Guest::Ledger && self.state_size == 0 && !self.poison,
@@ -232,7 +283,9 @@ impl LoadOptions {
         let (min_bytes, max_bytes) = match self.guest {
             Guest::Ledger => (BINARY_RECORD_BYTES, MAX_RECORD_BYTES),
             Guest::Digest => (digest::HEADER_BYTES, digest::MAX_INPUT_BYTES),
-            Guest::JsonLedger | Guest::Fraud => (BINARY_RECORD_BYTES, BINARY_RECORD_BYTES),
+            Guest::JsonLedger | Guest::Fraud | Guest::Synthetic => {
+                (BINARY_RECORD_BYTES, BINARY_RECORD_BYTES)
+            }
         };
         ensure!(
             (min_bytes as u64..=max_bytes as u64).contains(&self.record_size),

@@ -9,15 +9,15 @@ use tailfold_protocol::{AppId, InputOffset, Timestamp, records::InputRecord};
 
 use super::{
     checker::{Findings, LogHash},
+    profile::AppPlan,
     verifier::Verifier,
 };
 use crate::{clock::RunClock, violation::Promise};
 
 const CONCURRENT_READ_COUNT: usize = 32;
 
-#[derive(Clone, Copy)]
 pub struct Application {
-    pub name: &'static str,
+    pub plan: AppPlan,
     pub id: AppId,
 }
 
@@ -30,14 +30,8 @@ pub struct Readers {
 }
 
 impl Readers {
-    /// Returns the index in `apps` of a workload's application.
-    pub fn find_app_index(&self, rank: usize) -> usize {
-        let name = self.verifier.workloads[rank].traffic.guest.get_app_name();
-        self.apps.iter().position(|app| app.name == name).expect("every guest is deployed")
-    }
-
-    pub fn find_app(&self, rank: usize) -> Application {
-        self.apps[self.find_app_index(rank)]
+    pub fn find_app(&self, rank: usize) -> &Application {
+        &self.apps[self.verifier.workloads[rank].app_index]
     }
 
     /// Opens one subscription for each of `starts`, whose length is a multiple of the number of
@@ -55,16 +49,32 @@ impl Readers {
         clients: &[Client],
         starts: Vec<Start>,
     ) -> anyhow::Result<Vec<Subscription>> {
-        let (map, count) = (self.client.get_cluster_map(), starts.len() / self.apps.len());
+        let count = starts.len() / self.apps.len();
         let subscriptions = starts.into_iter().enumerate().map(|(index, start)| {
-            let shards = Some(map.list_shards().skip(index % count).step_by(count).collect());
-            let key_prefix = self.verifier.key_prefix.clone();
-            clients[index % clients.len()].subscribe(
-                self.apps[index / count].id,
-                SubscribeOptions { start, key_prefix, shards, ..Default::default() },
+            let app = self.apps[index / count].id;
+            self.open_subscription(
+                &clients[index % clients.len()],
+                app,
+                (index % count, count),
+                start,
             )
         });
-        try_join_all(subscriptions).await.context("cannot subscribe")
+        try_join_all(subscriptions).await
+    }
+
+    /// Subscribes to every `count`th shard, from the one at `index`.
+    pub async fn open_subscription(
+        &self,
+        client: &Client,
+        app: AppId,
+        (index, count): (usize, usize),
+        start: Start,
+    ) -> anyhow::Result<Subscription> {
+        let shards =
+            Some(client.get_cluster_map().list_shards().skip(index).step_by(count).collect());
+        let key_prefix = self.verifier.key_prefix.clone();
+        let options = SubscribeOptions { start, key_prefix, shards, ..Default::default() };
+        client.subscribe(app, options).await.context("cannot subscribe")
     }
 
     /// Passes every output to the verifier. Returns only on an error.
@@ -78,21 +88,26 @@ impl Readers {
     }
 
     /// Compares every input log with its acknowledgements, and returns the number of inputs read.
-    pub async fn read_back_inputs(&self, has_timestamps: bool) -> anyhow::Result<u64> {
+    pub async fn read_back_inputs(&self) -> anyhow::Result<u64> {
         let reads = stream::iter(0..self.verifier.workloads.len()).map(|rank| async move {
             let (key, mut actual) = (&self.verifier.workloads[rank].key, LogHash::default());
+            let (app, mut next_offset) = (self.find_app(rank), InputOffset(0));
             loop {
-                let inputs = self
-                    .client
-                    .read_inputs(self.find_app(rank).id, key, InputOffset(actual.length), u32::MAX)
-                    .await?;
+                let inputs = self.client.read_inputs(app.id, key, next_offset, u32::MAX).await?;
                 if inputs.is_empty() {
                     break;
                 }
                 for input in inputs.iter() {
                     let input = input?;
-                    let timestamp = if has_timestamps { input.timestamp } else { Timestamp(0) };
-                    actual.add_input(&InputRecord { timestamp, ..input });
+                    next_offset = InputOffset(input.offset.0 + 1);
+                    let timestamp =
+                        if app.plan.protocol.is_kafka() { Timestamp(0) } else { input.timestamp };
+                    if !self.verifier.workloads[rank].has_effect_inputs {
+                        actual.add_input(&InputRecord { timestamp, ..input });
+                    } else if input.cause == Default::default() {
+                        let offset = InputOffset(actual.length);
+                        actual.add_input(&InputRecord { offset, timestamp, ..input });
+                    }
                 }
             }
             let expected = self.verifier.lock_checker(rank).acknowledged_inputs;

@@ -6,8 +6,10 @@ use serde::Serialize;
 use tailfold_protocol::Role;
 
 use super::{
+    memory::MemoryReport,
     neighbor::report::NeighborReport,
     options::{AppendProtocol, Distribution, Profile},
+    random::report::RandomReport,
     statistics::Percentiles,
 };
 use crate::{faults::Fault, guests::Guest, violation::Violations};
@@ -48,6 +50,11 @@ pub struct BenchReport {
     pub catch_up_outputs_per_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub read_back_input_count: Option<u64>,
+    #[serde(flatten)]
+    pub random: Option<RandomReport>,
+    /// Of the random profile, for a cluster that this run started.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory: Option<MemoryReport>,
     pub timeline: Vec<Second>,
 }
 
@@ -153,13 +160,17 @@ fn write_row(formatter: &mut fmt::Formatter<'_>, name: &str, value: String) -> f
 impl fmt::Display for Settings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Settings { workloads, rate, duration_s, warmup_s, seed, .. } = self;
-        let kind = if self.profile == Profile::Mixed { "mixed " } else { "" };
+        let load = match self.profile {
+            Profile::Steady => format!("{rate} inputs/s"),
+            Profile::Mixed => format!("{rate} mixed inputs/s"),
+            Profile::Random => format!("a random shape of up to {rate} inputs/s"),
+        };
         let Settings { log_nodes, agents, shards, replicas, .. } = self;
         write_row(
             formatter,
             "load",
             format!(
-                "{rate} {kind}inputs/s over {workloads} workloads, {duration_s} s after a warm-up of {warmup_s} s, seed {seed}"
+                "{load} over {workloads} workloads, {duration_s} s after a warm-up of {warmup_s} s, seed {seed}"
             ),
         )?;
         write_row(
@@ -202,6 +213,9 @@ impl fmt::Display for Disturbance {
 impl fmt::Display for BenchReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.settings.fmt(formatter)?;
+        for (name, text) in self.random.iter().flat_map(RandomReport::list_rows) {
+            write_row(formatter, &name, text)?;
+        }
         write_row(formatter, "throughput", format!("{:.0} inputs/s", self.inputs_per_s))?;
         if self.unsent_input_count > 0 {
             write_row(
@@ -238,6 +252,9 @@ impl fmt::Display for BenchReport {
                     to_mib(usage.peak_process_memory_bytes)
                 ),
             )?;
+        }
+        if let Some(memory) = &self.memory {
+            write_row(formatter, "memory", memory.to_string())?;
         }
         let ClusterActivity { election_count, move_count, hedge_count, refused_step_count, .. } =
             self.activity;

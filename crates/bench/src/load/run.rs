@@ -14,13 +14,15 @@ use super::{
     generator::{Pacing, Source, run_sources},
     kafka::KafkaClients,
     live_queries::run_queries,
+    memory::MemoryReport,
     monitor::{ShardCounters, sample_processes},
     neighbor::Neighbor,
     options::{AppendProtocol, LoadOptions, Profile},
-    profile::{MIXED_GUESTS, create_workloads},
+    profile::{ClientPlan, LoadPlan, compute_thread_count},
+    random::{run_deployments, shape::Shape},
     readers::{Application, Readers},
     report::BenchReport,
-    schedule::RateProfile,
+    schedule::{InactivePolicy, RateProfile},
     second_subscribers::SecondSubscribers,
     sources::create_sources,
     summary::{Measurement, create_report, summarize_second},
@@ -28,7 +30,7 @@ use super::{
 };
 use crate::{
     clock::{RunClock, SECOND_US, to_us},
-    cluster::{CLIENT_TIMEOUT, ClusterAccess, ManagedCluster, deploy_guest},
+    cluster::{CLIENT_TIMEOUT, ClusterAccess, ManagedCluster},
     faults::{Fault, FaultPlan},
 };
 
@@ -36,10 +38,6 @@ use crate::{
 const RECOVERY_US: u64 = 5 * SECOND_US;
 /// An output is reported as missing after this time without any output.
 const DRAIN_TIMEOUT_US: u64 = 60 * SECOND_US;
-const INPUTS_PER_S_PER_THREAD: u64 = 400_000;
-/// The producers, and also the timed subscribers, of each application of the mixed profile.
-const MIXED_CLIENTS_PER_APP: usize = 2;
-const MIXED_AUDIT_RATE: u32 = 20;
 
 /// Runs the load against `access`. Faults and CPU figures need `cluster`.
 pub async fn run_load(
@@ -53,55 +51,75 @@ pub async fn run_load(
         cluster.is_some() || options.fault == Fault::None,
         "--fault needs a cluster that the benchmark starts"
     );
-    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = options.select_seed();
     // Runs that share a cluster need their own workloads, also if they share a seed.
     let key_prefix = match cluster {
         Some(_) => "merchant-".to_owned(),
         None => format!("m{:08x}-", rand::random::<u32>()),
     };
-    let is_mixed = options.profile == Profile::Mixed;
-    let scaled_rate = options.rate * if is_mixed { 2 } else { options.record_size.div_ceil(512) };
-    let thread_count = (1 + scaled_rate / INPUTS_PER_S_PER_THREAD).min(4) as usize;
+    let LoadPlan { apps: app_plans, workloads, clients, inputs_per_s, shape } =
+        LoadPlan::new(options, &key_prefix, seed);
+    let thread_count = compute_thread_count(options);
     let client = access.connect_client(thread_count, CLIENT_TIMEOUT).await?;
-    let mut guests = if is_mixed { MIXED_GUESTS.to_vec() } else { vec![options.guest] };
-    guests.sort_by_key(|guest| guest.get_app_name());
-    guests.dedup_by_key(|guest| guest.get_app_name());
-    let connect_clients = async || match is_mixed {
-        true => {
-            let indexes = 0..MIXED_CLIENTS_PER_APP * guests.len();
-            try_join_all(indexes.map(|_| access.connect_client(1, CLIENT_TIMEOUT))).await
-        }
-        false => Ok(vec![client.clone()]),
+    let connect_clients = async |count: usize| match count {
+        0 => Ok(vec![client.clone()]),
+        _ => try_join_all((0..count).map(|_| access.connect_client(1, CLIENT_TIMEOUT))).await,
     };
-    let (producers, subscribers) = tokio::try_join!(connect_clients(), connect_clients())?;
-    let workloads = create_workloads(options, &key_prefix, seed);
+    let (producers, subscribers) = tokio::try_join!(
+        connect_clients(clients.producer_client_count),
+        connect_clients(clients.subscriber_client_count)
+    )?;
     let verifier = Arc::new(Verifier::new(key_prefix, workloads));
     let mut apps = Vec::new();
-    for guest in guests {
-        apps.push(Application {
-            name: guest.get_app_name(),
-            id: deploy_guest(&client, guest).await?,
-        });
+    for plan in app_plans {
+        apps.push(Application { id: plan.deploy_version(&client, 0).await?, plan });
     }
     let readers = Readers { client, apps: apps.into(), verifier, clock: RunClock::start() };
 
     let mut tasks = JoinSet::new();
-    let starts = vec![Start::Latest; if is_mixed { subscribers.len() } else { 2 * thread_count }];
+    let starts = vec![Start::Latest; clients.subscriptions_per_app * readers.apps.len()];
     let subscriptions = readers.open_subscriptions_on(&subscribers, starts).await?;
     let cursors =
         subscriptions.iter().map(|subscription| subscription.get_cursor().clone()).collect();
-    for subscription in subscriptions
-        .into_iter()
-        .filter(|_| options.protocol != AppendProtocol::HttpCall && !options.protocol.is_kafka())
-    {
-        tasks.spawn(readers.clone().verify_outputs(subscription));
+    for (index, subscription) in subscriptions.into_iter().enumerate() {
+        let protocol = readers.apps[index / clients.subscriptions_per_app].plan.protocol;
+        if protocol != AppendProtocol::HttpCall && !protocol.is_kafka() {
+            tasks.spawn(readers.clone().verify_outputs(subscription));
+        }
     }
     let kafka = KafkaClients::new(options, access)?;
-    if options.protocol.is_kafka() {
-        kafka.start_consumers(&readers, &mut tasks).await?;
+    for app in readers.apps.iter().filter(|app| app.plan.protocol.is_kafka()) {
+        kafka.start_consumers(&readers, app, &mut tasks).await?;
     }
-    let sources = create_sources(options, access, (&producers, &kafka), &readers, &mut tasks)?;
-    let run = Run { options, access, cluster, report_progress, readers, seed, thread_count };
+    let sources = create_sources(
+        clients.producer_sharing,
+        access,
+        (&producers, &kafka),
+        &readers,
+        &mut tasks,
+    )?;
+    let mut memory = match cluster.filter(|_| shape.is_some()) {
+        Some(cluster) => Some(MemoryReport::fetch_budgets(cluster).await?),
+        None => None,
+    };
+    let sample_memory = async {
+        match memory.as_mut().zip(cluster) {
+            Some((memory, cluster)) => memory.sample_forever(cluster).await,
+            None => std::future::pending().await,
+        }
+    };
+    let run = Run {
+        options,
+        access,
+        cluster,
+        report_progress,
+        readers,
+        seed,
+        thread_count,
+        clients,
+        inputs_per_s,
+        shape,
+    };
     let first_failure = async {
         while let Some(result) = tasks.join_next().await {
             result??;
@@ -111,10 +129,11 @@ pub async fn run_load(
     let result = tokio::select! {
         result = run.run_phases(sources, cursors) => result,
         result = first_failure => result,
+        never = sample_memory => match never {},
     };
     // A librdkafka consumer commits when it closes, so it must close before the cluster stops.
     tasks.shutdown().await;
-    result
+    result.map(|report| BenchReport { memory, ..report })
 }
 
 pub(super) struct Run<'a> {
@@ -122,6 +141,9 @@ pub(super) struct Run<'a> {
     pub cluster: Option<&'a ManagedCluster>,
     pub readers: Readers,
     pub seed: u64,
+    inputs_per_s: f64,
+    pub shape: Option<Shape>,
+    clients: ClientPlan,
     access: &'a ClusterAccess,
     report_progress: &'a dyn Fn(Progress<'_>),
     thread_count: usize,
@@ -162,11 +184,12 @@ impl Run<'_> {
             deadline_us: u64::MAX,
         };
         let mut second_subscribers = None;
-        if self.options.profile == Profile::Mixed {
+        if self.clients.has_second_subscribers {
             let client = self.access.connect_client(1, CLIENT_TIMEOUT).await?;
             let readers = Readers { client, ..self.readers.clone() };
             second_subscribers = Some(SecondSubscribers::start(readers, &cursors).await?);
-        } else {
+        }
+        if verifier.workloads.iter().any(|workload| workload.initial_input_count > 0) {
             sources = self.send_initial_inputs(sources, pacing.clone()).await?;
         }
 
@@ -199,8 +222,7 @@ impl Run<'_> {
         let is_retained = 2 * self.readers.clock.read_us() < to_us(horizon);
         if self.options.read_back || (self.cluster.is_none() && is_retained) {
             (self.report_progress)(Progress::Phase("reading every input back"));
-            report.read_back_input_count =
-                Some(self.readers.read_back_inputs(!self.options.protocol.is_kafka()).await?);
+            report.read_back_input_count = Some(self.readers.read_back_inputs().await?);
         }
         report.violations.merge(std::mem::take(&mut verifier.totals.lock().violations));
         Ok(report)
@@ -231,7 +253,7 @@ impl Run<'_> {
     ) -> anyhow::Result<Measurement> {
         let (options, Readers { clock, verifier, .. }) = (self.options, &self.readers);
         // The delay covers building the schedules.
-        let warmup_us = clock.read_us() + 20_000 + u64::from(options.workloads) / 4;
+        let warmup_us = clock.read_us() + 20_000 + verifier.workloads.len() as u64 / 4;
         let start_us = warmup_us + to_us(options.warmup);
         let disturbance_us = start_us + to_us(options.disturb_after);
         let disturbance_length = options
@@ -242,13 +264,21 @@ impl Run<'_> {
             disturbance_length.map_or(0, |length| disturbance_us + to_us(length) + RECOVERY_US);
         let measured_us = start_us..min_end_us.max(start_us + to_us(options.duration));
         let profile = RateProfile {
-            inputs_per_s: options.rate as f64,
+            inputs_per_s: self.inputs_per_s,
             interval_us: warmup_us..measured_us.end,
             burst_us: disturbance_us..disturbance_us + options.burst.map_or(0, to_us),
             burst_factor: options.burst_factor.into(),
         };
         verifier.totals.lock().statistics.start_measurement(measured_us.clone());
-        sources.iter_mut().for_each(|source| source.start_schedule(profile.clone(), verifier));
+        let app_count = self.shape.as_ref().map_or(0, |shape| shape.apps.len());
+        verifier.totals.lock().app_statistics.resize_with(app_count, Default::default);
+        let policy = match options.profile {
+            Profile::Random => InactivePolicy::Omit,
+            _ => InactivePolicy::Redistribute,
+        };
+        sources
+            .iter_mut()
+            .for_each(|source| source.start_schedule(profile.clone(), policy, verifier));
 
         let pacing = Pacing {
             measured_from_us: start_us,
@@ -263,9 +293,8 @@ impl Run<'_> {
             let second = summarize_second(&verifier.totals.lock().statistics, start_us, time_s);
             (self.report_progress)(Progress::Second { second: &second, duration_s });
         };
-        let has_default_audits =
-            options.profile == Profile::Mixed && !self.access.gateway_urls.is_empty();
-        let audit_rate = options.audit_rate.or(has_default_audits.then_some(MIXED_AUDIT_RATE));
+        let has_gateway = !self.access.gateway_urls.is_empty();
+        let audit_rate = options.audit_rate.or(has_gateway.then_some(self.clients.audit_rate));
         let audit = audit_rate
             .filter(|rate| *rate > 0)
             .map(|rate| query_states(&self.readers, self.access, rate, measured_us.end, self.seed));
@@ -285,20 +314,27 @@ impl Run<'_> {
             let interval_us = disturbance_us..disturbance_us + to_us(options.fault_duration);
             neighbor.run_load(*clock, start_us, interval_us)
         });
-        let (sources, samples, first_counters, disturbance, neighbor, audit_latencies, queries) = tokio::try_join!(
-            run_sources(sources, self.thread_count, pacing),
-            async {
-                Ok(sample_processes(self.cluster, *clock, measured_us.clone(), report_second).await)
-            },
-            async {
-                clock.sleep_until(start_us).await;
-                Ok(ShardCounters::fetch(self.get_client()).await)
-            },
-            self.run_disturbance(&profile),
-            async { OptionFuture::from(neighbor).await.transpose() },
-            async { OptionFuture::from(audit).await.transpose() },
-            async { OptionFuture::from(queries).await.transpose() },
-        )?;
+        let deployments = self
+            .shape
+            .as_ref()
+            .map(|shape| run_deployments(shape, &self.readers, measured_us.clone()));
+        let (sources, samples, first_counters, disturbance, neighbor, audit_latencies, queries, _) =
+            tokio::try_join!(
+                run_sources(sources, self.thread_count, pacing),
+                async {
+                    Ok(sample_processes(self.cluster, *clock, measured_us.clone(), report_second)
+                        .await)
+                },
+                async {
+                    clock.sleep_until(start_us).await;
+                    Ok(ShardCounters::fetch(self.get_client()).await)
+                },
+                self.run_disturbance(&profile),
+                async { OptionFuture::from(neighbor).await.transpose() },
+                async { OptionFuture::from(audit).await.transpose() },
+                async { OptionFuture::from(queries).await.transpose() },
+                async { OptionFuture::from(deployments).await.transpose() },
+            )?;
         let activity =
             ShardCounters::fetch(self.get_client()).await.subtract_earlier(&first_counters);
         Ok(Measurement {

@@ -59,6 +59,14 @@ impl Activity {
     }
 }
 
+/// What happens to the inputs of an inactive workload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum InactivePolicy {
+    /// They go to the partition's active workloads, so the rate is constant.
+    Redistribute,
+    Omit,
+}
+
 /// The arrival times and workloads of one partition's inputs.
 pub struct Schedule {
     profile: RateProfile,
@@ -67,6 +75,7 @@ pub struct Schedule {
     popularity: WeightedAliasIndex<f64>,
     /// Empty if every workload is always active.
     activities: Vec<Activity>,
+    inactive_policy: InactivePolicy,
     random: Xoshiro256PlusPlus,
     /// The expected input count of all partitions at `next_time_us`.
     total_input_count: f64,
@@ -82,6 +91,7 @@ impl Schedule {
             popularity: WeightedAliasIndex::new(weights).expect("weights are positive"),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             activities: Vec::new(),
+            inactive_policy: InactivePolicy::Omit,
             total_input_count: 0.0,
             next_time_us: None,
         };
@@ -89,8 +99,8 @@ impl Schedule {
         schedule
     }
 
-    /// Gives the inputs of an inactive workload to the partition's active ones.
-    pub fn with_activities(mut self, activities: Vec<Activity>) -> Self {
+    pub fn with_activities(mut self, activities: Vec<Activity>, policy: InactivePolicy) -> Self {
+        self.inactive_policy = policy;
         if activities.iter().any(|activity| *activity != Activity::ALWAYS) {
             self.activities = activities;
         }
@@ -105,17 +115,22 @@ impl Schedule {
     /// Returns the scheduled time and the workload's index in the partition, if an input is due.
     #[inline]
     pub fn pop_due_input(&mut self, now_us: u64) -> Option<(u64, usize)> {
-        let scheduled_us = self.next_time_us.filter(|time_us| *time_us <= now_us)?;
-        self.draw_next_time();
-        let elapsed_us = scheduled_us - self.profile.interval_us.start;
-        let mut index = self.random.sample(&self.popularity);
-        for _ in 0..MAX_REDRAW_COUNT {
-            if self.activities.get(index).is_none_or(|activity| activity.is_active(elapsed_us)) {
-                break;
+        loop {
+            let scheduled_us = self.next_time_us.filter(|time_us| *time_us <= now_us)?;
+            self.draw_next_time();
+            let elapsed_us = scheduled_us - self.profile.interval_us.start;
+            for redraw_count in 0.. {
+                let index = self.random.sample(&self.popularity);
+                let activity = self.activities.get(index);
+                if redraw_count == MAX_REDRAW_COUNT
+                    || activity.is_none_or(|activity| activity.is_active(elapsed_us))
+                {
+                    return Some((scheduled_us, index));
+                } else if self.inactive_policy == InactivePolicy::Omit {
+                    break;
+                }
             }
-            index = self.random.sample(&self.popularity);
         }
-        Some((scheduled_us, index))
     }
 
     /// Returns the expected number of inputs that were not yet popped.
@@ -146,15 +161,19 @@ mod tests {
             burst_factor: 1.0,
         };
         let activity = Activity { start_us: 1_000_000, period_us: 3_000_000, length_us: 1_000_000 };
-        let mut schedule = Schedule::new(profile, vec![0.8, 0.2], 1)
-            .with_activities(vec![Activity::ALWAYS, activity]);
-        let inputs = std::iter::from_fn(|| schedule.pop_due_input(u64::MAX));
-        let mut seconds: Vec<_> = inputs
-            .filter(|(_, index)| *index == 1)
-            .map(|(time_us, _)| time_us / 1_000_000)
-            .collect();
-        seconds.dedup();
-        assert_eq!(seconds, [2, 5]);
+        for (policy, expected_count) in
+            [(InactivePolicy::Redistribute, 6000), (InactivePolicy::Omit, 5200)]
+        {
+            let mut schedule = Schedule::new(profile.clone(), vec![0.8, 0.2], 1)
+                .with_activities(vec![Activity::ALWAYS, activity], policy);
+            let inputs: Vec<_> = std::iter::from_fn(|| schedule.pop_due_input(u64::MAX)).collect();
+            assert!(inputs.len().abs_diff(expected_count) < 250, "{}", inputs.len());
+            let mut seconds: Vec<_> = (inputs.iter().filter(|(_, index)| *index == 1))
+                .map(|(time_us, _)| time_us / 1_000_000)
+                .collect();
+            seconds.dedup();
+            assert_eq!(seconds, [2, 5]);
+        }
     }
 
     #[test]

@@ -10,57 +10,100 @@ use super::{
     appender::{Appender, Destination},
     generator::Source,
     kafka::KafkaClients,
-    options::{AppendProtocol, LoadOptions},
+    options::AppendProtocol,
+    profile::{AppPlan, ProducerSharing},
     readers::Readers,
 };
 use crate::cluster::{CLIENT_TIMEOUT, ClusterAccess};
 
-/// Returns one source for each HTTP or Kafka connection, or for each shard of each of `producers`.
-/// A source has one application, and at least one workload.
+/// The workloads that share a source. An index is that of an application or of a client.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Partition {
+    Shard {
+        app_index: usize,
+        client_index: usize,
+        shard: GroupId,
+    },
+    /// Of one application, or of all that have the native protocol.
+    Producer {
+        app_index: Option<usize>,
+    },
+    Connection {
+        app_index: usize,
+        connection_index: u32,
+    },
+}
+
+/// Returns one source, with at least one workload, for each Rust producer and for each HTTP or Kafka
+/// connection.
 pub fn create_sources(
-    options: &LoadOptions,
+    sharing: ProducerSharing,
     access: &ClusterAccess,
-    (producers, kafka): (&[Client], &KafkaClients<'_>),
+    (clients, kafka): (&[Client], &KafkaClients<'_>),
     readers: &Readers,
     tasks: &mut JoinSet<anyhow::Result<()>>,
 ) -> anyhow::Result<Vec<Source>> {
     let Readers { client, apps, verifier, clock } = readers;
-    let producers_per_app = producers.len() / apps.len();
+    let clients_per_app = clients.len().div_ceil(apps.len());
     let mut ranks_by_partition = BTreeMap::<_, Vec<u32>>::new();
     for (rank, workload) in (0..).zip(&verifier.workloads) {
-        let app_index = readers.find_app_index(rank as usize);
-        let (producer_index, partition) = match options.protocol {
-            AppendProtocol::Native => (
-                app_index * producers_per_app + workload.traffic.seed as usize % producers_per_app,
-                client.locate_shard(apps[app_index].id, &workload.key).0,
-            ),
-            _ => (0, rank % options.connections),
+        let (app_index, app) = (workload.app_index, &apps[workload.app_index]);
+        let partition = match (app.plan.protocol, sharing) {
+            (AppendProtocol::Native, ProducerSharing::PerShard) => {
+                let index =
+                    app_index * clients_per_app + workload.traffic.seed as usize % clients_per_app;
+                let shard = client.locate_shard(app.id, &workload.key);
+                Partition::Shard { app_index, client_index: index % clients.len(), shard }
+            }
+            (AppendProtocol::Native, _) => Partition::Producer {
+                app_index: (sharing == ProducerSharing::PerApp).then_some(app_index),
+            },
+            _ => Partition::Connection {
+                app_index,
+                connection_index: rank % app.plan.connection_count,
+            },
         };
-        ranks_by_partition.entry((app_index, producer_index, partition)).or_default().push(rank);
+        ranks_by_partition.entry(partition).or_default().push(rank);
     }
-    let create_source =
-        |((app_index, producer_index, partition), ranks): ((usize, usize, _), _)| {
-            let app = apps[app_index];
-            let destination = match options.protocol {
-                AppendProtocol::Native => Destination::Shard {
-                    producer: producers[producer_index].create_producer(),
-                    app: app.id,
-                    shard: GroupId(partition),
-                },
-                AppendProtocol::Kafka | AppendProtocol::Librdkafka => {
-                    Destination::Kafka(kafka.create_destination()?)
-                }
-                AppendProtocol::HttpLines => {
-                    Destination::HttpLines(access.connect_gateway(0, app.name, CLIENT_TIMEOUT)?)
-                }
-                AppendProtocol::HttpSingle | AppendProtocol::HttpCall => Destination::HttpSingle {
-                    connection: Arc::new(access.create_http_connection()?.into()),
-                    is_call: options.protocol == AppendProtocol::HttpCall,
-                },
-            };
-            let (appender, task) = Appender::new(destination, verifier.clone(), *clock);
-            tasks.spawn(task);
-            Ok(Source::new(ranks, appender))
+    let create_source = |(partition, ranks)| {
+        let destination = match partition {
+            Partition::Shard { app_index, client_index, shard } => Destination::Shard {
+                producer: clients[client_index].create_producer(),
+                app: apps[app_index].id,
+                shard,
+            },
+            Partition::Producer { app_index } => {
+                let client = clients[app_index.unwrap_or(0) % clients.len()].clone();
+                let producer = Arc::new(client.create_producer().into());
+                Destination::Producer { client, producer, apps: apps.clone() }
+            }
+            Partition::Connection { app_index, .. } => {
+                connect_to_gateway(&apps[app_index].plan, access, kafka)?
+            }
         };
+        let (appender, task) = Appender::new(destination, verifier.clone(), *clock);
+        tasks.spawn(task);
+        Ok(Source::new(ranks, appender))
+    };
     ranks_by_partition.into_iter().map(create_source).collect()
+}
+
+fn connect_to_gateway(
+    app: &AppPlan,
+    access: &ClusterAccess,
+    kafka: &KafkaClients<'_>,
+) -> anyhow::Result<Destination> {
+    Ok(match app.protocol {
+        AppendProtocol::Kafka | AppendProtocol::Librdkafka => {
+            Destination::Kafka(kafka.create_destination(&app.name)?)
+        }
+        AppendProtocol::HttpLines => {
+            Destination::HttpLines(access.connect_gateway(0, &app.name, CLIENT_TIMEOUT)?)
+        }
+        protocol => Destination::HttpSingle {
+            connection: Arc::new(access.create_http_connection()?.into()),
+            app_name: app.name.as_str().into(),
+            is_call: protocol == AppendProtocol::HttpCall,
+        },
+    })
 }

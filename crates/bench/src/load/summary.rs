@@ -8,6 +8,7 @@ use super::{
     generator::Source,
     monitor::{Sample, compute_cores, summarize_servers},
     neighbor::report::NeighborReport,
+    random::report::RandomReport,
     report::{BenchReport, ClusterActivity, Disturbance, Second, Settings},
     run::{DisturbanceRecord, Run},
     statistics::{Latencies, Statistics},
@@ -78,7 +79,7 @@ fn list_settings(run: &Run<'_>, duration_s: f64) -> Settings {
     let (options, map) = (run.options, run.readers.client.get_cluster_map());
     Settings {
         profile: options.profile,
-        workloads: options.workloads,
+        workloads: run.readers.verifier.workloads.len() as u32,
         rate: options.rate,
         duration_s,
         warmup_s: options.warmup.as_secs_f64(),
@@ -138,7 +139,16 @@ pub(super) fn create_report(run: &Run<'_>, measurement: Measurement) -> BenchRep
     let get_written_bytes = |index: usize| samples[index].get_usage(Some(Role::Log)).written_bytes;
     let written_bytes = get_written_bytes(samples.len() - 1).saturating_sub(get_written_bytes(0));
     let copy_count = total.received_count * settings.replicas as u64;
+    let random = run.shape.clone().map(|mut shape| {
+        if run.cluster.is_none() {
+            shape.delays = Default::default();
+        }
+        let apps = totals.app_statistics.iter().map(|app| app.create_report(measured_us.start));
+        RandomReport { shape, apps: apps.collect() }
+    });
     BenchReport {
+        random,
+        memory: None,
         inputs_per_s,
         latency_ms: total.latencies.summarize(),
         max_stall_ms: to_ms(total.max_stall_us),

@@ -14,6 +14,7 @@ use tailfold_protocol::{
 use super::{
     checker::{Findings, SendTimes, WorkloadChecker},
     profile::WorkloadSpec,
+    random::report::AppStatistics,
     statistics::Statistics,
 };
 use crate::violation::{Promise, Violations};
@@ -29,6 +30,8 @@ pub struct SentInput {
 #[derive(Default)]
 pub struct Totals {
     pub statistics: Statistics,
+    /// Empty except during and after the measured time of the random profile.
+    pub app_statistics: Vec<AppStatistics>,
     pub violations: Violations,
     pub checked_output_count: u64,
 }
@@ -39,7 +42,7 @@ pub struct Verifier {
     pub workloads: Vec<WorkloadSpec>,
     pub totals: Mutex<Totals>,
     checkers: Vec<Mutex<WorkloadChecker>>,
-    /// Inputs that were sent and are not yet resolved.
+    /// Inputs that were sent, and their timers and messages, that are not yet resolved.
     outstanding_count: AtomicU64,
 }
 
@@ -47,7 +50,11 @@ impl Verifier {
     pub fn new(key_prefix: String, workloads: Vec<WorkloadSpec>) -> Self {
         let create_checker = |(rank, workload): (u32, &WorkloadSpec)| {
             let fold = workload.traffic.guest.create_reference_fold();
-            Mutex::new(WorkloadChecker::new(workload.key.clone(), rank, fold))
+            let mut checker = WorkloadChecker::new(workload.key.clone(), rank, fold);
+            if workload.has_effect_inputs {
+                checker.enable_effects();
+            }
+            Mutex::new(checker)
         };
         let checkers = (0..).zip(&workloads).map(create_checker).collect();
         Self {
@@ -84,12 +91,20 @@ impl Verifier {
         &self,
         input: SentInput,
         sent_us: u64,
-        (offset, timestamp): (InputOffset, Timestamp),
+        (mut offset, timestamp): (InputOffset, Timestamp),
         buffer: &mut Vec<u8>,
         findings: &mut Findings,
     ) {
         let rank = input.rank as usize;
-        self.workloads[rank].traffic.generate_input(offset.0, buffer);
+        let WorkloadSpec { traffic, has_effect_inputs, .. } = &self.workloads[rank];
+        if *has_effect_inputs {
+            offset = InputOffset(self.lock_checker(rank).acknowledged_inputs.length);
+        }
+        traffic.generate_input(offset.0, buffer);
+        traffic.visit_effects(offset.0, |rank, effect| {
+            self.add_outstanding_inputs(1);
+            self.lock_checker(rank as usize).record_effect_cause(effect, findings);
+        });
         let times = SendTimes { scheduled_us: input.scheduled_us, sent_us };
         let record = InputRecord { offset, timestamp, data: buffer, cause: Default::default() };
         self.lock_checker(rank).record_input(&record, times, findings);
@@ -117,12 +132,23 @@ impl Verifier {
     pub(super) fn merge_findings(&self, findings: &mut Findings) {
         if findings.resolved_input_count + findings.checked_output_count + findings.violations.count
             == 0
+            && findings.effect_outputs.is_empty()
         {
             return;
         }
         let mut totals = self.totals.lock();
         totals.statistics.record_completions(&findings.completions);
+        if !totals.app_statistics.is_empty() {
+            let get_app_index = |rank: u32| self.workloads[rank as usize].app_index;
+            for completion in &findings.completions {
+                totals.app_statistics[get_app_index(completion.rank)].record_completion(completion);
+            }
+            for &(rank, effect, due_us) in &findings.effect_outputs {
+                totals.app_statistics[get_app_index(rank)].record_effect(effect, due_us);
+            }
+        }
         findings.completions.clear();
+        findings.effect_outputs.clear();
         totals.violations.merge(std::mem::take(&mut findings.violations));
         totals.checked_output_count += std::mem::take(&mut findings.checked_output_count);
         self.outstanding_count
