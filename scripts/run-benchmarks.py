@@ -10,6 +10,7 @@ import fnmatch
 import json
 import math
 import os
+import random
 import subprocess
 import sys
 import tempfile
@@ -136,6 +137,8 @@ CASES = {
     "neighbor/one-agent": "--rate 250000 --agents 1 --neighbor new-keys"
     " --tuning memory.budget_bytes=6000000000",
     "mixed/peak": f"{PEAK} --profile mixed",
+    "mixed/shared-producer": f"{PEAK} --profile mixed --shared-producer",
+    "random": "--profile random --agents 12",
     "soak/mixed": f"{PEAK} --profile mixed --duration 30m --audit-horizon 2m",
     "soak/30-minutes": "--rate 250000 --agents 300 --duration 30m --audit-horizon 2m",
 }
@@ -152,6 +155,9 @@ def run_case(name: str, arguments: argparse.Namespace) -> Report | None:
     ]:
         if value and option not in options:
             options += [option, value]
+    if name == "random":
+        # A run that fails prints no report, and so no seed.
+        options += ["--seed", str(random.getrandbits(32))]
     if not arguments.summary:
         print(f"{name}: tailfold bench {' '.join(options)}", file=sys.stderr)
     timeout = ["timeout", "--kill-after=5s", arguments.timeout]
@@ -164,7 +170,8 @@ def run_case(name: str, arguments: argparse.Namespace) -> Report | None:
             env=os.environ | {"TMPDIR": directory},
         )
     if not result.stdout:
-        print(f"{name} failed: returncode={result.returncode} {result.stderr[-160:]!r}", flush=True)
+        details = f"returncode={result.returncode} {result.stderr[-160:]!r}"
+        print(f"{name} failed: {' '.join(options)}: {details}", flush=True)
         return None
     return {"case": name, "options": options, **json.loads(result.stdout)}
 
@@ -274,6 +281,27 @@ def format_table(reports_by_case: dict[str, list[Report]], columns: list[Column]
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
+def format_random_summary(reports: list[Report]) -> str:
+    """Returns the distribution of the longest stall over the seeds, and the ten worst seeds."""
+    reports = sorted(reports, key=lambda report: report["max_stall_ms"])
+    stalls_ms = [round(report["max_stall_ms"]) for report in reports]
+    median_ms, p90_ms = (stalls_ms[len(stalls_ms) * percent // 100] for percent in (50, 90))
+
+    def list_seeds(is_selected: Callable[[Report], bool]) -> list[int]:
+        return [report["settings"]["seed"] for report in reports if is_selected(report)]
+
+    worst = zip(list_seeds(lambda _: True)[::-1][:10], stalls_ms[::-1], strict=False)
+    return "\n".join(
+        [
+            f"{len(reports)} seeds: longest stall of {median_ms} ms at the median,"
+            f" {p90_ms} ms at p90 and {stalls_ms[-1]} ms at most",
+            f"worst seeds: {', '.join(f'{seed} ({stall_ms} ms)' for seed, stall_ms in worst)}",
+            f"with a violation: {list_seeds(lambda report: report['violation_count'] > 0)}",
+            f"over budget: {list_seeds(lambda report: not report['memory']['is_within_budgets'])}",
+        ]
+    )
+
+
 def draw_plot(reports: list[Report]) -> str:
     """Returns an SVG plot of latency, on a logarithmic axis, against the scheduled rate."""
     left, right, top, bottom = 70, 690, 40, 360
@@ -351,6 +379,9 @@ def main() -> None:
     }
     if disturbed_cases and not arguments.summary:
         print(f"\n{format_table(disturbed_cases, DISTURBANCE_COLUMNS)}")
+
+    if "random" in reports_by_case:
+        print(f"\n{format_random_summary(reports_by_case['random'])}")
 
     worst_load_reports = [
         max(reports, key=lambda report: report["latency_ms"]["p99"])
