@@ -24,6 +24,7 @@ mod profile;
 #[cfg(test)]
 mod replication_tests;
 mod restore;
+mod runaway;
 mod scenarios;
 mod simulation;
 mod traffic;
@@ -60,6 +61,8 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, Violation> {
 pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation> {
     if variant == Variant::Waits {
         return health::run_wait_scenario(seed).map(|simulation| summarize_run(&simulation));
+    } else if variant == Variant::Runaway {
+        return runaway::run_runaway_scenario(seed).map(|simulation| summarize_run(&simulation));
     }
     let mut scheduler = Scheduler::new(seed);
     let mut profile = match seed % 4 {

@@ -141,6 +141,7 @@ impl Profile {
             archive: scheduler.random.random_bool(0.3).then(Default::default),
             restore: None,
             isolation: Default::default(),
+            memory_bytes: usize::MAX,
             agent: AgentConfig {
                 idle_timeout_ms: scheduler.draw_item(&[500, 600_000]),
                 max_instance_bytes: scheduler.draw_item(&[1 << 20, 1 << 30, 1 << 30]),

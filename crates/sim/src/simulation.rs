@@ -55,6 +55,9 @@ impl Simulation {
         if profile.variant == crate::Variant::Kafka {
             crate::kafka::adapt_config(&mut config, &mut scheduler);
         }
+        if profile.variant == crate::Variant::Runaway {
+            crate::runaway::adapt_config(&mut config);
+        }
         let nodes: Vec<_> = config.initial_map.nodes.keys().copied().collect();
         let mut world = World::new(scheduler, config);
         world.network.outdated_nodes.extend(nodes.iter().filter(|_| is_upgrade));

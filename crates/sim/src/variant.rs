@@ -36,6 +36,8 @@ pub enum Variant {
     RestoredTransfers,
     /// Instead of random faults, one kind of work waits until `status --check` must fail
     Waits,
+    /// Instead of random faults, one application's load grows without bound on small memory budgets
+    Runaway,
     /// Kafka producers and consumers use two gateways, and days pass between the rounds
     Kafka,
     /// Half of the faults are an operator's releases, and the first module has a field to lose
@@ -84,6 +86,7 @@ impl Variant {
             | Self::RestoredPayments
             | Self::Restore
             | Self::Waits
+            | Self::Runaway
             | Self::RestoredTransfers => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),
             Self::KeepsInstanceInJob => Some(SpeculationDefect::KeepsInstanceInJob),

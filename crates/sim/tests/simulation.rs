@@ -80,6 +80,13 @@ fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
 }
 
 #[test]
+fn contains_each_kind_of_runaway_application() {
+    for seed in 0..10 {
+        assert_eq!(run_variant(seed, Variant::Runaway).err(), None, "seed={seed}");
+    }
+}
+
+#[test]
 fn an_old_disk_and_a_lagging_replica_form_no_majority() {
     for seed in 0..10 {
         assert_eq!(run_old_disk_scenario(seed), Ok(()), "seed={seed}");

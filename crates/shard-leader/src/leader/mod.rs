@@ -321,10 +321,14 @@ impl Leader {
         let apps = (0..state.deployments.len() as u32).map(AppId);
         let full_apps = Vec::from_iter(apps.filter(|app| !self.isolation.tables.has_credit(*app)));
         let is_v3 = state.active_version >= FormatVersion::V3;
+        // Version 2 refuses the applications with the most workloads, which timers must not cause.
+        let largest_count = state.workloads.get_largest_application_count();
+        let is_full = (full_apps.iter())
+            .any(|app| is_v3 || state.workloads.count_workloads(*app) == largest_count);
         let limit = WorkloadLimit {
             quota: self.isolation.config.max_workloads_per_application,
             shard_count: context.cluster_map.shards.len().max(1) as u64,
-            full_node: (!full_apps.is_empty()).then_some(context.node),
+            full_node: is_full.then_some(context.node),
             full_apps: is_v3.then_some(full_apps),
             max_kafka_producer_count: is_v3
                 .then_some(self.isolation.config.max_kafka_producers_per_application),

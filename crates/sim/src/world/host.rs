@@ -38,6 +38,8 @@ pub struct ProcessConfig {
     pub client: CoreConfig,
     pub dispatch: DispatchConfig,
     pub isolation: IsolationConfig,
+    /// The budget of a log node.
+    pub memory_bytes: usize,
     pub replication: ReplicationConfig,
     pub store: StoreConfig,
     pub wal: WalConfig,
@@ -70,6 +72,7 @@ pub struct EventLoop {
 
 pub struct Process {
     pub event_loops: Vec<EventLoop>,
+    pub memory: MemoryBudget,
     /// Set while the process is frozen: the tasks that became due.
     pub deferred_tasks: Option<Vec<(LoopId, Task)>>,
     /// Set during a graceful stop.
@@ -123,6 +126,7 @@ impl Host {
     ) -> Result<Process, NodeError> {
         let loop_count = if node.role == Role::Log { config.initial_map.lane_count + 1 } else { 1 };
         let executors: Vec<_> = (0..loop_count).map(|_| ManualExecutor::new()).collect();
+        let memory = MemoryBudget::new(config.memory_bytes);
         let machines = match node.role {
             Role::Log => {
                 let log_config = LogConfig {
@@ -139,10 +143,7 @@ impl Host {
                 let resources = Resources {
                     host: self.reboot.clone(),
                     file_system: Arc::new(self.disk.clone()),
-                    isolation: Arc::new(Isolation::new(
-                        config.isolation,
-                        MemoryBudget::new(usize::MAX),
-                    )),
+                    isolation: Arc::new(Isolation::new(config.isolation, memory.clone())),
                     mark_file_system: Arc::new(self.mark_disk.clone()),
                     storage,
                     registration,
@@ -173,6 +174,6 @@ impl Host {
         };
         let create_loop = |(machine, executor)| EventLoop { machine, executor, poll_at: None };
         let event_loops = std::iter::zip(machines, executors).map(create_loop).collect();
-        Ok(Process { event_loops, deferred_tasks: None, stop_deadline: None })
+        Ok(Process { event_loops, memory, deferred_tasks: None, stop_deadline: None })
     }
 }

@@ -1,0 +1,51 @@
+# One admission on the log node
+
+## Problem
+
+Each source of inputs had its own queue and limit, and each new load found a gap between them. A message that sent two left 10
+million inputs waiting after 35 s, because deliveries needed no credit. Timers took 3.9 GB of a 2 GB budget and locked out other
+applications, because only appends were held for them. The rate limit halved whenever 1% of commits were 3 ms slow, which on
+separate machines was always.
+
+## Rates
+
+| Option | Result |
+|---|---|
+| Keep the limit that follows commit latency | At its floor in every run on separate machines, and lifting it did not improve the tail |
+| A window of unapplied cost, with no rate | Not built. It admits one 1 MiB record in each commit, about 200 MB/s, and 16 MiB/s already raised the ledger's p99 to 41 ms (fair-shares.md) |
+| A fixed rate | Not built. One probe a second would hold an application to 4 MiB/s of large records |
+| A rate that falls as the competitors' inputs rise | Chosen. The inputs that a tenant delays are its share of the time multiplied by their rate, so this holds that product constant. It needs no signal from the disks, and it cannot oscillate |
+
+Records now cost by size alone up to 64 KiB, instead of 1 KiB. The old bound held 4 KiB records to 1,300 a second on a node beside
+any busy application. The price is that a flood of such records can write 64 MiB/s beside the ledger.
+
+## Messages
+
+These options were rejected by argument, each with the load that breaks it.
+
+| Option | Breaks on |
+|---|---|
+| Hold deliveries while the receiver is behind | Any cycle, and one slow merchant holds the channel of all others |
+| Hold every step that sends to a backlog | A resumed application whose waiting payments each send to it: every shard waits for every other |
+| Hold the steps that send more messages than they consume inputs | The same, if a payment is split in three |
+| Hold the sender's producers | A loop or a batch job that has no producer |
+| A hop count in each message | The cause is hashed and stored, and a long chain that does not grow is harmless |
+
+The chosen rule holds a workload only if no message waits in it, or if a message makes it send several. The first kind adds nothing
+to the backlog that it waits for, so it cannot deadlock. The second is the only kind that makes a cycle grow, so a deadlock among
+those is a loop, and becomes a pause.
+
+The leader does not know which inputs of a step were messages. It keeps a lower bound on each workload's waiting messages: if a
+step has more inputs that send several than there can be other inputs, then a message did. The bound restarts from zero after a
+pause or an election, which is what lets `resume` complete a finite fan-out.
+
+A receipt also says that a shard has paused a loop. Without that, a loop with half of its workloads paused neither grows nor ends,
+and writes to the paused half forever.
+
+Backpressure reaches one hop. In a chain, the messages of a middle workload wait on the last receiver's disk.
+
+## Wrong guesses
+
+- Holding an application's timers at its share of memory did not suffice while format version 2 is active. That version refuses
+  new keys of the applications with the most workloads, which in the simulator was the bystander with 53. The leader now reports
+  full memory there only if the largest application is the one above its share.
