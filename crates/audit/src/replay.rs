@@ -6,7 +6,7 @@ use tailfold_protocol::{
     Error, InputOffset, OutputOffset, Timestamp,
     codec::decode_sequence,
     deployment::{Boundary, MigrationVerdict},
-    effect::Effect,
+    effect::{Effect, TimerId},
     records::{InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, StepOutput},
 };
@@ -201,6 +201,14 @@ impl Replay {
     /// Returns the outputs of the last input.
     pub fn list_outputs(&self) -> Vec<Output> {
         self.list_bodies().map(Output::from).collect()
+    }
+
+    /// Returns the reasons of the last input and of the timers before it, with the timers' ids.
+    pub fn list_rejections(&self) -> impl Iterator<Item = (Option<TimerId>, &str)> {
+        decode_sequence::<StepOutput<'_>>(&self.outputs).flatten().filter_map(|output| {
+            let OutputBody::Rejected { reason } = output.body else { return None };
+            Some((output.timer_id, reason))
+        })
     }
 
     pub fn list_effects(&self) -> Vec<EffectReport> {

@@ -80,7 +80,15 @@ class Pause(NamedTuple):
 
     offset: int
     cause: Literal[
-        "operator", "restore", "limit", "trap", "panic", "migration", "state_change", "module"
+        "operator",
+        "restore",
+        "limit",
+        "trap",
+        "panic",
+        "migration",
+        "state_change",
+        "module",
+        "message_loop",
     ]
     reason: str
 

@@ -75,7 +75,12 @@ impl LatestState {
             (Ok(_), Err(QueryError::Failed { reason }))
                 if FaultKind::from_reason(&reason).is_some() =>
             {
-                report.new_faults.push(NewFault { key: self.key.clone(), offset: None, reason });
+                report.new_faults.push(NewFault {
+                    key: self.key.clone(),
+                    offset: None,
+                    timer_id: None,
+                    reason,
+                });
             }
             // A `query` that needs an argument shows nothing without one.
             (Ok(before), Ok(after)) if !is_empty_value(&before) && before != after => {

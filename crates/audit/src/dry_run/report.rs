@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use serde_json::value::to_raw_value;
-use tailfold_protocol::{InputOffset, deployment::GuestLimits, release::Canary};
+use tailfold_protocol::{InputOffset, deployment::GuestLimits, effect::TimerId, release::Canary};
 use tailfold_runtime::{Excerpt, LostValue, StateLoss};
 
 use crate::{EffectReport, Output, Payload, StateChange};
@@ -131,12 +131,15 @@ pub struct ChangedValue {
     pub change: StateChange,
 }
 
-/// A trap or an exceeded limit on the candidate module, in a call that succeeds on the current one.
+/// A trap or an exceeded limit on the candidate module, in a call that has none on the current one.
 #[derive(Clone, Debug, Serialize)]
 pub struct NewFault {
     pub key: String,
     /// The input, or `None` for `query`.
     pub offset: Option<InputOffset>,
+    /// Present for a timer that precedes the input.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timer_id: Option<TimerId>,
     pub reason: String,
 }
 
@@ -222,9 +225,13 @@ impl DryRunReport {
         let failures = (self.failed_migrations.iter()).map(|FailedMigration { key, reason }| {
             format!("{key}: the migration would fail: {reason}")
         });
-        let faults = self.new_faults.iter().map(|NewFault { key, offset, reason }| match offset {
-            Some(offset) => format!("{key}: input {offset} would fail: {reason}"),
-            None => format!("{key}: `query` would fail: {reason}"),
+        let faults = self.new_faults.iter().map(|NewFault { key, offset, timer_id, reason }| {
+            let call = match (offset, timer_id) {
+                (Some(offset), Some(TimerId(id))) => format!("timer {id} before input {offset}"),
+                (Some(offset), None) => format!("input {offset}"),
+                (None, _) => "`query`".into(),
+            };
+            format!("{key}: {call} would fail: {reason}")
         });
         (changes.take(MAX_DESCRIBED_COUNT))
             .chain(losses.take(MAX_DESCRIBED_COUNT))

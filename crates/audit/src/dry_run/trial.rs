@@ -6,12 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tailfold_protocol::{InputOffset, fault::FaultKind, records::InputRecord};
+use tailfold_protocol::{
+    InputOffset,
+    effect::{InputCause, TimerId},
+    fault::FaultKind,
+    records::InputRecord,
+};
 use tailfold_runtime::{LossCheck, Program, RuntimeError, Workload};
 
 use super::{DryRunReport, NewFault, OutputDifference, plan::Plan};
 use crate::{
-    AuditError, Output, Payload,
+    AuditError, Payload,
     deferred_job::DeferredJob,
     history::History,
     replay::{Replay, visit_inputs},
@@ -131,40 +136,34 @@ impl Trial {
         if candidate.has_same_outputs(baseline) {
             return Ok(());
         }
-        let (committed, outputs) = (baseline.list_outputs(), candidate.list_outputs());
-        // The outputs include those of the timers before the input.
-        let [committed_count, rejection_count] = [&committed, &outputs].map(|outputs| {
-            outputs.iter().filter(|output| matches!(output, Output::Rejected { .. })).count()
-        });
-        let has_new_rejection = rejection_count > committed_count;
-        let fault = outputs.iter().filter(|_| has_new_rejection).find_map(|output| match output {
-            Output::Rejected { reason } => Some((FaultKind::from_reason(reason)?, reason.clone())),
-            _ => None,
-        });
         report.differing_input_count += 1;
         if report.differences.len() < MAX_LISTED_COUNT {
             report.differences.push(OutputDifference {
                 key: key.clone(),
                 offset: input.offset,
                 input: Payload(input.data.to_vec()),
-                committed,
-                candidate: outputs,
+                committed: baseline.list_outputs(),
+                candidate: candidate.list_outputs(),
                 committed_effects: baseline.list_effects(),
                 candidate_effects: candidate.list_effects(),
             });
         }
-        let Some((kind, reason)) = fault else { return Ok(()) };
+        let Some((timer_id, kind, reason)) = find_new_fault(baseline, candidate, input) else {
+            return Ok(());
+        };
         // A state that fills the memory reaches the limit at another input in each module.
         let limit_bytes = self.program.get_deployment().limits.memory_bytes;
         let was_nearly_full = 2 * baseline.workload.get_memory_bytes() as u64 > limit_bytes;
         if !(was_nearly_full && reason.starts_with("memory limit"))
             && report.new_faults.len() < MAX_LISTED_COUNT
         {
-            let reason = candidate.workload.get_fault_detail().map_or(reason, String::from);
+            // The detail is that of the last transaction.
+            let detail = candidate.workload.get_fault_detail().filter(|_| timer_id.is_none());
             report.new_faults.push(NewFault {
                 key: key.clone(),
                 offset: Some(input.offset),
-                reason,
+                timer_id,
+                reason: detail.unwrap_or(reason).to_owned(),
             });
         }
         if kind == FaultKind::Limit {
@@ -172,4 +171,28 @@ impl Trial {
         }
         Ok(())
     }
+}
+
+/// Returns the first fault of `candidate` in `input` or in a timer before it that `baseline` does
+/// not have. A trap or an exceeded limit is also new where `baseline` rejected deliberately.
+fn find_new_fault<'a>(
+    baseline: &Replay,
+    candidate: &'a Replay,
+    input: &InputRecord<'_>,
+) -> Option<(Option<TimerId>, FaultKind, &'a str)> {
+    let is_trap = |kind| matches!(kind, FaultKind::Limit | FaultKind::Trap | FaultKind::Panic);
+    // Under the rules of format version 2, a timer's rejection is that of its input.
+    let named_timer = match input.cause.decode() {
+        Ok(Some(InputCause::Timer { timer_id, .. })) => Some(timer_id),
+        _ => None,
+    };
+    let committed: BTreeMap<_, _> = (baseline.list_rejections())
+        .map(|(timer_id, reason)| (timer_id.or(named_timer), FaultKind::from_reason(reason)))
+        .collect();
+    candidate.list_rejections().find_map(|(timer_id, reason)| {
+        let kind = FaultKind::from_reason(reason)?;
+        let is_new = (committed.get(&timer_id.or(named_timer)))
+            .is_none_or(|committed| is_trap(kind) && !committed.is_some_and(is_trap));
+        is_new.then_some((timer_id, kind, reason))
+    })
 }

@@ -167,6 +167,30 @@ async fn a_skip_after_an_operator_s_pause_rejects_the_timer_that_the_next_input_
 }
 
 #[tokio::test]
+async fn the_dry_run_compares_the_faults_of_each_timer_and_input_separately() {
+    let (fixture, _) = start_backlog("", "ec").await;
+    assert_eq!(read_outputs(&fixture).await, json!([[3, null], [null, "captured"]]));
+    let cancellation = "(call $cancel_timer (i64.const 1))";
+    let error = "(call $emit (i32.const 47) (i32.const 17))";
+    let cases = [
+        // As many rejections as before: the timer succeeds, and the input traps.
+        (build_module(false).replace(cancellation, "unreachable"), Some("a: input 1 would fail")),
+        // The timer's error becomes a trap.
+        (build_module(true).replace(error, "nop"), Some("a: timer 3 before input 1 would fail")),
+        // The timer fails as before, and the input is rejected deliberately.
+        (build_module(true).replace(cancellation, &format!("{error} unreachable")), None),
+    ];
+    for (module, finding) in cases {
+        fixture.write_file("candidate.wat", module);
+        let reply = fixture.run_command("deploy shop candidate.wat --dry-run", "").await;
+        match finding {
+            Some(finding) => reply.assert_command_failure(finding),
+            None => assert_eq!(reply.status, 0, "{reply:?}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_deployment_ends_a_timer_s_pause_after_the_timers_that_had_fired() {
     let (fixture, _) = start_backlog("on_trap=pause", "").await;
     fixture.run_checked("pause shop").await;
