@@ -74,6 +74,32 @@ async fn mixed_profile_survives_loss_of_log_leader() -> anyhow::Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn mixed_profile_shares_one_producer() -> anyhow::Result<()> {
+    run_bench("--profile mixed --shared-producer --read-back").await.map(drop)
+}
+
+/// Together, these seeds have every interface, kind of producer and delay, and timers, messages and
+/// deployments.
+#[tokio::test(flavor = "multi_thread")]
+async fn random_profile_has_exact_outputs() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut effect_count = 0;
+    for seed in 1..=4 {
+        let load = format!("--profile random --seed {seed} --rate 5000 --duration 2s --read-back");
+        let report = run_json_command(&format!("bench --shards 6 --lanes 2 {load}")).await?;
+        assert_eq!(report["violation_count"], 0, "{report}");
+        assert_eq!(report["memory"]["is_within_budgets"], true, "{report}");
+        assert_eq!(report["read_back_input_count"], report["input_count"]);
+        let [input_count, output_count] = ["input_count", "checked_output_count"]
+            .map(|name| report[name].as_u64().expect("a count is an integer"));
+        assert!((100..=output_count).contains(&input_count), "{report}");
+        effect_count += output_count - input_count;
+    }
+    assert!(effect_count > 100, "effect_count={effect_count}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn large_state_survives_loss_of_owner_and_standby() -> anyhow::Result<()> {
     let fault = "--fault kill-owner-and-standby --disturb-after 1s";
     run_bench(&format!("--guest digest --state-size 8MB {fault}")).await.map(drop)
