@@ -1,7 +1,8 @@
 //! Draws the shape of `--profile random` from its seed.
 //!
-//! The ranges are part of the benchmark's definition; docs/benchmarks.md lists them. Three totals
-//! are drawn first: inputs, bytes and guest work. Each is divided among the applications with
+//! The ranges are part of the benchmark's definition; docs/internals/benchmarks.md lists them.
+//!
+//! Three totals are drawn: inputs, bytes and guest work. Each is divided among the applications with
 //! independent weights, and record sizes and work per input are the quotients. So no shape exceeds
 //! a total, and applications with few inputs have the large records and the expensive inputs.
 
