@@ -14,9 +14,9 @@ use tailfold_protocol::{
     shard::{ShardRequest, WorkloadQuery, WorkloadRef},
 };
 
-use crate::{application_table::ApplicationTable, port::Port};
+use crate::{application_table::ApplicationTable, port::Port, priority::Priority};
 
-/// Bounds an application's concurrent restores in a shard.
+/// Bounds an application's concurrent restores of one priority in a shard.
 const MAX_HISTORY_REQUESTS: usize = 64;
 const MAX_CHUNK_REQUESTS: usize = 16;
 /// The answer size on the main connection. Longer histories continue on the bulk connection.
@@ -40,6 +40,7 @@ impl Resource {
 
 pub struct HistoryRequest {
     app: AppId,
+    priority: Priority,
     connection: ConnectionId,
     sent_at: MonotonicTime,
     pub from: Option<InputOffset>,
@@ -48,7 +49,8 @@ pub struct HistoryRequest {
 #[derive(Default)]
 pub struct Fetcher {
     histories: BTreeMap<WorkloadIndex, HistoryRequest>,
-    history_counts: ApplicationTable<usize>,
+    /// By [`Priority`].
+    history_counts: ApplicationTable<[usize; 2]>,
     /// Not yet sent. Modules precede chunks.
     queued: BTreeMap<AppId, VecDeque<Resource>>,
     sent: BTreeMap<RequestId, (Resource, MonotonicTime)>,
@@ -60,17 +62,15 @@ impl Fetcher {
         self.histories.contains_key(&workload)
     }
 
-    /// Standbys use half of the capacity, so that a takeover never waits behind them.
-    pub fn has_capacity(&self, app: AppId, is_owner: bool) -> bool {
-        self.history_counts.get(app)
-            < if is_owner { MAX_HISTORY_REQUESTS } else { MAX_HISTORY_REQUESTS / 2 }
+    pub fn has_capacity(&self, app: AppId, priority: Priority) -> bool {
+        self.history_counts.get(app)[priority as usize] < MAX_HISTORY_REQUESTS
     }
 
     pub fn request_history(
         &mut self,
         now: MonotonicTime,
         (port, network): (&mut Port, &mut dyn Network),
-        (app, workload): (AppId, WorkloadIndex),
+        (app, workload, priority): (AppId, WorkloadIndex, Priority),
         (from, end): (Option<InputOffset>, InputOffset),
     ) {
         let is_long = from.is_some_and(|from| end.0 - from.0 > u64::from(FIRST_PAGE_BYTES) / 128);
@@ -79,9 +79,11 @@ impl Fetcher {
                 Some(bulk) => (bulk, BULK_PAGE_BYTES),
                 None => (port.main, FIRST_PAGE_BYTES),
             };
-        *self.history_counts.get_mut(app) += 1;
-        self.histories.insert(workload, HistoryRequest { app, connection, sent_at: now, from });
-        let request = AgentMessage::HistoryRequest { workload, from, end, limit_bytes };
+        self.history_counts.get_mut(app)[priority as usize] += 1;
+        self.histories
+            .insert(workload, HistoryRequest { app, priority, connection, sent_at: now, from });
+        let is_bulk = priority == Priority::Bulk;
+        let request = AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk };
         port.send_message(network, connection, request);
     }
 
@@ -92,9 +94,9 @@ impl Fetcher {
         workload: WorkloadIndex,
     ) -> Option<HistoryRequest> {
         self.histories.get(&workload).filter(|request| request.connection == connection)?;
-        self.histories
-            .remove(&workload)
-            .inspect(|request| *self.history_counts.get_mut(request.app) -= 1)
+        self.histories.remove(&workload).inspect(|request| {
+            self.history_counts.get_mut(request.app)[request.priority as usize] -= 1
+        })
     }
 
     pub fn request_resource(&mut self, resource: Resource) {
@@ -167,7 +169,9 @@ impl Fetcher {
         }
         let lost =
             self.histories.extract_if(.., |_, request| Some(request.connection) != surviving);
-        let lost = lost.inspect(|(_, request)| *self.history_counts.get_mut(request.app) -= 1);
+        let lost = lost.inspect(|(_, request)| {
+            self.history_counts.get_mut(request.app)[request.priority as usize] -= 1
+        });
         lost.map(|(workload, _)| workload).collect()
     }
 

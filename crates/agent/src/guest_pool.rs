@@ -4,6 +4,9 @@
 //! without a running job can always start one, even above the limit of its tier. Below that limit,
 //! the flow with the fewest running jobs is next. A queue holds workloads, not jobs, so a workload
 //! that is released, paused or discarded while it waits costs nothing more.
+//!
+//! A job also needs credit for the memory that it is expected to allocate. An application always gets
+//! [`MIN_SHARE_BYTES`] or one job, because an instance becomes idle and evictable only after its migration.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,6 +14,8 @@ use std::{
 };
 
 use tailfold_protocol::{AppId, GroupId, MonotonicTime, WorkloadIndex, machine::JobClass};
+
+use crate::{application_table::ApplicationTable, memory::MIN_SHARE_BYTES, priority::Priority};
 
 /// Restores are so short that threads would otherwise wait for the event loop.
 const MAX_RESTORE_JOBS: usize = 64;
@@ -40,14 +45,28 @@ pub struct FlowKey {
     pub app: AppId,
     /// Separates the workloads without a processed input from the established ones.
     pub is_new: bool,
+    pub priority: Priority,
+}
+
+/// What a job holds from its start to its end.
+#[derive(Clone, Copy, Debug)]
+pub struct JobRequest {
+    pub flow: FlowKey,
+    pub credit_bytes: usize,
 }
 
 pub type WorkloadAddress = (GroupId, WorkloadIndex);
 
+struct Waiter {
+    address: WorkloadAddress,
+    credit_bytes: usize,
+    since: MonotonicTime,
+}
+
 #[derive(Default)]
 struct Flow {
     running_count: usize,
-    waiting: VecDeque<(WorkloadAddress, MonotonicTime)>,
+    waiting: VecDeque<Waiter>,
     progress_at: MonotonicTime,
 }
 
@@ -57,27 +76,52 @@ pub struct GuestPool {
     flows: BTreeMap<FlowKey, Flow>,
     /// By tier.
     running_counts: [usize; 3],
+    application_credit_bytes: ApplicationTable<usize>,
+    /// Of all running jobs.
+    credit_bytes: usize,
     /// The workload that may start a job ahead of those that wait.
     grant: Option<(Tier, WorkloadAddress)>,
 }
 
 impl GuestPool {
     pub fn new(thread_count: usize) -> Self {
-        Self { thread_count, flows: BTreeMap::new(), running_counts: [0; 3], grant: None }
+        let (flows, running_counts, application_credit_bytes, credit_bytes, grant) =
+            Default::default();
+        Self { thread_count, flows, running_counts, application_credit_bytes, credit_bytes, grant }
     }
 
-    fn has_capacity(&self, tier: Tier, flow: &Flow) -> bool {
-        let limit = match tier {
+    fn has_thread(&self, key: FlowKey, flow: &Flow) -> bool {
+        let limit = match key.tier {
             Tier::Restore => MAX_RESTORE_JOBS,
             Tier::Short => self.thread_count,
             Tier::Long => self.thread_count / 2,
         };
-        flow.running_count == 0 || self.running_counts[tier as usize] < limit
+        let follows_live_flow = || {
+            let live_flow = self.flows.get(&FlowKey { priority: Priority::Live, ..key });
+            key.priority == Priority::Bulk && live_flow.is_some_and(|flow| !flow.waiting.is_empty())
+        };
+        flow.running_count == 0
+            || (self.running_counts[key.tier as usize] < limit && !follows_live_flow())
     }
 
-    pub fn can_start_job(&self, key: FlowKey, address: WorkloadAddress) -> bool {
-        let is_open = |flow: &Flow| flow.waiting.is_empty() && self.has_capacity(key.tier, flow);
-        self.grant == Some((key.tier, address)) || self.flows.get(&key).is_none_or(is_open)
+    fn has_credit(&self, app: AppId, credit_bytes: usize, free_bytes: usize) -> bool {
+        let held_bytes = self.application_credit_bytes.get(app);
+        held_bytes == 0
+            || held_bytes + credit_bytes <= MIN_SHARE_BYTES
+            || self.credit_bytes + credit_bytes <= free_bytes
+    }
+
+    /// `free_bytes` is the memory that all jobs together may allocate.
+    pub fn can_start_job(
+        &self,
+        JobRequest { flow: key, credit_bytes }: JobRequest,
+        address: WorkloadAddress,
+        free_bytes: usize,
+    ) -> bool {
+        let is_open = |flow: &Flow| flow.waiting.is_empty() && self.has_thread(key, flow);
+        self.grant == Some((key.tier, address))
+            || (self.flows.get(&key).is_none_or(is_open)
+                && self.has_credit(key.app, credit_bytes, free_bytes))
     }
 
     /// A thread that wakes up waits for one with a higher nice value, but not for one of the idle
@@ -94,34 +138,51 @@ impl GuestPool {
         }
     }
 
-    pub fn add_waiter(&mut self, now: MonotonicTime, key: FlowKey, address: WorkloadAddress) {
-        self.flows.entry(key).or_default().waiting.push_back((address, now));
+    pub fn add_waiter(
+        &mut self,
+        now: MonotonicTime,
+        request: JobRequest,
+        address: WorkloadAddress,
+    ) {
+        let create_flow = || Flow { progress_at: now, ..Flow::default() };
+        let waiter = Waiter { address, credit_bytes: request.credit_bytes, since: now };
+        self.flows.entry(request.flow).or_insert_with(create_flow).waiting.push_back(waiter);
     }
 
-    pub fn record_start(&mut self, now: MonotonicTime, key: FlowKey) {
-        let flow = self.flows.entry(key).or_default();
+    pub fn record_start(&mut self, now: MonotonicTime, request: JobRequest) {
+        let (key, flow) = (request.flow, self.flows.entry(request.flow).or_default());
         (flow.running_count, flow.progress_at) = (flow.running_count + 1, now);
         self.running_counts[key.tier as usize] += 1;
+        *self.application_credit_bytes.get_mut(key.app) += request.credit_bytes;
+        self.credit_bytes += request.credit_bytes;
         self.grant = None;
     }
 
-    pub fn record_end(&mut self, now: MonotonicTime, key: FlowKey) {
+    pub fn record_end(&mut self, now: MonotonicTime, request: JobRequest) {
+        let key = request.flow;
         let flow = self.flows.get_mut(&key).expect("the flow has a running job");
         (flow.running_count, flow.progress_at) = (flow.running_count - 1, now);
         self.running_counts[key.tier as usize] -= 1;
+        *self.application_credit_bytes.get_mut(key.app) -= request.credit_bytes;
+        self.credit_bytes -= request.credit_bytes;
         self.remove_if_unused(key);
     }
 
     /// Ends the previous grant, and lets the next waiting workload start a job.
-    pub fn grant_next(&mut self) -> Option<(Tier, WorkloadAddress)> {
+    pub fn grant_next(&mut self, free_bytes: usize) -> Option<(FlowKey, WorkloadAddress)> {
         self.grant = None;
-        let (&key, _) = (self.flows.iter())
-            .filter(|(key, flow)| !flow.waiting.is_empty() && self.has_capacity(key.tier, flow))
+        let is_ready = |(key, flow): &(&FlowKey, &Flow)| {
+            flow.waiting.front().is_some_and(|next| {
+                self.has_thread(**key, flow)
+                    && self.has_credit(key.app, next.credit_bytes, free_bytes)
+            })
+        };
+        let (&key, _) = (self.flows.iter().filter(is_ready))
             .min_by_key(|(_, flow)| (flow.running_count, flow.progress_at))?;
-        let (address, _) = self.flows.get_mut(&key)?.waiting.pop_front()?;
+        let Waiter { address, .. } = self.flows.get_mut(&key)?.waiting.pop_front()?;
         self.remove_if_unused(key);
         self.grant = Some((key.tier, address));
-        self.grant
+        Some((key, address))
     }
 
     fn remove_if_unused(&mut self, key: FlowKey) {
@@ -135,7 +196,7 @@ impl GuestPool {
     pub fn list_busy_flows(&self, now: MonotonicTime) -> impl Iterator<Item = (AppId, bool)> {
         self.flows.iter().filter_map(move |(key, flow)| {
             let is_throttled =
-                flow.waiting.front().is_some_and(|(_, since)| *since + THROTTLE_DELAY <= now);
+                flow.waiting.front().is_some_and(|next| next.since + THROTTLE_DELAY <= now);
             let is_busy = key.tier == Tier::Long || is_throttled;
             (is_busy && now < flow.progress_at + PROGRESS_TIMEOUT)
                 .then_some((key.app, is_throttled))
@@ -149,19 +210,55 @@ mod tests {
 
     const NOW: MonotonicTime = MonotonicTime(0);
 
+    const FREE_BYTES: usize = 1000 << 20;
+
     fn to_key(app: u32) -> FlowKey {
-        FlowKey { tier: Tier::Long, app: AppId(app), is_new: false }
+        FlowKey { tier: Tier::Long, app: AppId(app), is_new: false, priority: Priority::Live }
+    }
+
+    fn to_request(app: u32) -> JobRequest {
+        JobRequest { flow: to_key(app), credit_bytes: 0 }
     }
 
     /// Uses the application id as the shard, and returns the number of started jobs.
-    fn request_jobs(pool: &mut GuestPool, app: u32, count: u32) -> usize {
-        for address in (0..count).map(|index| (GroupId(app), WorkloadIndex(index))) {
-            match pool.can_start_job(to_key(app), address) {
-                true => pool.record_start(NOW, to_key(app)),
-                false => pool.add_waiter(NOW, to_key(app), address),
+    fn submit_requests(pool: &mut GuestPool, request: JobRequest, count: u32) -> usize {
+        for address in (0..count).map(|index| (GroupId(request.flow.app.0), WorkloadIndex(index))) {
+            match pool.can_start_job(request, address, FREE_BYTES) {
+                true => pool.record_start(NOW, request),
+                false => pool.add_waiter(NOW, request, address),
             }
         }
-        pool.flows[&to_key(app)].running_count
+        pool.flows[&request.flow].running_count
+    }
+
+    fn request_jobs(pool: &mut GuestPool, app: u32, count: u32) -> usize {
+        submit_requests(pool, to_request(app), count)
+    }
+
+    #[test]
+    fn jobs_wait_for_memory_except_the_first_of_each_application() {
+        let mut pool = GuestPool::new(16);
+        let requests = [0, 1].map(|app| JobRequest { flow: to_key(app), credit_bytes: 300 << 20 });
+        assert_eq!(requests.map(|request| submit_requests(&mut pool, request, 10)), [3, 1]);
+        pool.record_end(NOW, requests[0]);
+        assert_eq!(pool.grant_next(FREE_BYTES), None);
+        pool.record_end(NOW, requests[0]);
+        assert!(pool.grant_next(FREE_BYTES).is_some());
+    }
+
+    #[test]
+    fn a_bulk_flow_keeps_one_thread_while_live_workloads_wait() {
+        let (mut pool, live) = (GuestPool::new(16), to_request(0));
+        let bulk = JobRequest { flow: FlowKey { priority: Priority::Bulk, ..live.flow }, ..live };
+        assert_eq!([bulk, live].map(|request| submit_requests(&mut pool, request, 100)), [8, 1]);
+        for _ in 0..7 {
+            pool.record_end(NOW, bulk);
+            while pool.grant_next(FREE_BYTES).is_some() {
+                pool.record_start(NOW, live);
+            }
+        }
+        let waiting_counts = [bulk, live].map(|request| pool.flows[&request.flow].waiting.len());
+        assert_eq!(waiting_counts, [92, 93]);
     }
 
     #[test]
@@ -179,9 +276,9 @@ mod tests {
         assert_eq!(request_jobs(&mut pool, 0, 1000), 8);
         assert_eq!(request_jobs(&mut pool, 1, 1000), 1);
         for _ in 0..20 {
-            pool.record_end(NOW, to_key(0));
-            while let Some((_, (shard, _))) = pool.grant_next() {
-                pool.record_start(NOW, to_key(shard.0));
+            pool.record_end(NOW, to_request(0));
+            while let Some((_, (shard, _))) = pool.grant_next(FREE_BYTES) {
+                pool.record_start(NOW, to_request(shard.0));
             }
         }
         assert_eq!([0, 1].map(|app| pool.flows[&to_key(app)].running_count), [4, 4]);

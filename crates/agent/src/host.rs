@@ -16,7 +16,7 @@ use tailfold_runtime::{EncodedSnapshot, Program, Runtime, RuntimeError};
 
 use crate::{
     AgentConfig,
-    guest_pool::{FlowKey, GuestPool},
+    guest_pool::{GuestPool, JobRequest},
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
     loop_time::LoopTime,
@@ -34,7 +34,7 @@ pub enum JobResult {
     /// A restore or a fold has ended. A fold returns its remaining inputs.
     Returned {
         job_id: u64,
-        flow: FlowKey,
+        request: JobRequest,
         result: Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>,
     },
     Encoded(EncodedSnapshot),
@@ -59,8 +59,9 @@ pub struct Host {
     pub loop_time: LoopTime,
     pub guest_pool: GuestPool,
     pub memory: MemoryAccounts,
-    /// Waits for [`Self::free_instances`].
+    /// Wait for [`Self::free_instances`]. The memories of the second kind are reused.
     pub discarded_instances: Vec<WorkloadInstance>,
+    pub recycled_instances: Vec<WorkloadInstance>,
     runtime: Runtime,
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
@@ -101,6 +102,7 @@ impl Host {
             guest_pool: GuestPool::new(config.guest_thread_count),
             memory: MemoryAccounts::new(config.max_instance_bytes as usize),
             discarded_instances: Vec::new(),
+            recycled_instances: Vec::new(),
             runtime,
             executor,
             programs: BTreeMap::new(),
@@ -145,10 +147,22 @@ impl Host {
 
     /// Frees large or many memories on another thread, because unmapping them takes milliseconds.
     pub fn free_instances(&mut self) {
-        let instances = std::mem::take(&mut self.discarded_instances);
-        let sizes = instances.iter().map(|instance| instance.workload.get_memory_bytes());
-        if sizes.sum::<usize>() > 1 << 20 {
-            self.executor.spawn(JobClass::Foreground, Box::new(move || drop(instances)));
+        let discarded = std::mem::take(&mut self.discarded_instances);
+        let recycled = std::mem::take(&mut self.recycled_instances);
+        let instances = discarded.iter().chain(&recycled);
+        let size_bytes: usize =
+            instances.map(|instance| instance.workload.get_memory_bytes()).sum();
+        let free_memories = move || {
+            drop(discarded);
+            for instance in recycled {
+                if let Err(error) = instance.workload.recycle_instance() {
+                    tracing::warn!(%error, "cannot reuse an instance");
+                }
+            }
+        };
+        match size_bytes > 1 << 20 {
+            true => self.executor.spawn(JobClass::Foreground, Box::new(free_memories)),
+            false => free_memories(),
         }
     }
 

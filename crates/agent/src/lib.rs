@@ -16,6 +16,7 @@ mod machine;
 mod memory;
 mod node;
 mod port;
+mod priority;
 mod schedule;
 mod shard;
 mod slot;

@@ -153,8 +153,8 @@ impl Agent {
                     }
                 }
                 Completion::Workload { shard, workload, result } => {
-                    if let JobResult::Returned { flow, .. } = result {
-                        self.host.guest_pool.record_end(now, flow);
+                    if let JobResult::Returned { request, .. } = result {
+                        self.host.guest_pool.record_end(now, request);
                     }
                     if let Some(shard) = self.shards.get_mut(&shard) {
                         let environment = &mut Environment { now, host: &mut self.host, network };
@@ -168,14 +168,16 @@ impl Agent {
     /// Gives free threads to waiting workloads. Returns whether it stopped at its limit.
     fn grant_threads(&mut self, now: MonotonicTime, network: &mut dyn Network) -> bool {
         for _ in 0..MAX_GRANTS_PER_POLL {
-            let Some((tier, (shard, workload))) = self.host.guest_pool.grant_next() else {
+            let free_bytes = self.host.memory.get_free_bytes();
+            let Some((flow, (shard, workload))) = self.host.guest_pool.grant_next(free_bytes)
+            else {
                 return false;
             };
             let shard = self.shards.get_mut(&shard).expect("a shard is never removed");
             shard.handle_grant(
                 &mut Environment { now, host: &mut self.host, network },
                 workload,
-                tier,
+                flow,
             );
         }
         true
@@ -269,8 +271,8 @@ impl StateMachine for Agent {
         let now = now.monotonic;
         let budget_ns =
             self.host.loop_time.begin_phase(Phase::Poll) / self.shards.len().max(2) as u64;
-        self.host.memory.update_limit(now);
         self.collect_jobs(now, network);
+        self.host.memory.update_limit(now);
         let mut deadline = self.grant_threads(now, network).then_some(now);
         let is_tick = self.next_tick_at <= now;
         if is_tick {

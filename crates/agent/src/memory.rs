@@ -3,8 +3,8 @@
 //! An application may hold a multiple of the memory that is still free. One application can
 //! therefore use most of the budget, and it alone loses instances when another one grows.
 //!
-//! The accounted sizes are estimates, because a guest touches only a part of its memory. Their limit
-//! is therefore scaled by the process's resident size.
+//! The accounted sizes are estimates, because a guest touches only a part of its memory. The free
+//! memory is therefore measured: it is the budget less the process's resident size.
 
 use std::time::Duration;
 
@@ -14,33 +14,38 @@ use tailfold_protocol::{
     memory::{MemoryBudget, MemoryCharge},
 };
 
-use crate::{application_table::ApplicationTable, utilization::summarize_use};
+use crate::{application_table::ApplicationTable, priority::Priority, utilization::summarize_use};
 
 /// An application loses idle instances while it holds more than this many times the free memory.
 const EVICTION_FACTOR: usize = 6;
-/// From this factor, it creates no instance.
-const ADMISSION_FACTOR: usize = 8;
+/// From these factors, it creates no instance for bulk work, and none for live work.
+const BULK_ADMISSION_FACTOR: usize = 7;
+const LIVE_ADMISSION_FACTOR: usize = 8;
 /// From this factor, it also loses instances that have waiting inputs.
 const EXHAUSTION_FACTOR: usize = 32;
 /// An application whose instances are below this fraction of the limit, or below this size, can
 /// always create one, so that it makes progress.
 const MIN_SHARE_DIVISOR: usize = 32;
-const MIN_SHARE_BYTES: usize = 4 << 20;
+pub const MIN_SHARE_BYTES: usize = 4 << 20;
 /// An application buffers pushed inputs up to this fraction of the budget.
 const INPUT_SHARE_DIVISOR: usize = 16;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// The resident size is also sampled after growth by this fraction of the budget.
+const SAMPLE_GROWTH_DIVISOR: usize = 256;
 
 /// The accounted bytes of a slot, or the sum over several.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Footprint {
     pub slot_bytes: usize,
     pub instance_bytes: usize,
+    /// For a restore that has not created its instance.
+    pub restore_bytes: usize,
     pub input_bytes: usize,
 }
 
 impl Footprint {
     fn get_total_bytes(&self) -> usize {
-        self.slot_bytes + self.instance_bytes + self.input_bytes
+        self.slot_bytes + self.instance_bytes + self.restore_bytes + self.input_bytes
     }
 }
 
@@ -63,6 +68,8 @@ pub struct MemoryAccounts {
     footprints: ApplicationTable<Footprint>,
     total_bytes: usize,
     instance_count: usize,
+    /// The growth of instances since the last sample of the resident size.
+    unsampled_bytes: usize,
     /// The limit on `total_bytes`.
     limit_bytes: usize,
     max_limit_bytes: usize,
@@ -78,6 +85,7 @@ impl MemoryAccounts {
             footprints,
             total_bytes,
             instance_count: 0,
+            unsampled_bytes: 0,
             victim_bytes: 0,
             limit_bytes: max_limit_bytes,
             max_limit_bytes,
@@ -92,15 +100,28 @@ impl MemoryAccounts {
 
     /// Sets the limit to the accounted size at which the process would reach its budget.
     pub fn update_limit(&mut self, now: MonotonicTime) {
-        let Some(process) = self.process.as_mut().filter(|process| process.next_sample_at <= now)
-        else {
+        let Some(process) = &mut self.process else { return };
+        let budget_bytes = process.budget.get_limit_bytes();
+        if now < process.next_sample_at
+            && self.unsampled_bytes < budget_bytes / SAMPLE_GROWTH_DIVISOR
+        {
             return;
-        };
-        process.next_sample_at = now + SAMPLE_INTERVAL;
+        }
+        (process.next_sample_at, self.unsampled_bytes) = (now + SAMPLE_INTERVAL, 0);
         process.charge.resize((process.read_resident_bytes)());
-        let scale = self.total_bytes as f64 / process.budget.get_used_bytes().max(1) as f64;
-        let limit_bytes = process.budget.get_limit_bytes() as f64 * scale.clamp(0.5, 16.0);
-        self.limit_bytes = self.max_limit_bytes.min(limit_bytes as usize);
+        let (total_bytes, used_bytes) =
+            (self.total_bytes as f64, process.budget.get_used_bytes().max(1) as f64);
+        let scale = (total_bytes / used_bytes).clamp(0.5, 16.0);
+        let limit_bytes = total_bytes + (budget_bytes as f64 - used_bytes) * scale;
+        self.limit_bytes = self.max_limit_bytes.min(limit_bytes.max(1.0) as usize);
+    }
+
+    /// Returns the bytes that jobs can allocate within the budget.
+    pub fn get_free_bytes(&self) -> usize {
+        let budget = self.process.as_ref().map(|process| process.budget.get_available_bytes());
+        let budget_bytes =
+            budget.map_or(usize::MAX, |free| free.saturating_sub(self.unsampled_bytes));
+        budget_bytes.min(self.max_limit_bytes.saturating_sub(self.total_bytes))
     }
 
     /// Returns the resident size at the last sample, or without a budget the accounted size.
@@ -112,7 +133,10 @@ impl MemoryAccounts {
         let sum = self.footprints.get_mut(app);
         sum.slot_bytes = sum.slot_bytes + new.slot_bytes - old.slot_bytes;
         sum.instance_bytes = sum.instance_bytes + new.instance_bytes - old.instance_bytes;
+        sum.restore_bytes = sum.restore_bytes + new.restore_bytes - old.restore_bytes;
         sum.input_bytes = sum.input_bytes + new.input_bytes - old.input_bytes;
+        let growth_bytes = new.instance_bytes.saturating_sub(old.instance_bytes);
+        self.unsampled_bytes = self.unsampled_bytes.saturating_add(growth_bytes);
         self.instance_count += usize::from(new.instance_bytes > 0);
         self.instance_count -= usize::from(old.instance_bytes > 0);
         self.total_bytes = self.total_bytes + new.get_total_bytes() - old.get_total_bytes();
@@ -148,11 +172,30 @@ impl MemoryAccounts {
                 && self.total_bytes < self.limit_bytes + self.limit_bytes / 8)
     }
 
-    pub fn can_create_instance(&self, app: AppId) -> bool {
+    /// Omits `omitted_bytes` of the application's restores from its size and from the total.
+    fn is_below_share(&self, app: AppId, priority: Priority, omitted_bytes: usize) -> bool {
         let footprint = self.footprints.get(app);
-        footprint.instance_bytes < MIN_SHARE_BYTES.max(self.limit_bytes / MIN_SHARE_DIVISOR)
-            || self.is_protected(footprint.get_total_bytes())
-            || !self.exceeds_share(footprint.get_total_bytes(), ADMISSION_FACTOR)
+        let size_bytes = footprint.get_total_bytes() - omitted_bytes;
+        let factor = match priority {
+            Priority::Live => LIVE_ADMISSION_FACTOR,
+            Priority::Bulk => BULK_ADMISSION_FACTOR,
+        };
+        footprint.instance_bytes + footprint.restore_bytes - omitted_bytes
+            < MIN_SHARE_BYTES.max(self.limit_bytes / MIN_SHARE_DIVISOR)
+            || self.is_protected(size_bytes)
+            || size_bytes / factor
+                <= self.limit_bytes.saturating_sub(self.total_bytes - omitted_bytes)
+    }
+
+    /// Returns whether `app` may request or keep a further snapshot.
+    pub fn can_begin_restore(&self, app: AppId, priority: Priority) -> bool {
+        self.is_below_share(app, priority, 0)
+    }
+
+    /// Returns whether a restore of `app` may allocate its instance, whose size was unknown at its
+    /// beginning. The application's restores do not count, because they would wait for each other.
+    pub fn can_create_instance(&self, app: AppId, priority: Priority) -> bool {
+        self.is_below_share(app, priority, self.footprints.get(app).restore_bytes)
     }
 
     pub fn get_pressure(&self, app: AppId) -> Pressure {
@@ -192,9 +235,34 @@ mod tests {
         add_instances(&mut memory, 0, 800);
         assert_eq!(memory.select_victim(), None);
         add_instances(&mut memory, 1, 150);
-        let describe =
-            |app| (memory.get_pressure(AppId(app)), memory.can_create_instance(AppId(app)));
+        let describe = |app| {
+            (memory.get_pressure(AppId(app)), memory.can_begin_restore(AppId(app), Priority::Live))
+        };
         assert_eq!([0, 1].map(describe), [(Pressure::EvictsIdle, false), (Pressure::None, true)]);
+    }
+
+    #[test]
+    fn bulk_restores_stop_before_live_ones_and_begun_restores_can_finish() {
+        let (mut memory, app) = (MemoryAccounts::new(1000 << 20), AppId(0));
+        let list_admissions = |memory: &MemoryAccounts| {
+            [Priority::Live, Priority::Bulk].map(|priority| {
+                (memory.can_begin_restore(app, priority), memory.can_create_instance(app, priority))
+            })
+        };
+        add_instances(&mut memory, 0, 880);
+        assert_eq!(list_admissions(&memory), [(true, true), (false, false)]);
+        let restores = Footprint { restore_bytes: 100 << 20, ..Footprint::default() };
+        memory.replace_footprint(app, Footprint::default(), restores);
+        assert_eq!(list_admissions(&memory), [(false, true), (false, false)]);
+    }
+
+    #[test]
+    fn a_resident_size_above_the_budget_evicts_however_low_the_estimate_is() {
+        let mut memory = MemoryAccounts::new(usize::MAX);
+        memory.set_budget(MemoryBudget::new(1000 << 20), || 1001 << 20);
+        add_instances(&mut memory, 0, 50);
+        memory.update_limit(MonotonicTime(0));
+        assert_eq!((memory.select_victim(), memory.get_free_bytes()), (Some(AppId(0)), 0));
     }
 
     #[test]

@@ -1,18 +1,22 @@
 //! An agent's two connections to a shard's leader, and the report that it is about to send.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
-    ConnectionId, GroupId, MonotonicTime, Timestamp, WorkloadIndex,
+    ConnectionId, GroupId, InputOffset, MonotonicTime, Timestamp, WorkloadIndex,
     agent::{AgentMessage, Notice, Report},
     machine::{Network, Target},
     message::Message,
 };
 
 const BULK_REDIAL_DELAY: Duration = Duration::from_millis(100);
+
+/// The work for a workload whose slot was evicted.
+pub struct AssignmentRequest {
+    /// The offset of the first input that arrived, if all the work is bulk work.
+    pub first_bulk_offset: Option<InputOffset>,
+    pub needs_snapshot: bool,
+}
 
 pub struct Port {
     pub shard: GroupId,
@@ -27,9 +31,8 @@ pub struct Port {
     pub is_report_due: bool,
     /// Reused for the outputs of each step.
     pub scratch: Vec<u8>,
-    /// The workloads whose assignment was requested and has not arrived, and whether the leader
-    /// has asked for their snapshot.
-    pub requested_assignments: BTreeMap<WorkloadIndex, bool>,
+    /// The workloads whose assignment was requested and has not arrived.
+    pub requested_assignments: BTreeMap<WorkloadIndex, AssignmentRequest>,
     leader: Target,
     bulk_redial_at: MonotonicTime,
 }
@@ -93,13 +96,18 @@ impl Port {
         self.report.notices.push(notice);
     }
 
-    /// Asks for an assignment that was evicted.
-    #[cold]
-    pub fn request_assignment(&mut self, workload: WorkloadIndex) {
-        if let Entry::Vacant(entry) = self.requested_assignments.entry(workload) {
-            entry.insert(false);
-            self.push_notice(Notice::AssignmentNeeded(workload));
-        }
+    /// Asks for an assignment that was evicted. `bulk_offset` is `None` for live work.
+    pub fn request_assignment(
+        &mut self,
+        workload: WorkloadIndex,
+        bulk_offset: Option<InputOffset>,
+    ) -> &mut AssignmentRequest {
+        let request = self.requested_assignments.entry(workload).or_insert_with(|| {
+            self.report.notices.push(Notice::AssignmentNeeded(workload));
+            AssignmentRequest { first_bulk_offset: bulk_offset, needs_snapshot: false }
+        });
+        request.first_bulk_offset = request.first_bulk_offset.min(bulk_offset);
+        request
     }
 
     /// Sends the report unless it is empty and not due.

@@ -63,8 +63,15 @@ pub struct UncommittedResults {
     /// The size of the outputs that were trimmed.
     outputs_start: u64,
     entries: Vec<Entry>,
-    /// [`StepOutput`] encodings. Their input indexes are assigned when a step is encoded.
+    /// [`StepOutput`] encodings. Their input indexes are 0 until a step is encoded.
     outputs: Vec<u8>,
+    /// `None` until a transaction has one, which keeps the rest in fewer cache lines.
+    extras: Option<Box<Extras>>,
+}
+
+/// The results that most workloads never have.
+#[derive(Default)]
+struct Extras {
     /// Each verdict, with the point before the transaction that follows its migration.
     migrations: Vec<(FoldPoint, MigrationVerdict)>,
     /// Those of each transaction that has any, and their total size.
@@ -72,10 +79,26 @@ pub struct UncommittedResults {
     effect_bytes: usize,
 }
 
+static NO_EXTRAS: Extras =
+    Extras { migrations: Vec::new(), effects: VecDeque::new(), effect_bytes: 0 };
+
+impl Extras {
+    fn trim(&mut self, point: FoldPoint) {
+        self.migrations.retain(|(start, _)| *start >= point);
+        while let Some(effects) = self.effects.pop_front_if(|next| next.start < point) {
+            self.effect_bytes -= effects.get_size_bytes();
+        }
+    }
+}
+
 impl UncommittedResults {
     pub fn new(base: Position) -> Self {
-        let (entries, outputs, migrations, effects) = Default::default();
-        Self { base, outputs_start: 0, entries, outputs, migrations, effects, effect_bytes: 0 }
+        Self { base, outputs_start: 0, entries: Vec::new(), outputs: Vec::new(), extras: None }
+    }
+
+    #[inline]
+    fn get_extras(&self) -> &Extras {
+        self.extras.as_deref().unwrap_or(&NO_EXTRAS)
     }
 
     #[inline]
@@ -90,7 +113,9 @@ impl UncommittedResults {
 
     #[inline]
     pub fn get_size_bytes(&self) -> usize {
-        self.outputs.len() + self.effect_bytes + self.entries.len() * size_of::<Entry>()
+        self.outputs.len()
+            + self.get_extras().effect_bytes
+            + self.entries.len() * size_of::<Entry>()
     }
 
     /// Returns whether the workload must stop folding until a commit.
@@ -120,14 +145,16 @@ impl UncommittedResults {
     pub fn record_effects(&mut self, encoded: Vec<u8>, timers: Option<TimerSummary>) {
         if !encoded.is_empty() || timers.is_some() {
             let effects = Effects { start: self.get_end(), encoded, timers };
-            self.effect_bytes += effects.get_size_bytes();
-            self.effects.push_back(effects);
+            let extras = self.extras.get_or_insert_default();
+            extras.effect_bytes += effects.get_size_bytes();
+            extras.effects.push_back(effects);
         }
     }
 
     /// Records a migration that precedes the next transaction.
     pub fn record_migration(&mut self, verdict: MigrationVerdict) {
-        self.migrations.push((self.get_end(), verdict));
+        let start = self.get_end();
+        self.extras.get_or_insert_default().migrations.push((start, verdict));
     }
 
     #[inline]
@@ -179,10 +206,7 @@ impl UncommittedResults {
         let (&base, outputs_start) = self.get_cursor(entry_count);
         self.entries.drain(..entry_count);
         self.outputs.drain(..(outputs_start - self.outputs_start) as usize);
-        self.migrations.retain(|(start, _)| *start >= base.get_point());
-        while let Some(effects) = self.effects.pop_front_if(|next| next.start < base.get_point()) {
-            self.effect_bytes -= effects.get_size_bytes();
-        }
+        self.extras.iter_mut().for_each(|extras| extras.trim(base.get_point()));
         (self.base, self.outputs_start) = (base, outputs_start);
         assert!(
             !self.entries.is_empty() || self.get_size_bytes() == 0,
@@ -196,7 +220,10 @@ impl UncommittedResults {
 
     /// Frees the capacity that a burst left.
     pub fn shrink_buffers(&mut self) {
-        self.effects.shrink_to(self.effects.len() * 2);
+        self.extras.take_if(|extras| extras.migrations.is_empty() && extras.effects.is_empty());
+        self.extras
+            .iter_mut()
+            .for_each(|extras| extras.effects.shrink_to(extras.effects.len() * 2));
         self.entries.shrink_to(16.max(self.entries.len() * 2));
         self.outputs.shrink_to(1024.max(self.outputs.len() * 2));
     }
@@ -217,9 +244,12 @@ impl UncommittedResults {
         let (&expected, step_start) = self.get_cursor(first_index);
         let (from, entries) = (expected.get_point(), &self.entries[first_index..]);
         let (mut last, mut entry_count, mut cursor) = (&entries[0], 0, step_start);
+        // The outputs of a single transaction already have their input index.
+        let is_single = entries.len() == 1;
         scratch.clear();
         let (mut first_fault, mut input_index, mut summary) = (None, 0, None);
-        let mut effect_index = self.effects.partition_point(|effects| effects.start < from);
+        let extras = self.get_extras();
+        let mut effect_index = extras.effects.partition_point(|effects| effects.start < from);
         let mut step_effects = Vec::new();
         'entries: for entry in entries {
             if entry.position.deployment != last.position.deployment {
@@ -227,7 +257,7 @@ impl UncommittedResults {
             }
             let range = cursor - self.outputs_start..entry.outputs_end - self.outputs_start;
             let outputs = &self.outputs[range.start as usize..range.end as usize];
-            for output in decode_sequence::<StepOutput<'_>>(outputs) {
+            for output in decode_sequence::<StepOutput<'_>>(if is_single { &[] } else { outputs }) {
                 let output = output.expect("the runtime encoded the output");
                 // The shard can pause a workload only at the start of a step. If it commits the fault
                 // that starts one, it also commits later faults of that kind.
@@ -239,7 +269,7 @@ impl UncommittedResults {
                 }
                 encode_into(&StepOutput { input_index, ..output }, scratch);
             }
-            if let Some(effects) = self.effects.get(effect_index)
+            if let Some(effects) = extras.effects.get(effect_index)
                 && effects.start < entry.position.get_point()
             {
                 step_effects.reserve(effects.encoded.len() + 16);
@@ -260,7 +290,7 @@ impl UncommittedResults {
         assert!(timer_count == 0 || summary.is_some(), "a timer fired without a summary");
         let earlier = entries[..entry_count - 1].iter();
         let inputs = earlier.filter(|entry| entry.position.timer_count == 0).chain([last]);
-        let migrations = self.migrations.iter().filter(|(start, _)| *start == from);
+        let migrations = extras.migrations.iter().filter(|(start, _)| *start == from);
         steps.push(&Step {
             workload,
             expected,
@@ -269,7 +299,10 @@ impl UncommittedResults {
             input_count: input_index,
             chain_hash: last.position.chain_hash,
             is_snapshot_point: last.is_snapshot_point,
-            outputs: scratch,
+            outputs: match is_single {
+                true => &self.outputs[(step_start - self.outputs_start) as usize..],
+                false => scratch,
+            },
             effects: StepEffects(&step_effects),
             input_digest: inputs.map(|entry| entry.input_digest).sum(),
             timers: summary.map(|summary| StepTimers { timer_count, summary }),

@@ -209,9 +209,10 @@ impl Dispatcher {
                     self.handle_report(context.now.monotonic, shard, link, report);
                 }
             }
-            AgentMessage::HistoryRequest { workload, from, end, limit_bytes } => {
+            AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk } => {
                 let end = end.min(self.router.get_input_tail(shard.state, workload));
-                let request = HistoryRequest { connection, workload, from, end, limit_bytes };
+                let request =
+                    HistoryRequest { connection, workload, from, end, limit_bytes, is_bulk };
                 let workload = shard.state.get_workload(workload);
                 self.history_reader.start_read(context, shard.store, workload, request);
             }

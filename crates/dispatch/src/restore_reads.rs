@@ -1,15 +1,21 @@
 //! Answers agents' requests for a workload's snapshot and inputs from the shard's store.
 //!
 //! The store holds committed records only, and those never change, so no read barrier is needed.
+//!
+//! A live request has a job of its own. An application's bulk requests of one poll share a job in a
+//! separate pool, which reads them in the order of the store's blocks.
+
+use std::collections::BTreeMap;
 
 use tailfold_protocol::{
-    ConnectionId, Error, InputOffset, WorkloadIndex,
+    AppId, ConnectionId, Error, InputOffset, WorkloadIndex,
     agent::{AgentMessage, History},
+    machine::JobClass,
     message::Message,
 };
 use tailfold_service::{Context, StoreReader};
 use tailfold_shard_state::{ShardState, Workload};
-use tailfold_storage::{GroupStore, Query, ReadResult};
+use tailfold_storage::{GroupStore, Query, ReadPlan, ReadResult};
 
 /// The chunks of a larger snapshot are read on the agent's bulk connection.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
@@ -17,6 +23,8 @@ const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
 const SNAPSHOT_BYTES_PER_INPUT: u64 = 64;
 const MAX_HISTORY_BYTES: usize = 1 << 20;
 const MAX_PENDING_READS: usize = 4096;
+/// Leaves the rest to live requests.
+const MAX_PENDING_BULK_READS: usize = MAX_PENDING_READS / 2;
 
 pub(crate) struct HistoryRequest {
     pub connection: ConnectionId,
@@ -24,9 +32,11 @@ pub(crate) struct HistoryRequest {
     pub from: Option<InputOffset>,
     pub end: InputOffset,
     pub limit_bytes: u32,
+    pub is_bulk: bool,
 }
 
 struct PendingRead {
+    app: AppId,
     request: HistoryRequest,
     needs_snapshot: bool,
     /// The offset of the latest snapshot. Earlier inputs can be in an unreachable archive.
@@ -40,6 +50,8 @@ pub(crate) struct HistoryReader {
     reader: StoreReader<PendingRead>,
     /// Requests that start at an input which was sent before its commit and is not yet applied.
     early_requests: Vec<HistoryRequest>,
+    /// The bulk reads that need files and have no job yet.
+    batches: BTreeMap<AppId, Vec<(ReadPlan, PendingRead)>>,
 }
 
 impl HistoryReader {
@@ -54,8 +66,11 @@ impl HistoryReader {
             let error = Error::NotFound(format!("workload {}", request.workload));
             return send_history(context, &request, Err(error));
         };
-        if self.reader.get_running_count() + self.early_requests.len() >= MAX_PENDING_READS {
-            let error = Error::Overloaded(format!("{MAX_PENDING_READS} history reads are pending"));
+        let batched_count: usize = self.batches.values().map(Vec::len).sum();
+        let max_count = if request.is_bulk { MAX_PENDING_BULK_READS } else { MAX_PENDING_READS };
+        if self.reader.get_running_count() + self.early_requests.len() + batched_count >= max_count
+        {
+            let error = Error::Overloaded(format!("{max_count} history reads are pending"));
             return send_history(context, &request, Err(error));
         }
         if request.from.is_some_and(|from| (workload.input_tail..request.end).contains(&from)) {
@@ -73,6 +88,7 @@ impl HistoryReader {
             if needs_snapshot { snapshots.latest_offset } else { request.from.unwrap_or_default() };
         request.end = request.end.min(workload.input_tail);
         let read = PendingRead {
+            app: workload.app,
             request,
             needs_snapshot,
             snapshot_offset: snapshots.latest_offset,
@@ -102,12 +118,20 @@ impl HistoryReader {
                 Err(error) => send_history(context, &read.request, Err(error)),
             }
         }
+        for mut batch in std::mem::take(&mut self.batches).into_values() {
+            batch.sort_by_key(|(_, read)| read.request.workload);
+            self.reader.start_batch(context, JobClass::Restore, batch);
+        }
     }
 
     fn continue_read(&mut self, context: &mut Context<'_>, store: &GroupStore, read: PendingRead) {
-        match read.build_next_query() {
-            Some(query) => self.reader.start_query(context, store, query, read),
-            None => send_history(context, &read.request, Ok(read.history)),
+        let Some(query) = read.build_next_query() else {
+            return send_history(context, &read.request, Ok(read.history));
+        };
+        let plan = store.plan_read(query);
+        match read.request.is_bulk && !plan.is_in_memory() {
+            true => self.batches.entry(read.app).or_default().push((plan, read)),
+            false => self.reader.start_plan(context, plan, JobClass::Foreground, read),
         }
     }
 }

@@ -51,6 +51,9 @@ pub enum AgentMessage {
         from: Option<InputOffset>,
         end: InputOffset,
         limit_bytes: u32,
+        /// Whether no producer and no query waits for the answer.
+        #[serde(default, with = "crate::version::since_v3")]
+        is_bulk: bool,
     },
     /// From the leader, on the connection of the request.
     History { workload: WorkloadIndex, result: Result<Box<History>, Error> },

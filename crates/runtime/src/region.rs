@@ -8,6 +8,7 @@
 //!
 //! - Data images use at most the mappings that `vm.max_map_count` leaves above a reserve.
 //! - A new region is zero, and so is every byte of a memory's region past its current size.
+//! - A dedicated region is one kernel mapping from `tail_start` on, so that one `mremap` moves that part.
 
 use std::{
     ffi::c_void,
@@ -15,7 +16,7 @@ use std::{
     ops::Range,
     ptr::null_mut,
     sync::{
-        LazyLock, Mutex,
+        Arc, LazyLock, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -35,10 +36,10 @@ static FREE_SLOTS: [Mutex<Vec<usize>>; SLOT_SIZES_BYTES.len()] =
 
 const RESERVED_MAPPING_COUNT: usize = 25_000;
 
-/// The number of further regions that may map a data image. Each adds two mappings.
-static IMAGE_PERMITS: LazyLock<AtomicUsize> = LazyLock::new(|| {
+/// The number of further mappings that data images may add.
+static FREE_MAPPING_COUNT: LazyLock<AtomicUsize> = LazyLock::new(|| {
     let limit = fs::read_to_string("/proc/sys/vm/max_map_count").unwrap_or_default();
-    (limit.trim().parse().unwrap_or(0usize).saturating_sub(RESERVED_MAPPING_COUNT) / 2).into()
+    limit.trim().parse().unwrap_or(0usize).saturating_sub(RESERVED_MAPPING_COUNT).into()
 });
 
 fn create_allocation_error(size_bytes: usize, error: rustix::io::Errno) -> RuntimeError {
@@ -83,22 +84,40 @@ pub fn is_zero_page(page: &[u8]) -> bool {
     page == ZERO_PAGE
 }
 
+/// Counts in [`FREE_MAPPING_COUNT`] until it is dropped.
+struct ImageMapping {
+    image: Arc<DataImage>,
+    range: Range<usize>,
+    mapping_count: usize,
+}
+
+impl Drop for ImageMapping {
+    fn drop(&mut self) {
+        FREE_MAPPING_COUNT.fetch_add(self.mapping_count, Relaxed);
+    }
+}
+
 /// A slab slot or a dedicated mapping.
 pub struct Region {
     address: usize,
     capacity_bytes: usize,
-    /// The part of a slot that maps a data image.
-    image_range: Option<Range<usize>>,
+    /// The index in [`SLOT_SIZES_BYTES`], or `None` for a dedicated mapping.
+    slot_class: Option<usize>,
+    image: Option<ImageMapping>,
+    tail_start: usize,
 }
 
 impl Region {
     pub fn allocate(size_bytes: usize) -> Result<Self, RuntimeError> {
-        let Some(class) = Self::find_slot_class(size_bytes) else {
+        let slot_class = SLOT_SIZES_BYTES.iter().position(|&slot_bytes| size_bytes <= slot_bytes);
+        let Some(class) = slot_class else {
             let capacity_bytes = size_bytes.next_power_of_two();
             return Ok(Self {
                 address: map_anonymous(capacity_bytes)?,
                 capacity_bytes,
-                image_range: None,
+                slot_class,
+                image: None,
+                tail_start: 0,
             });
         };
         let capacity_bytes = SLOT_SIZES_BYTES[class];
@@ -113,27 +132,35 @@ impl Region {
         Ok(Self {
             address: free_slots.pop().expect("a slab has slots"),
             capacity_bytes,
-            image_range: None,
+            slot_class,
+            image: None,
+            tail_start: 0,
         })
     }
 
-    /// Writes `image` to a new region, by mapping it if the region is a slot and a permit remains.
-    pub fn load_image(&mut self, image: &DataImage) -> Result<(), RuntimeError> {
-        let acquire_permit =
-            || IMAGE_PERMITS.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok();
-        match image.get_file() {
-            Some((file, range))
-                if Self::find_slot_class(self.capacity_bytes).is_some() && acquire_permit() =>
-            {
-                self.image_range = Some(range.clone());
-                self.replace_mapping(range, Some(file))
-                    .map_err(|error| create_allocation_error(range.len(), error))
-            }
-            _ => {
-                image.copy_to(self.as_mut_slice());
-                Ok(())
-            }
+    /// Writes `image` to a new region.
+    pub fn load_image(&mut self, image: &Arc<DataImage>) -> Result<(), RuntimeError> {
+        if self.map_image(image)?.is_none() {
+            image.copy_to(self.as_mut_slice());
         }
+        Ok(())
+    }
+
+    /// Returns the mapped range, or `None` if `image` has no file or no mappings remain.
+    fn map_image(&mut self, image: &Arc<DataImage>) -> Result<Option<Range<usize>>, RuntimeError> {
+        let Some((file, range)) = image.get_file() else { return Ok(None) };
+        // An image splits a slab in two, and a dedicated region shares no part with a neighbor.
+        let mapping_count = if self.slot_class.is_some() { 2 } else { 3 };
+        let take_mappings = |count: usize| count.checked_sub(mapping_count);
+        if FREE_MAPPING_COUNT.fetch_update(Relaxed, Relaxed, take_mappings).is_err() {
+            return Ok(None);
+        }
+        self.image =
+            Some(ImageMapping { image: image.clone(), range: range.clone(), mapping_count });
+        self.tail_start = range.end;
+        self.replace_mapping(range, Some(file))
+            .map_err(|error| create_allocation_error(range.len(), error))?;
+        Ok(Some(range.clone()))
     }
 
     /// Maps `file`, or else zero pages, over `range` of the region.
@@ -151,10 +178,6 @@ impl Region {
                 None => map_zero_pages(pointer, range.len(), flags).map(drop),
             }
         }
-    }
-
-    fn find_slot_class(size_bytes: usize) -> Option<usize> {
-        SLOT_SIZES_BYTES.iter().position(|&slot_bytes| size_bytes <= slot_bytes)
     }
 
     pub fn get_capacity_bytes(&self) -> usize {
@@ -175,29 +198,38 @@ impl Region {
         if size_bytes <= self.capacity_bytes {
             return Ok(());
         }
-        if Self::find_slot_class(self.capacity_bytes).is_none() {
-            let capacity_bytes = size_bytes.next_power_of_two();
-            // SAFETY: the region owns the whole mapping, and Wasmtime reloads its address.
-            let pointer = unsafe {
-                mm::mremap(
-                    self.as_ptr().cast(),
-                    self.capacity_bytes,
-                    capacity_bytes,
-                    MremapFlags::MAYMOVE,
-                )
-            };
-            self.address =
-                pointer.map_err(|error| create_allocation_error(size_bytes, error))? as usize;
-            self.capacity_bytes = capacity_bytes;
-            return Ok(());
-        }
         let mut larger = Self::allocate(size_bytes)?;
-        let source_pages = self.as_mut_slice()[..used_bytes].chunks_exact(PAGE_BYTES);
-        for (source, target) in source_pages.zip(larger.as_mut_slice().chunks_exact_mut(PAGE_BYTES))
-        {
-            if !is_zero_page(source) {
+        let image_range = self.image.as_ref().map(|mapping| larger.map_image(&mapping.image));
+        let image_range = image_range.transpose()?.flatten().unwrap_or_default();
+        let copied_bytes = if self.slot_class.is_some() { used_bytes } else { self.tail_start };
+        let source_pages = self.as_mut_slice()[..copied_bytes].chunks_exact(PAGE_BYTES);
+        let pages = source_pages.zip(larger.as_mut_slice().chunks_exact_mut(PAGE_BYTES));
+        for (index, (source, target)) in pages.enumerate() {
+            // A write would allocate an unchanged page, and a read would map a zero page.
+            let is_unchanged = match image_range.contains(&(index * PAGE_BYTES)) {
+                true => source == target,
+                false => is_zero_page(source),
+            };
+            if !is_unchanged {
                 target.copy_from_slice(source);
             }
+        }
+        if self.slot_class.is_none() && copied_bytes < self.capacity_bytes {
+            larger.tail_start = copied_bytes;
+            // SAFETY: each region owns its range, nothing borrows them, and Wasmtime reloads the address.
+            let result = unsafe {
+                mm::mremap_fixed(
+                    self.as_ptr().add(copied_bytes).cast(),
+                    self.capacity_bytes - copied_bytes,
+                    larger.capacity_bytes - copied_bytes,
+                    MremapFlags::MAYMOVE,
+                    larger.as_ptr().add(copied_bytes).cast(),
+                )
+            };
+            // The kernel unmaps the target first, and after a success also the source.
+            let shortened = if result.is_ok() { &mut *self } else { &mut larger };
+            shortened.capacity_bytes = copied_bytes;
+            result.map_err(|error| create_allocation_error(size_bytes, error))?;
         }
         *self = larger;
         Ok(())
@@ -206,15 +238,16 @@ impl Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
-        if let Some(class) = Self::find_slot_class(self.capacity_bytes) {
-            if let Some(range) = self.image_range.take() {
-                if let Err(error) = self.replace_mapping(&range, None) {
-                    return tracing::warn!(%error, "cannot unmap a data image; its slot is not reused");
-                }
-                IMAGE_PERMITS.fetch_add(1, Relaxed);
+        if let Some(class) = self.slot_class {
+            if let Some(mapping) = self.image.take()
+                && let Err(error) = self.replace_mapping(&mapping.range, None)
+            {
+                return tracing::warn!(%error, "cannot unmap a data image; its slot is not reused");
             }
             discard_pages(self.as_mut_slice());
             FREE_SLOTS[class].lock().expect("no panic holds the lock").push(self.address);
+            return;
+        } else if self.capacity_bytes == 0 {
             return;
         }
         // SAFETY: the region owns the whole mapping, and nothing borrows it.

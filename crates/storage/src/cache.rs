@@ -44,6 +44,21 @@ impl Cache {
         self.0.weight()
     }
 
+    /// Like [`Self::get_or_load`], but waits for a concurrent load of `key`.
+    pub fn load_once<T: Any + Send + Sync>(
+        &self,
+        key: CacheKey,
+        load: impl FnOnce() -> Result<(T, usize), StorageError>,
+    ) -> Result<Arc<T>, StorageError> {
+        let mut load = Some(load);
+        let mut run_load = || load.take().expect("the value is loaded once")();
+        let (value, _) = self.0.get_or_insert_with(&key, || {
+            run_load().map(|(value, size_bytes)| (Arc::new(value) as Arc<_>, size_bytes))
+        })?;
+        // A damaged index can give one offset to blocks of two types.
+        value.downcast().or_else(|_| self.get_or_load(key, run_load))
+    }
+
     /// `load` returns the value and its size in bytes.
     pub fn get_or_load<T: Any + Send + Sync>(
         &self,

@@ -361,7 +361,9 @@ impl History<'_> {
         stream: Stream,
     ) -> Result<Tail, StorageError> {
         let tails = match index.saturating_sub(self.segments.len()) {
-            0 => read_tails(&self.segments[..index], self.access, workload)?,
+            0 if index == 0 || index < self.segments.len() => {
+                read_tails(&self.segments[..index], self.access, workload)?
+            }
             memtable_count => (self.memtables[..memtable_count].iter().rev())
                 .find_map(|memtable| memtable.find_tails(workload))
                 .unwrap_or(self.flushed_tails),

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
-    WorkloadIndex,
+    InputOffset, WorkloadIndex,
     agent::{FeedBatch, FeedItem},
     codec::{DecodeError, batch::measure_batch, decode_prefix},
     prefetch::prefetch_value,
@@ -14,6 +14,7 @@ use super::{
     queues::Queues,
     table::{PREFETCH_GROUP_SIZE, Slots},
 };
+use crate::priority::Priority;
 
 /// About the size of one group of small inputs.
 const PREFETCHED_FEED_BYTES: usize = 2048;
@@ -70,7 +71,9 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         FeedItem::Input { workload, input } => {
             scope.port.is_report_due = true;
             let Some(slot) = slots.find_slot(workload) else {
-                return scope.port.request_assignment(workload);
+                let is_bulk = Priority::from_input(&input) == Priority::Bulk;
+                scope.port.request_assignment(workload, is_bulk.then_some(input.offset));
+                return;
             };
             if slot.handle_input(scope, &input) {
                 queues.mark_dirty(slot);
@@ -99,16 +102,23 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         FeedItem::Assign(assignment) => {
             scope.port.is_report_due = true;
             let slot = slots.find_or_add_slot(&assignment);
-            if scope.port.requested_assignments.remove(&assignment.workload) == Some(true) {
-                slot.request_snapshot();
-            }
+            let request = scope.port.requested_assignments.remove(&assignment.workload);
             slot.handle_assignment(scope, *assignment);
+            if let Some(request) = request {
+                if request.needs_snapshot {
+                    slot.request_snapshot();
+                }
+                request
+                    .first_bulk_offset
+                    .into_iter()
+                    .for_each(|offset| slot.record_bulk_work(offset));
+            }
             slot
         }
         FeedItem::SnapshotRequest(workload) => {
             let Some(slot) = slots.find_slot(workload) else {
-                scope.port.request_assignment(workload);
-                scope.port.requested_assignments.insert(workload, true);
+                let bulk_offset = Some(InputOffset(u64::MAX));
+                scope.port.request_assignment(workload, bulk_offset).needs_snapshot = true;
                 return;
             };
             slot.request_snapshot();
@@ -118,7 +128,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         FeedItem::Query(query) => {
             scope.port.is_report_due = true;
             let Some(slot) = slots.find_slot(query.workload) else {
-                scope.port.request_assignment(query.workload);
+                scope.port.request_assignment(query.workload, None);
                 // The leader must repeat the assignment before the query.
                 scope.port.send_report(scope.network);
                 return crate::slot::send_reply(scope, &query, None);

@@ -28,9 +28,10 @@ use self::{
 use crate::{
     application_table::ApplicationTable,
     fetcher::{Fetcher, Resource},
-    guest_pool::Tier,
+    guest_pool::FlowKey,
     host::{Host, JobResult},
     port::Port,
+    slot::Queue,
     uploader::Uploader,
 };
 
@@ -235,16 +236,16 @@ impl Shard {
         )
     }
 
-    /// Runs a workload that the guest pool has granted a thread of `tier`.
+    /// Runs a workload that the guest pool has granted a thread for `flow`.
     pub fn handle_grant(
         &mut self,
         environment: &mut Environment<'_>,
         workload: WorkloadIndex,
-        tier: Tier,
+        flow: FlowKey,
     ) {
         let (mut scope, slots, queues) = self.enter_scope(environment);
         if let Some(slot) = slots.find_slot(workload) {
-            slot.flags.awaits_thread[tier as usize] = false;
+            slot.flags.remove(Queue::Thread(flow.tier), flow.priority);
             queues.run_slot(&mut scope, slot);
         }
     }

@@ -32,7 +32,7 @@ impl Slots {
         let mut run_pass = |prefetch: fn(&mut Slot)| {
             indexes.clone().for_each(|index| self.find_slot(index).into_iter().for_each(prefetch));
         };
-        run_pass(|slot| prefetch_value(slot));
+        run_pass(|slot| slot.prefetch_fields());
         run_pass(|slot| {
             slot.get_instance().into_iter().for_each(|instance| prefetch_value(instance))
         });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailfold_protocol::{AppId, InputOffset};
 
-use super::{InstanceState, Slot};
+use super::{InstanceState, Residency, Slot};
 use crate::{
     inputs::InputQueue,
     memory::{Footprint, Pressure},
@@ -15,8 +15,8 @@ use crate::{
 const RELEASED_TIMEOUT: Duration = Duration::from_secs(30);
 /// The engine's structures and the uncommitted results of one instance.
 const INSTANCE_OVERHEAD_BYTES: usize = 4 << 10;
-/// The entries of one pending timer in both of its indexes.
-const TIMER_BYTES: usize = 128;
+/// The entries of one pending timer in both of its indexes, whose nodes can be half empty.
+const TIMER_BYTES: usize = 160;
 
 /// A memory of this size is mostly stack, shared constants and unused heap.
 const SPARSE_MEMORY_BYTES: usize = 256 << 10;
@@ -47,6 +47,23 @@ impl Slot {
         self.account_bytes(scope);
     }
 
+    /// Evicts an instance that was restored for bulk work once that has committed. A wake-up of
+    /// many workloads then reuses a few memories, and displaces no instance of a live workload.
+    pub(super) fn end_probation(&mut self, scope: &mut Scope<'_>) {
+        if self.residency == Residency::Probation
+            && self.is_owner()
+            && self.is_idle()
+            && !(self.snapshot.is_requested
+                || self.is_taking_snapshot()
+                || self.has_requested_standby)
+            && self.get_instance().is_some()
+        {
+            self.evict(scope);
+            scope.host.recycled_instances.extend(scope.host.discarded_instances.pop());
+            self.residency = Residency::AfterProbation;
+        }
+    }
+
     /// Frees the instance and the buffers, and removes the slot from its application's account.
     pub fn close_account(&mut self, scope: &mut Scope<'_>) {
         self.evict(scope);
@@ -57,6 +74,7 @@ impl Slot {
     /// Updates the application's totals in the shard and in the agent.
     #[inline]
     pub(super) fn account_bytes(&mut self, scope: &mut Scope<'_>) {
+        let mut restore_bytes = 0;
         let (instance_bytes, result_bytes) = match &self.instance {
             InstanceState::Present(instance) => (
                 estimate_resident_bytes(instance.workload.get_memory_bytes())
@@ -64,8 +82,13 @@ impl Slot {
                 instance.results.get_size_bytes() * usize::from(self.is_owner()),
             ),
             // A job cannot trim the results, whose committed part must not hold back other slots.
-            InstanceState::InJob { .. } => (self.footprint.instance_bytes, 0),
-            InstanceState::Restoring(restore) => (restore.estimate_size_bytes(), 0),
+            InstanceState::InJob { .. } => {
+                (self.footprint.instance_bytes + self.footprint.restore_bytes, 0)
+            }
+            InstanceState::Restoring(restore) => {
+                restore_bytes = INSTANCE_OVERHEAD_BYTES + restore.estimate_size_bytes();
+                (0, 0)
+            }
             InstanceState::Absent => (0, 0),
         };
         let (usage, input_bytes) = (scope.usage.get_mut(self.app), self.inputs.get_size_bytes());
@@ -78,7 +101,8 @@ impl Slot {
         );
         usage.result_bytes = usage.result_bytes + result_bytes - self.accounted_result_bytes;
         self.accounted_result_bytes = result_bytes;
-        let footprint = Footprint { slot_bytes: SLOT_BYTES, instance_bytes, input_bytes };
+        let footprint =
+            Footprint { slot_bytes: SLOT_BYTES, instance_bytes, restore_bytes, input_bytes };
         if footprint != self.footprint {
             usage.input_bytes = usage.input_bytes + input_bytes - self.footprint.input_bytes;
             scope.host.memory.replace_footprint(self.app, self.footprint, footprint);
@@ -115,6 +139,7 @@ impl Slot {
             self.close_account(scope);
         } else if is_evicted {
             self.evict(scope);
+            self.residency = Residency::Normal;
         } else if let Some(instance) = self.get_instance().filter(|_| !is_unused) {
             instance.results.shrink_buffers();
         }

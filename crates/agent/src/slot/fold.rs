@@ -13,6 +13,7 @@ use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     guest_pool::Tier,
     instance::{FoldCost, FoldTask, GAS_PER_US},
+    priority::Priority,
     shard::Scope,
 };
 
@@ -26,6 +27,10 @@ const INPUT_SHARE_DIVISOR: usize = 4;
 /// In a larger memory, cache misses and page faults can make gas far slower than estimated.
 const MAX_SMALL_INSTANCE_BYTES: usize = 4 << 20;
 const REDUCED_ALLOWANCE_DIVISOR: u64 = 16;
+/// The credit for what the inputs of one job add to a state.
+const JOB_GROWTH_BYTES: usize = 1 << 20;
+/// A migration allocates the exported state, the imported one, and its export for the comparison.
+const MIGRATION_COPY_COUNT: usize = 3;
 /// The fold time in one period from which a workload can be in a load report.
 const HOT_LOAD_NS: u64 = 10_000_000;
 
@@ -35,6 +40,10 @@ impl Slot {
     pub fn handle_input(&mut self, scope: &mut Scope<'_>, input: &InputRecord<'_>) -> bool {
         (self.input_tail, self.used_at) = (self.input_tail.max(input.offset + 1), scope.now);
         self.last_input_time = input.timestamp;
+        match Priority::from_input(input) {
+            Priority::Live => self.record_live_work(),
+            Priority::Bulk => self.record_bulk_work(input.offset),
+        }
         let (is_owner, gas_allowance) = (self.is_owner(), self.get_inline_gas(scope));
         // Each iteration runs a timer that precedes the input, or the input.
         while let InstanceState::Present(instance) = &mut self.instance
@@ -94,7 +103,9 @@ impl Slot {
         self.flush_results(scope);
         let is_discarded = had_instance && matches!(self.instance, InstanceState::Absent);
         let fallback = if is_discarded { WakeCondition::Retry } else { WakeCondition::Event };
-        condition.min(self.advance_snapshot(scope)).min(self.fetch_history(scope)).min(fallback)
+        let condition = condition.min(self.advance_snapshot(scope));
+        self.end_probation(scope);
+        condition.min(self.fetch_history(scope)).min(fallback)
     }
 
     /// Returns whether [`Self::run`] can have work after [`Self::flush_results`].
@@ -171,15 +182,19 @@ impl Slot {
             true => (Tier::Long, 0, u64::MAX),
             false => (Tier::Short, JOB_QUANTUM_NS, JOB_GAS_ALLOWANCE),
         };
-        if !self.request_thread(scope, tier) {
+        let copy_bytes = MIGRATION_COPY_COUNT * self.footprint.instance_bytes;
+        let targets = task.migrations.iter().map(|(_, target)| target.get_initial_memory_bytes());
+        let credit_bytes =
+            JOB_GROWTH_BYTES + targets.max().map_or(0, |initial_bytes| initial_bytes + copy_bytes);
+        let Some(request) = self.request_job(scope, tier, credit_bytes) else {
             return self.inputs.insert_run(task.run);
-        }
+        };
         // The results so far must not wait for the job.
         self.flush_results(scope);
         if let InstanceState::Present(mut instance) =
             std::mem::replace(&mut self.instance, InstanceState::Absent)
         {
-            self.spawn_job(scope, tier, task.run.get_end(), move || {
+            self.spawn_job(scope, request, task.run.get_end(), move || {
                 let cost = instance.run_task(&mut task)?;
                 Ok((instance, cost, Some(task.run)))
             });

@@ -3,9 +3,9 @@
 use tailfold_protocol::InputOffset;
 use tailfold_runtime::RuntimeError;
 
-use super::{InstanceState, Slot};
+use super::{InstanceState, Queue, Slot};
 use crate::{
-    guest_pool::{FlowKey, Tier},
+    guest_pool::{FlowKey, JobRequest, Tier},
     host::{Completion, JobResult},
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
@@ -13,31 +13,37 @@ use crate::{
 };
 
 impl Slot {
-    fn get_flow_key(&self, tier: Tier) -> FlowKey {
-        FlowKey { tier, app: self.app, is_new: self.committed.offset == InputOffset(0) }
-    }
-
-    /// Returns whether the slot may call [`Self::spawn_job`]. Otherwise the pool runs it later.
-    pub(super) fn request_thread(&mut self, scope: &mut Scope<'_>, tier: Tier) -> bool {
-        let (key, address) = (self.get_flow_key(tier), (scope.port.shard, self.index));
-        let can_start = scope.host.guest_pool.can_start_job(key, address);
-        if !can_start && !std::mem::replace(&mut self.flags.awaits_thread[tier as usize], true) {
-            scope.host.guest_pool.add_waiter(scope.now, key, address);
+    /// Admits a call of [`Self::spawn_job`] that allocates about `credit_bytes`. After `None`, the
+    /// pool runs the slot later.
+    pub(super) fn request_job(
+        &mut self,
+        scope: &mut Scope<'_>,
+        tier: Tier,
+        credit_bytes: usize,
+    ) -> Option<JobRequest> {
+        let (is_new, priority) = (self.committed.offset == InputOffset(0), self.get_priority());
+        let flow = FlowKey { tier, app: self.app, is_new, priority };
+        let (request, address) =
+            (JobRequest { flow, credit_bytes }, (scope.port.shard, self.index));
+        let (pool, free_bytes) = (&mut scope.host.guest_pool, scope.host.memory.get_free_bytes());
+        let can_start = pool.can_start_job(request, address, free_bytes);
+        if !can_start && self.flags.insert(Queue::Thread(tier), priority) {
+            pool.add_waiter(scope.now, request, address);
         }
-        can_start
+        can_start.then_some(request)
     }
 
     /// Runs `job`, which owns the instance and the inputs below `end` until it returns.
     pub(super) fn spawn_job(
         &mut self,
         scope: &mut Scope<'_>,
-        tier: Tier,
+        request: JobRequest,
         end: InputOffset,
         job: impl FnOnce() -> Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>
         + Send
         + 'static,
     ) {
-        let (shard, workload, flow) = (scope.port.shard, self.index, self.get_flow_key(tier));
+        let (shard, workload) = (scope.port.shard, self.index);
         assert!(
             matches!(self.instance, InstanceState::Absent | InstanceState::Restoring(_)),
             "workload {workload} already has an instance or a job"
@@ -46,9 +52,9 @@ impl Slot {
         self.instance =
             InstanceState::InJob { job_id, end, committed_at_start: self.committed.offset };
         self.account_bytes(scope);
-        scope.host.guest_pool.record_start(scope.now, flow);
-        scope.host.spawn_job(scope.host.guest_pool.select_job_class(flow), move || {
-            let result = JobResult::Returned { job_id, flow, result: job() };
+        scope.host.guest_pool.record_start(scope.now, request);
+        scope.host.spawn_job(scope.host.guest_pool.select_job_class(request.flow), move || {
+            let result = JobResult::Returned { job_id, request, result: job() };
             Completion::Workload { shard, workload, result }
         });
     }

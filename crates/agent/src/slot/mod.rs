@@ -16,6 +16,7 @@ mod eviction;
 mod fold;
 mod job;
 mod query;
+mod queue_flags;
 mod restore;
 mod revision;
 mod snapshot;
@@ -27,16 +28,20 @@ use tailfold_protocol::{
     agent::{Assignment, AssignmentRole, Notice},
     deployment::Boundary,
     pause::{Revision, Skip},
+    prefetch::prefetch_range,
     snapshot_points,
     step::{Position, StepVerdict},
     timer::FoldPoint,
 };
 
-pub use self::query::send_reply;
+pub use self::{
+    query::send_reply,
+    queue_flags::{Queue, QueueFlags, WakeCondition},
+};
 use self::{restore::Restore, snapshot::SnapshotState};
 use crate::{
     SpeculationDefect, inputs::InputQueue, instance::WorkloadInstance, memory::Footprint,
-    shard::Scope,
+    priority::Priority, shard::Scope,
 };
 
 /// A report is sent early when its steps reach this size.
@@ -56,56 +61,43 @@ enum InstanceState {
     Present(Box<WorkloadInstance>),
 }
 
-/// What a slot waits for after a call of [`Slot::run`]. Of several conditions, the least applies.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum WakeCondition {
-    /// Its next quantum.
-    Run,
-    /// A free history request.
-    OwnerFetch,
-    StandbyFetch,
-    /// The commit of its application's results in the shard.
-    ResultSpace,
-    /// Memory for an instance.
-    Memory,
-    /// A module, buffer space or the end of a delay.
-    Retry,
-    /// A message, a thread or a job's result.
-    Event,
+/// Whether an instance stays after its inputs have committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Residency {
+    Normal,
+    /// It was restored for bulk work, and no live work has used it.
+    Probation,
+    /// It was evicted after such work. Further work is recurring, so the next instance stays.
+    AfterProbation,
 }
 
-impl WakeCondition {
-    pub const QUEUED: [Self; 6] = [
-        Self::Run,
-        Self::OwnerFetch,
-        Self::StandbyFetch,
-        Self::ResultSpace,
-        Self::Memory,
-        Self::Retry,
-    ];
-}
-
-/// Which queues hold the slot.
-#[derive(Default)]
-pub struct QueueFlags {
-    pub is_dirty: bool,
-    /// By [`WakeCondition`].
-    pub is_queued: [bool; WakeCondition::QUEUED.len()],
-    /// By tier of the guest pool.
-    pub awaits_thread: [bool; 3],
-}
-
+/// An input that is folded on arrival reads only the fields before `swept_at`.
+#[repr(C)]
 pub struct Slot {
     pub index: WorkloadIndex,
     pub app: AppId,
     /// `None` while the workload is not assigned. The instance remains as a cache.
     pub role: Option<AssignmentRole>,
     pub flags: QueueFlags,
-    pub used_at: MonotonicTime,
-    swept_at: MonotonicTime,
+    /// That of the most urgent work that waits.
+    priority: Priority,
+    residency: Residency,
+    /// Whether a step was refused while later ones are in flight. Sending resumes after the last
+    /// of them, so that a resend never duplicates a step that can still commit.
+    is_awaiting_verdicts: bool,
+    is_ready_notice_due: bool,
+    has_requested_standby: bool,
+    /// Whether the last folded inputs were within the event loop's allowance.
+    has_cheap_inputs: bool,
+    /// Whether the next input has exhausted the allowance of a job.
+    is_next_input_long: bool,
+    /// Whether a step has committed since the instance was created.
+    has_committed: bool,
+    revision: Revision,
+    load_period_number: u32,
     /// The estimated fold time in the shard's period `load_period_number`.
     pub load_ns: u64,
-    load_period_number: u32,
+    pub used_at: MonotonicTime,
     instance: InstanceState,
     inputs: InputQueue,
     input_tail: InputOffset,
@@ -114,11 +106,6 @@ pub struct Slot {
     committed: FoldPoint,
     /// The end of the last step sent.
     sent: FoldPoint,
-    /// Whether a step was refused while later ones are in flight. Sending resumes after the last
-    /// of them, so that a resend never duplicates a step that can still commit.
-    is_awaiting_verdicts: bool,
-    is_ready_notice_due: bool,
-    has_requested_standby: bool,
     /// The offset of the next boundary, or a lower value.
     next_boundary_offset: InputOffset,
     /// The fold time on the event loop since the last call of [`Self::flush_results`].
@@ -127,20 +114,14 @@ pub struct Slot {
     heavy_until: MonotonicTime,
     accounted_result_bytes: usize,
     footprint: Footprint,
-    /// Whether the last folded inputs were within the event loop's allowance.
-    has_cheap_inputs: bool,
-    /// Whether the next input has exhausted the allowance of a job.
-    is_next_input_long: bool,
-    /// Whether a step has committed since the instance was created.
-    has_committed: bool,
-    snapshot: SnapshotState,
     queries: Option<Box<query::PendingQueries>>,
     /// A committed position that the instance has not been compared with.
     unverified: Option<Box<Position>>,
+    snapshot: SnapshotState,
+    swept_at: MonotonicTime,
     retry_at: MonotonicTime,
     initial_deployment: DeploymentId,
     boundaries: Vec<Boundary>,
-    revision: Revision,
     skips: Box<[Skip]>,
     key: Arc<str>,
 }
@@ -151,6 +132,8 @@ impl Slot {
             index: assignment.workload,
             role: None,
             flags: QueueFlags::default(),
+            priority: Priority::Live,
+            residency: Residency::Normal,
             used_at: MonotonicTime(0),
             swept_at: MonotonicTime(0),
             load_ns: 0,
@@ -186,8 +169,31 @@ impl Slot {
     }
 
     #[inline]
+    pub fn prefetch_fields(&self) {
+        let address = std::ptr::from_ref(self).addr();
+        prefetch_range(address..address + std::mem::offset_of!(Self, swept_at));
+    }
+
+    #[inline]
     pub fn is_owner(&self) -> bool {
         self.role.is_some_and(|role| role.is_owner)
+    }
+
+    #[inline]
+    pub fn get_priority(&self) -> Priority {
+        if self.is_owner() { self.priority } else { Priority::Bulk }
+    }
+
+    #[inline]
+    fn record_live_work(&mut self) {
+        (self.priority, self.residency) = (Priority::Live, Residency::Normal);
+    }
+
+    /// Records bulk work that follows the inputs below `offset`.
+    pub fn record_bulk_work(&mut self, offset: InputOffset) {
+        if offset <= self.committed.offset && self.queries.is_none() {
+            self.priority = Priority::Bulk;
+        }
     }
 
     /// Verdicts may have been lost before an assignment, so an owner resends from its position.
@@ -203,6 +209,10 @@ impl Slot {
             self.key = assignment.key.as_str().into();
         }
         self.adopt_revision(scope, &assignment);
+        if assignment.input_tail > self.input_tail {
+            // The inputs that were not pushed can be live.
+            self.priority = Priority::Live;
+        }
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
         (self.role, self.used_at) = (Some(assignment.role), scope.now);
         (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
@@ -257,6 +267,7 @@ impl Slot {
         if let InstanceState::Present(instance) = &mut self.instance
             && self.unverified.is_none()
             && !self.is_awaiting_verdicts
+            && self.residency != Residency::Probation
             && self.snapshot.captured.is_none()
             && instance.get_offset() >= self.input_tail
         {

@@ -14,7 +14,7 @@ use tailfold_runtime::{QueryError, RuntimeError, Workload};
 
 use super::{InstanceState, Slot, WakeCondition};
 use crate::{
-    guest_pool::Tier,
+    guest_pool::{JobRequest, Tier},
     instance::{FoldCost, estimate_gas_ns},
     shard::Scope,
 };
@@ -40,6 +40,7 @@ impl Slot {
         let deadline = scope.now + live_query::TIMEOUT;
         self.queries.get_or_insert_default().queue.push_back((query, deadline));
         self.used_at = scope.now;
+        self.record_live_work();
         if !self.is_owner() {
             self.refuse_queries(scope);
         } else if scope.host.loop_time.has_budget(self.app) {
@@ -87,9 +88,9 @@ impl Slot {
                 return WakeCondition::Event;
             }
             if pending.expensive_id == Some(query.id) {
-                let query = query.clone();
-                if self.request_thread(scope, Tier::Short) {
-                    self.spawn_query_job(scope, query);
+                let (query, credit_bytes) = (query.clone(), instance.workload.get_memory_bytes());
+                if let Some(request) = self.request_job(scope, Tier::Short, credit_bytes) {
+                    self.spawn_query_job(scope, request, query);
                 }
                 return WakeCondition::Event;
             }
@@ -112,11 +113,11 @@ impl Slot {
         WakeCondition::Run
     }
 
-    fn spawn_query_job(&mut self, scope: &mut Scope<'_>, query: LiveQuery) {
+    fn spawn_query_job(&mut self, scope: &mut Scope<'_>, request: JobRequest, query: LiveQuery) {
         if let InstanceState::Present(mut instance) =
             std::mem::replace(&mut self.instance, InstanceState::Absent)
         {
-            self.spawn_job(scope, Tier::Short, instance.get_offset(), move || {
+            self.spawn_job(scope, request, instance.get_offset(), move || {
                 let (gas, size_bytes) = (live_query::MAX_GAS, live_query::MAX_ANSWER_BYTES);
                 let answer = evaluate_query(&mut instance.workload, &query, gas, size_bytes)?;
                 instance.query_result = Some(Box::new((query, answer)));

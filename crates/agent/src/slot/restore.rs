@@ -7,12 +7,13 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::Workload;
 
-use super::{InstanceState, RETRY_DELAY, Slot, WakeCondition};
+use super::{InstanceState, RETRY_DELAY, Residency, Slot, WakeCondition};
 use crate::{
     fetcher::Resource,
     guest_pool::Tier,
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
+    priority::Priority,
     shard::Scope,
 };
 
@@ -20,6 +21,8 @@ use crate::{
 const INSTANTIATION_NS: u64 = 100_000;
 /// A larger instance is created in a job, which is not one of the short restores.
 const MAX_SMALL_RESTORE_BYTES: usize = 2 << 20;
+/// That of a small state, which is mostly zeros.
+const TYPICAL_COMPRESSION_RATIO: usize = 64;
 /// The next inputs are read while fewer bytes than this precede them in the queue.
 const READ_AHEAD_BYTES: usize = 2 << 20;
 /// Buffer space beyond `max_buffered_input_bytes`, for inputs that can be folded next.
@@ -34,10 +37,17 @@ pub(super) struct Restore {
 }
 
 impl Restore {
-    /// Estimates the size of the chunks and of the instance, because a manifest has no memory size.
+    fn get_stored_bytes(&self) -> usize {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.size_bytes as usize)
+    }
+
+    /// Bounds the size of the chunks and of their pages, because a manifest has no memory size.
+    fn get_max_size_bytes(&self) -> usize {
+        self.get_stored_bytes() + self.chunks.len() * MAX_CHUNK_BYTES
+    }
+
     pub fn estimate_size_bytes(&self) -> usize {
-        let stored_bytes = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.size_bytes);
-        stored_bytes as usize + self.chunks.len().max(1) * MAX_CHUNK_BYTES
+        self.get_max_size_bytes().min(TYPICAL_COMPRESSION_RATIO * self.get_stored_bytes())
     }
 
     fn get_offset(&self) -> InputOffset {
@@ -57,8 +67,8 @@ impl Slot {
     pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let is_new = self.committed.offset == InputOffset(0);
         if matches!(self.instance, InstanceState::Absent) && is_new && self.needs_instance() {
-            if !scope.host.memory.can_create_instance(self.app) {
-                return WakeCondition::Memory;
+            if !scope.host.memory.can_begin_restore(self.app, self.get_priority()) {
+                return WakeCondition::RestoreMemory;
             }
             self.begin_restore(scope, None, Vec::new());
         }
@@ -74,14 +84,24 @@ impl Slot {
         if restore.chunks.iter().any(Option::is_none) {
             return WakeCondition::Event;
         }
-        let size_bytes = restore.estimate_size_bytes().max(program.get_initial_memory_bytes());
-        let tier = match program.has_start_function() || size_bytes > MAX_SMALL_RESTORE_BYTES {
+        let size_bytes = restore.get_max_size_bytes() + program.get_initial_memory_bytes();
+        if !scope.host.memory.can_create_instance(self.app, self.get_priority()) {
+            return WakeCondition::InstanceMemory;
+        }
+        let is_small = size_bytes <= MAX_SMALL_RESTORE_BYTES;
+        let tier = match program.has_start_function() || !is_small {
             true => Some(Tier::Short),
             false => (!is_new).then_some(Tier::Restore),
         };
-        if tier.is_some_and(|tier| !self.request_thread(scope, tier)) {
-            return WakeCondition::Event;
-        }
+        let request = match tier.map(|tier| self.request_job(scope, tier, size_bytes)) {
+            Some(None) => return WakeCondition::Event,
+            request => request.flatten(),
+        };
+        let is_bulk = !is_new && is_small && self.is_owner() && self.priority == Priority::Bulk;
+        self.residency = match self.residency {
+            Residency::Normal | Residency::Probation if is_bulk => Residency::Probation,
+            _ => Residency::Normal,
+        };
         self.account_bytes(scope);
         let InstanceState::Restoring(restore) = &mut self.instance else {
             return WakeCondition::Event;
@@ -104,10 +124,10 @@ impl Slot {
             Ok::<_, tailfold_runtime::RuntimeError>(Box::new(WorkloadInstance::new(workload)))
         };
         // A takeover uses all cores, and leaves the event loop to the workloads that are running.
-        if let Some(tier) = tier {
+        if let Some(request) = request {
             let task = self.plan_replay(offset);
             let end = task.as_ref().map_or(offset, |task| task.run.get_end());
-            self.spawn_job(scope, tier, end, move || {
+            self.spawn_job(scope, request, end, move || {
                 let mut instance = create_instance()?;
                 let Some(mut task) = task else { return Ok((instance, FoldCost::default(), None)) };
                 let cost = instance.run_task(&mut task)?;
@@ -162,8 +182,8 @@ impl Slot {
         let (range, is_blocked) = match self.get_needed_offset() {
             None if scope.now < self.retry_at => return WakeCondition::Retry,
             None if self.needs_instance() => {
-                if !scope.host.memory.can_create_instance(self.app) {
-                    return WakeCondition::Memory;
+                if !scope.host.memory.can_begin_restore(self.app, self.get_priority()) {
+                    return WakeCondition::RestoreMemory;
                 }
                 ((None, self.inputs.get_start().unwrap_or(self.input_tail)), true)
             }
@@ -190,17 +210,13 @@ impl Slot {
         if shard_bytes >= shard_limit + RESERVE_BYTES || agent_bytes >= 2 * agent_limit {
             return WakeCondition::Retry;
         }
-        if !scope.fetcher.has_capacity(self.app, self.is_owner()) {
-            return if self.is_owner() {
-                WakeCondition::OwnerFetch
-            } else {
-                WakeCondition::StandbyFetch
-            };
+        if !scope.fetcher.has_capacity(self.app, self.get_priority()) {
+            return WakeCondition::Fetch;
         }
         scope.fetcher.request_history(
             scope.now,
             (scope.port, scope.network),
-            (self.app, self.index),
+            (self.app, self.index, self.get_priority()),
             range,
         );
         WakeCondition::Event
@@ -231,7 +247,7 @@ impl Slot {
         if is_restore {
             // The size of each concurrent restore was unknown when it was requested.
             if matches!(self.instance, InstanceState::Absent)
-                && !scope.host.memory.can_create_instance(self.app)
+                && !scope.host.memory.can_begin_restore(self.app, self.get_priority())
             {
                 return;
             }

@@ -40,6 +40,7 @@ fn is_small(instance: &WorkloadInstance) -> bool {
 impl Slot {
     pub fn request_snapshot(&mut self) {
         self.snapshot.is_requested = true;
+        self.record_bulk_work(self.input_tail);
     }
 
     pub(super) fn is_taking_snapshot(&self) -> bool {

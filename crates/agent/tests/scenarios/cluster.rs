@@ -239,7 +239,8 @@ impl Cluster {
         gas_per_input: u64,
     ) {
         let source = include_str!("guest.wat").replace("MULTIPLIER", &multiplier.to_string());
-        let limits = GuestLimits { gas_per_input, ..GuestLimits::default() };
+        let sandbox_version = tailfold_protocol::version::FormatVersion::V2;
+        let limits = GuestLimits { gas_per_input, sandbox_version, ..GuestLimits::default() };
         let module = RUNTIME.prepare_module(source.as_bytes(), &limits).unwrap();
         let (module_hash, source_hash) = (module.module_hash, module.source_hash);
         let deployment = Deployment {

@@ -1,9 +1,10 @@
 ;; Folds each input's first byte and offset into a hash, and emits the hash. The byte also selects
-;; a behavior: 1 traps, 2 exhausts the gas, 3 fills another 512 KiB of memory, and 4 pads the output
-;; to 1 MiB.
+;; a behavior: 1 traps, 2 exhausts the gas, 3 fills another 512 KiB of memory, 4 pads the output to
+;; 1 MiB, and 5 sets a timer for 3 s later, whose handler does nothing.
 (module
   (import "tailfold" "read" (func $read (param i32)))
   (import "tailfold" "emit" (func $emit (param i32 i32)))
+  (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
   (memory (export "memory") 1)
 
   (func $fill_memory
@@ -39,7 +40,10 @@
     (if (i32.eq (local.get $kind) (i32.const 3)) (then (call $fill_memory)))
     (if (i32.eq (local.get $kind) (i32.const 4))
       (then (drop (memory.grow (i32.const 15))) (call $emit (i32.const 0) (i32.const 0x100000)) (return)))
+    (if (i32.eq (local.get $kind) (i32.const 5))
+      (then (call $set_timer (i64.const 1) (i64.add (local.get $timestamp_us) (i64.const 3000000)))))
     (call $emit (i32.const 0) (i32.const 8)))
 
+  (func (export "handle_timer") (param i64 i64 i64))
   (func (export "export_state") (call $emit (i32.const 0) (i32.const 8)))
   (func (export "import_state") (param $length i32) (call $read (i32.const 0))))

@@ -51,6 +51,11 @@ fn count_instances(cluster: &mut Cluster, key: &str) -> usize {
         .count()
 }
 
+fn count_waiting_inputs(cluster: &mut Cluster) -> u64 {
+    let status = cluster.get_status();
+    status.input_count - status.processed_input_count
+}
+
 #[test]
 fn only_the_application_with_looping_inputs_spreads_and_a_new_leader_keeps_its_owners() {
     let mut cluster = start_with_neighbor(2, 1 << 30);
@@ -129,4 +134,37 @@ fn new_keys_stay_within_the_memory_limit_and_evict_no_smaller_application() {
     }
     assert!((0..WORKLOAD_COUNT).all(|index| count_instances(&mut cluster, &to_key(index)) == 1));
     assert_eq!(cluster.get_status().refused_step_count, 0);
+}
+
+#[test]
+fn timers_of_evicted_workloads_delay_no_live_restore_and_leave_no_instance() {
+    let config = AgentConfig { idle_timeout_ms: 500, ..AgentConfig::default() };
+    let mut cluster = Cluster::start(1, DispatchConfig::default(), config);
+    cluster.run_load(50);
+    cluster.append_inputs((0..3000).map(|index| (format!("sleeper-{index}"), InputKind::SetTimer)));
+    cluster.finish_outputs();
+    cluster.run_idle(2000);
+    assert_eq!(count_instances(&mut cluster, &to_key(0)), 0);
+
+    // One job in each round lets the timers' restores accumulate.
+    cluster.get_agent(to_agent(0)).are_jobs_paused = true;
+    cluster.run_idle(1200);
+    assert!(count_waiting_inputs(&mut cluster) > 500);
+    cluster.append_inputs([(to_key(0), InputKind::Plain)]);
+    while cluster.model.count_pending() > 0 {
+        cluster.get_agent(to_agent(0)).run_next_job();
+        cluster.run_idle(1);
+    }
+    assert!(count_waiting_inputs(&mut cluster) > 400);
+
+    cluster.get_agent(to_agent(0)).are_jobs_paused = false;
+    cluster.run_load(400);
+    cluster.finish_outputs();
+    assert_eq!(cluster.describe_workload("sleeper-2999").input_tail.0, 2);
+    assert!(
+        (0..3000)
+            .step_by(100)
+            .all(|index| count_instances(&mut cluster, &format!("sleeper-{index}")) == 0)
+    );
+    assert_eq!(count_instances(&mut cluster, &to_key(0)), 1);
 }

@@ -17,6 +17,8 @@ pub enum InputKind {
     ExhaustGas,
     FillMemory,
     EmitLargeOutput,
+    /// The model does not cover the inputs that follow its timer.
+    SetTimer,
 }
 
 #[derive(Default)]

@@ -264,14 +264,15 @@ fn select_latest_snapshots(
     previous_tails: &[Tails],
     tails: &[Tails],
 ) -> Result<Selection, StorageError> {
-    let (segments, flushed_tails) = (&manifest.segments, Tails::default());
-    let history = History { segments, memtables: &[], flushed_tails, access: Access::Query };
+    let (segments, access) = (&manifest.segments, Access::Query);
     let (latest_tails, mut snapshots) = (read_all_tails(segments)?, Vec::new());
     for workload in 0..tails.len() as u32 {
         if previous_tails.get(workload as usize) != tails.get(workload as usize)
             && let tail = get_tail(&latest_tails, workload, Stream::Snapshots)
             && let Some(offset) = tail.key_end.checked_sub(1)
         {
+            let flushed_tails = latest_tails[workload as usize];
+            let history = History { segments, memtables: &[], flushed_tails, access };
             let (bound, decode) = (Bound::Key(offset), SnapshotReferences::decode);
             let snapshot = history.find_record(workload, Stream::Snapshots, bound, decode)?;
             snapshots.extend(snapshot.map(|snapshot| (workload, snapshot)));

@@ -9,6 +9,7 @@
 //! tables of contiguous sequences, so that a subscription decodes one table at a time. The tail
 //! pages let a binary search over the segments find any offset or time without an index in memory.
 
+mod indexed_block;
 mod merge;
 mod reader;
 mod retention;

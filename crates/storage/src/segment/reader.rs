@@ -5,7 +5,7 @@ use std::{mem::size_of_val, ops::Range, sync::Arc};
 use serde::de::DeserializeOwned;
 use tailfold_protocol::codec::{DecodeError, decode_value};
 
-use super::{BlockEntry, Root, Segment, Stage, StubMap, Table};
+use super::{BlockEntry, Root, Segment, Stage, StubMap, Table, indexed_block::IndexedBlock};
 use crate::{
     Storage, StorageError,
     archive::read_archived_block,
@@ -94,7 +94,7 @@ impl<'a> SegmentReader<'a> {
             let readahead_end = compute_readahead_end(entries, expected_count);
             for entry in entries {
                 let block = self.read_data_block(entry, readahead_end)?;
-                let (mut remainder, mut codec) = (block.as_slice(), RecordCodec::default());
+                let (mut remainder, mut codec) = block.seek_workload(workload);
                 while !remainder.is_empty() && codec.previous.workload <= workload {
                     let record = codec.decode_record(&mut remainder).map_err(self.wrap_decode())?;
                     if record.id.workload == workload
@@ -213,18 +213,32 @@ impl<'a> SegmentReader<'a> {
         Ok((SortedTable { payloads, records }, size_bytes))
     }
 
-    /// Caches a block of several workloads, because a takeover reads it once for each of them.
+    /// Indexes and caches a block of several workloads, because a takeover or a wake-up reads it
+    /// for each of them.
     fn read_data_block(
         &mut self,
         entry: &BlockEntry,
         readahead_end: u64,
-    ) -> Result<Arc<Vec<u8>>, StorageError> {
+    ) -> Result<Arc<IndexedBlock>, StorageError> {
+        let (cache, segment) = (&self.storage.cache, self.segment);
+        let mut read_block =
+            || self.read_block(&entry.handle, readahead_end).map(IndexedBlock::new);
         if entry.has_single_workload() {
-            return self.read_block(&entry.handle, readahead_end).map(Arc::new);
+            return read_block().map(Arc::new);
         }
-        self.storage.cache.get_or_load((self.segment.get_hash(), entry.handle.offset), || {
-            Ok((self.read_block(&entry.handle, readahead_end)?, entry.handle.raw_bytes as usize))
-        })
+        let load = || {
+            let block = read_block()?.build_index();
+            let block = block.map_err(|error| segment.file.report_damage(error))?;
+            let size_bytes = block.get_size_bytes();
+            Ok((block, size_bytes))
+        };
+        let key = (segment.get_hash(), entry.handle.offset);
+        // A local query must not wait for another one's request to the archive.
+        if segment.is_archived() {
+            cache.get_or_load(key, load)
+        } else {
+            cache.load_once(key, load)
+        }
     }
 
     /// `measure` returns the size of the decoded value in bytes.

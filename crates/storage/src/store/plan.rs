@@ -173,8 +173,17 @@ impl ReadPlan {
         class: JobClass,
         complete: impl FnOnce(Result<ReadResult, StorageError>) + Send + 'static,
     ) {
+        Self::spawn_batch(executor, class, [(self, complete)]);
+    }
+
+    /// Like [`Self::spawn`], with one job that executes `reads` in order.
+    pub fn spawn_batch<F: FnOnce(Result<ReadResult, StorageError>) + Send + 'static>(
+        executor: &Arc<dyn Executor>,
+        class: JobClass,
+        reads: impl IntoIterator<Item = (Self, F)> + Send + 'static,
+    ) {
         let archive_executor = executor.clone();
-        let job = move || match self.0 {
+        let execute_read = move |(plan, complete): (Self, F)| match plan.0 {
             Plan::Complete(result) => complete(result),
             Plan::Deferred(read) => match read.execute(Access::LocalQuery) {
                 Err(StorageError::ArchiveUnavailable { .. }) => {
@@ -184,7 +193,7 @@ impl ReadPlan {
                 result => complete(result),
             },
         };
-        executor.spawn(class, Box::new(job));
+        executor.spawn(class, Box::new(move || reads.into_iter().for_each(execute_read)));
     }
 }
 
