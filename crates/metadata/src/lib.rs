@@ -83,6 +83,10 @@ impl Metadata {
         let Request::Metadata(request) = request else {
             return Err(Error::InvalidRequest("the metadata group is not a shard".into()));
         };
+        if let Some(update) = self.find_update_as_follower(context, &session, &request) {
+            requester.send_result(context, Ok(Response::Metadata(update)));
+            return Ok(());
+        }
         let map = self.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
         let actor = authorize_request(map, &session, &request)?;
@@ -120,6 +124,24 @@ impl Metadata {
         let index = context.consensus.propose_entry(entry.into());
         self.proposed.push_back((index, session, requester));
         Ok(())
+    }
+
+    /// Answers a shard's leader, which may have no path to this group's leader. Applied deployments
+    /// and directives never change, so they need no read barrier. A replica without a leader, or
+    /// whose node knows a newer map, can hold a history that a rewind has replaced.
+    fn find_update_as_follower(
+        &self,
+        context: &Context<'_>,
+        session: &Session,
+        request: &MetadataRequest,
+    ) -> Option<MetadataResponse> {
+        let map = self.get_cluster_map()?;
+        let can_answer = matches!(request, MetadataRequest::GetApplicationUpdate { .. })
+            && session.peer.role == Role::Log
+            && context.consensus.get_leader().is_some_and(|leader| leader != context.node)
+            && map.version >= context.cluster_map.version
+            && authorize_request(map, session, request).is_ok();
+        can_answer.then(|| self.answer_read(session, request.clone()).ok())?
     }
 
     /// Proposes the removal of expired tokens, and returns the time of the next check.

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod commit_order;
+mod configuration;
 mod damage;
 mod degradation;
 mod failover;
