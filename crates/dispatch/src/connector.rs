@@ -25,6 +25,8 @@ pub(crate) struct AgentConnector {
     map_version: u64,
     /// The agents that are not home agents, in the order of their next dials.
     candidates: Vec<NodeId>,
+    /// Whether no agent of the map can replace a draining one.
+    is_every_agent_draining: bool,
     seed: u64,
     last_round_at: MonotonicTime,
     outage_dial_count: usize,
@@ -47,8 +49,15 @@ impl AgentConnector {
         }
         let last_round_at = context.now.monotonic;
         let candidates = Vec::new();
-        let mut connector =
-            Self { term, map_version: 0, candidates, seed, last_round_at, outage_dial_count: 1 };
+        let mut connector = Self {
+            term,
+            map_version: 0,
+            candidates,
+            is_every_agent_draining: false,
+            seed,
+            last_round_at,
+            outage_dial_count: 1,
+        };
         connector.apply_cluster_map(context, agent_table);
         connector
     }
@@ -64,6 +73,8 @@ impl AgentConnector {
             return false;
         }
         self.candidates = map.list_nodes(Role::Agent).map(|(node, _)| node).collect();
+        self.is_every_agent_draining =
+            map.list_nodes(Role::Agent).all(|(_, info)| info.is_draining);
         let min_count = agent_table.config.min_agents_per_shard.max(1);
         let owners = list_owners_by_spread(map, context.group, min_count);
         let successors =
@@ -100,8 +111,10 @@ impl AgentConnector {
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         let is_outage = needs_agent && !agent_table.has_responsive_agent();
-        let should_dial =
-            |link: &Link| link.is_home && !link.is_connected() && (is_outage || !link.is_draining);
+        let uses_draining = is_outage || self.is_every_agent_draining;
+        let should_dial = |link: &Link| {
+            link.is_home && !link.is_connected() && (uses_draining || !link.is_draining)
+        };
         for link in
             agent_table.links.iter_mut().filter(|link| should_dial(link) && link.redial_at <= now)
         {

@@ -146,6 +146,19 @@ fn a_draining_agent_loses_its_workloads_without_a_stall() {
 }
 
 #[test]
+fn an_idle_shard_renews_the_lease_of_its_only_agent_while_that_drains() {
+    let (mut cluster, agent) = start_loaded(1, TakeoverPolicy::default());
+    cluster.finish_outputs();
+    cluster.set_draining(agent, true);
+    cluster.kill_agent(agent);
+    cluster.run_idle(100);
+    assert_eq!(cluster.get_status().agents, []);
+    cluster.start_agent(agent);
+    cluster.run_idle(2000);
+    assert_eq!(cluster.get_status().agents, [agent]);
+}
+
+#[test]
 fn the_last_agent_serves_a_shard_that_is_not_its_own() {
     for is_frozen in [false, true] {
         let (mut cluster, _) = start_loaded(100, TakeoverPolicy::default());
