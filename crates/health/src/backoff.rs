@@ -37,8 +37,13 @@ impl Backoff {
         self.failed_at = Some(now);
     }
 
+    /// Returns whether the node has recently neither led nor been unfit.
+    pub fn is_stable(&self, now: MonotonicTime) -> bool {
+        self.stable_at <= now
+    }
+
     pub fn has_ended(&self, now: MonotonicTime) -> bool {
-        self.stable_at <= now && self.failed_at.is_none_or(|time| time + self.duration <= now)
+        self.is_stable(now) && self.failed_at.is_none_or(|time| time + self.duration <= now)
     }
 }
 

@@ -108,9 +108,13 @@ impl LeadershipPolicy {
         } else if health.is_disk_full {
             "the disk is full"
         } else if !view.placement.contains(&view.node) {
-            let is_placed = |replica: &ReplicaId| view.placement.contains(&replica.get_node());
+            // An unfit leader that has just handed over must not get the group back before any work is done.
+            let is_eligible = |replica: &ReplicaId| {
+                view.placement.contains(&replica.get_node())
+                    && self.get_backoff(replica.get_node()).is_stable(view.now)
+            };
             return Some((
-                successors.into_iter().find(is_placed)?,
+                successors.into_iter().find(is_eligible)?,
                 "the placement omits this node",
             ));
         } else {

@@ -1,5 +1,7 @@
 //! How long clients wait, and how many elections occur, when a replica fails or degrades.
 
+use tailfold_protocol::cluster::GroupPlacement;
+
 use super::*;
 
 #[test]
@@ -138,6 +140,26 @@ fn two_replicas_without_agents_do_not_alternate_as_leader() {
         simulation.block_paths(&[next], &[last], false);
         simulation.block_paths(&[leader, next], &agents, false);
         simulation.start_node(agents[0])
+    });
+}
+
+#[test]
+fn a_node_outside_the_placement_does_not_return_the_group_at_once_to_a_leader_without_agents() {
+    run_scenario(4, 3, |simulation, nodes| {
+        let spare = *simulation.list_log_nodes().iter().find(|node| !nodes.contains(node)).unwrap();
+        simulation.world.kill_process(spare);
+        let replicas = vec![nodes[0], nodes[1], spare];
+        simulation
+            .apply_change(Change::SetPlacements(vec![(SHARD, GroupPlacement { replicas })]))?;
+        simulation.run_for(SECOND / 2)?;
+        simulation.world.kill_process(nodes[1]);
+        let agents = simulation.world.list_nodes(Role::Agent);
+        simulation.block_paths(&nodes[..1], &agents, false);
+        simulation.append_one_input(SECOND)?;
+        assert!(simulation.run_until(MAX_STALL, |simulation| simulation.get_leader() == nodes[2])?);
+        let has_returned = |simulation: &Simulation| simulation.get_leader() != nodes[2];
+        assert!(!simulation.run_until(SECOND * 3 / 2, has_returned)?);
+        Ok(())
     });
 }
 
