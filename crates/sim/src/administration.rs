@@ -41,13 +41,14 @@ impl Simulation {
 
     pub fn submit_change(&mut self, request: Request) {
         let client = self.world.scheduler.draw_item(&Traffic::CLIENTS);
+        let reference = self.faults.pending_changes.clone();
         if let Some((core, now)) = self.world.access_client(client) {
             core.submit_request(
                 now,
                 Recipient::Leader(GroupId::METADATA),
                 request,
                 MAX_STALL,
-                Box::new(drop),
+                Box::new(move |_| drop(reference)),
             );
         }
     }

@@ -4,7 +4,7 @@
 use rand::RngExt;
 use tailfold_client::core::Recipient;
 use tailfold_protocol::{
-    DeploymentId, GroupId,
+    DeploymentId, Error, GroupId,
     deployment::{GuestLimits, MigrationVerdict},
     fault::{FaultAction, FaultPolicy},
     message::Response,
@@ -17,7 +17,8 @@ use tailfold_protocol::{
 use crate::{
     check::{Violation, ensure, fail},
     guest::{Behavior, Guests, VERSION_COUNT, has_reserve},
-    simulation::Simulation,
+    simulation::{MAX_STALL, Simulation},
+    traffic::APP,
 };
 
 const APP_NAME: &str = "app";
@@ -152,8 +153,26 @@ impl Simulation {
                 )
             }
         };
+        let is_rollback = matches!(change, Change::Rollback { .. });
         let request = self.build_change_request(change);
-        self.require_response(GroupId::METADATA, request).map(drop)
+        match self.send_request(Recipient::Leader(GroupId::METADATA), request, MAX_STALL)? {
+            Ok(_) => Ok(()),
+            // The rollback was chosen from the shard's deployments, which lacked a newer one.
+            Err(Error::InvalidRequest(_))
+                if is_rollback
+                    && self.fetch_cluster_map()?.is_some_and(|map| {
+                        map.applications[APP.0 as usize].latest_deployment.0 as usize
+                            > deployments.len()
+                    }) =>
+            {
+                Ok(())
+            }
+            Err(error) => fail!(
+                Liveness,
+                "the remedy for {pause:?} failed: {error}; {:?}",
+                self.list_replica_problems()?
+            ),
+        }
     }
 
     /// Repeats the rollback or the deployment that paused the workload `key`, and allows the change.

@@ -26,6 +26,9 @@ use crate::{
 /// A node that never starts, which prevents the activation of the latest version.
 pub const OUTDATED_NODE: NodeId = NodeId::new(Role::Gateway, 200);
 
+/// Holds about 15 entries, so that a lagging follower usually needs a checkpoint.
+pub const SHORT_LOG_TAIL_BYTES: u64 = 2 << 10;
+
 #[derive(Clone, Debug)]
 pub struct Profile {
     pub active_version: FormatVersion,
@@ -167,7 +170,7 @@ impl Profile {
             client: CoreConfig { timeout: self.client_timeout, ..CoreConfig::default() },
             replication: ReplicationConfig {
                 min_log_tail_bytes: scheduler.draw_item(&[0, 1 << 10]),
-                max_log_tail_bytes: Some(scheduler.draw_item(&[2 << 10, 1 << 20])),
+                max_log_tail_bytes: Some(scheduler.draw_item(&[SHORT_LOG_TAIL_BYTES, 1 << 20])),
                 max_unapplied_bytes: scheduler.draw_item(&[4 << 10, 1 << 20]),
                 min_available_bytes: 100 << 10,
                 seal_interval: Duration::from_secs(scheduler.draw_item(&[1, 60])),

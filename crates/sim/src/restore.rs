@@ -19,6 +19,7 @@ use self::{
 };
 use crate::{
     check::{Violation, ensure},
+    profile::SHORT_LOG_TAIL_BYTES,
     simulation::{MAX_STALL, OBSERVER, Simulation},
     traffic::Traffic,
     world::{Bucket, Objects, ProcessConfig, Scheduler, World},
@@ -71,10 +72,7 @@ impl Simulation {
             let step = Duration::from_secs(self.world.scheduler.draw_item(&[3, 600]));
             self.history.max_time_lag += step;
             self.restores.clock_correction = Some((self.get_true_time(), step));
-            self.world
-                .hosts
-                .values_mut()
-                .for_each(|host| host.clock_offset_us -= step.as_micros() as i64);
+            self.world.set_clocks_back(step);
         }
     }
 
@@ -263,6 +261,11 @@ impl Simulation {
             let duration = self.world.scheduler.draw_duration(POLL_INTERVAL, MAX_STALL);
             self.run_for(duration)?;
             self.start_node(node)?;
+            // A replica catches up under load only if the leader may keep the entries of one transfer.
+            if self.world.config.replication.max_log_tail_bytes == Some(SHORT_LOG_TAIL_BYTES) {
+                self.run_for(MAX_STALL / 5)?;
+                self.traffic.next_operation_at = None;
+            }
         }
         self.require_convergence()
     }

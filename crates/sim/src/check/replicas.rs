@@ -3,15 +3,19 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use tailfold_protocol::{
-    GroupId, LogIndex, Term,
+    GroupId, LogIndex, Term, WorkloadIndex,
     agent::{AgentMessage, FeedItem},
+    codec::{decode_stored, encode_into},
     message::Message,
     replication::{
         GroupMessage, LogPosition, RaftBody, RaftMessage, ReplicaId, ReplicationMessage,
         VoteRequest, VoteResponse,
     },
 };
-use tailfold_storage::{GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem};
+use tailfold_shard_state::Workload;
+use tailfold_storage::{
+    FIRST_AUXILIARY_ROW, GroupStore, ManualExecutor, Storage, StoreConfig, fs::MemoryFileSystem,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Violation, ensure};
@@ -134,8 +138,15 @@ impl ReplicaMonitor {
             let directory = tailfold_log::get_group_directory(Path::new(DATA_DIRECTORY), *group);
             let executor = ManualExecutor::new();
             let mut state = Vec::new();
-            let visit_workload = &mut |_, workload: &[u8]| {
-                state.extend_from_slice(workload);
+            let visit_workload = &mut |index: WorkloadIndex, row: &[u8]| {
+                if index.0 >= FIRST_AUXILIARY_ROW {
+                    state.extend_from_slice(row);
+                } else {
+                    // A row keeps its format version until its workload changes or its replica
+                    // rewrites a damaged file, so only its value is the same on all replicas.
+                    let workload: Workload = decode_stored(row).expect("an intact row decodes");
+                    encode_into(&workload, &mut state);
+                }
                 Ok(())
             };
             if let Ok((_, Some(checkpoint))) =

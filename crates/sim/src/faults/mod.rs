@@ -6,7 +6,7 @@
 mod injection;
 mod targeting;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{RngExt, seq::SliceRandom};
 use tailfold_protocol::{MonotonicTime, NodeId, Role};
@@ -14,8 +14,8 @@ use tailfold_storage::fs::{DiskImage, MemoryFileSystem};
 
 use self::targeting::Trigger;
 use crate::{
-    check::{CLOCK_TOLERANCE, Violation},
-    simulation::Simulation,
+    check::{CLOCK_TOLERANCE, Violation, ensure},
+    simulation::{MAX_STALL, Simulation},
     world::EventKind,
 };
 
@@ -137,6 +137,8 @@ pub struct FaultSchedule {
     pub counts: BTreeMap<FaultKind, u64>,
     pub trigger_counts: BTreeMap<EventKind, u64>,
     pub deployment_count: u32,
+    /// The callback of each change that a client still retries holds a reference.
+    pub pending_changes: Arc<()>,
 }
 
 impl FaultSchedule {
@@ -207,8 +209,13 @@ impl Simulation {
         repairs.into_iter().try_for_each(|(_, repair)| self.apply_repair(repair))
     }
 
-    /// Runs until the packets that were delayed before [`Self::stop_faults`] have arrived.
+    /// Runs until the changes that were submitted before [`Self::stop_faults`] have ended, and the
+    /// packets that were delayed until then have arrived.
     pub fn wait_for_delayed_packets(&mut self) -> Result<(), Violation> {
+        let have_ended = self.run_until(2 * MAX_STALL, |simulation| {
+            Arc::strong_count(&simulation.faults.pending_changes) == 1
+        })?;
+        ensure!(have_ended, Liveness, "a client did not end a change within its timeout");
         self.run_for(self.world.network.last_arrival_at.duration_since(self.world.scheduler.now))
     }
 

@@ -21,6 +21,8 @@ pub struct SharedState {
     pub is_network_reliable: bool,
     /// The sum of the jumps of all wall clocks.
     pub skipped_time: Duration,
+    /// The true wall time just after the last jump.
+    pub jumped_at: Timestamp,
     /// The true wall time of the last step.
     pub true_time: Timestamp,
     pub outputs: OutputLog,
@@ -47,6 +49,7 @@ impl ClientContext {
             is_active: false,
             is_network_reliable: false,
             skipped_time: Duration::ZERO,
+            jumped_at: Timestamp::default(),
             true_time,
             outputs: OutputLog::default(),
             counts: BTreeMap::new(),

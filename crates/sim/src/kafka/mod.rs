@@ -155,6 +155,9 @@ impl Simulation {
     pub fn poll_kafka_clients(&self) -> Result<(), Violation> {
         let Some(kafka) = &self.kafka else { return Ok(()) };
         let mut state = kafka.context.lock_state();
+        if state.skipped_time != self.world.scheduler.skipped_time {
+            state.jumped_at = self.get_true_time();
+        }
         (state.true_time, state.skipped_time) =
             (self.get_true_time(), self.world.scheduler.skipped_time);
         state.violation.take().map_or(Ok(()), Err)

@@ -113,7 +113,8 @@ impl Simulation {
             Err(RestoreError::TooEarly { requested, period }) if requested < period.start => {
                 Ok(None)
             }
-            Err(RestoreError::NotCovered { .. }) => Ok(None),
+            // `latest_time` can be restorable before any period that a leader reports.
+            Err(RestoreError::NotCovered { .. } | RestoreError::NoCommonTime { .. }) => Ok(None),
             restore => self.check_restore(bucket, restore.map_err(convert_error)?).map(Some),
         }
     }

@@ -218,7 +218,10 @@ impl Simulation {
                 })) => totals.add_account(&state),
                 Ok(_) => {}
                 // The end of the pause has not reached the shard yet.
-                Err(Error::WorkloadPaused { .. }) => totals.pending_timer_count += 1,
+                Err(error @ Error::WorkloadPaused { .. }) => {
+                    tracing::info!(%error, %shard, "an account is paused");
+                    totals.pending_timer_count += 1
+                }
                 Err(error) => fail!(Liveness, "a query in shard {shard} failed: {error}"),
             }
         }

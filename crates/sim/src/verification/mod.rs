@@ -83,7 +83,7 @@ impl Simulation {
         }
     }
 
-    fn fetch_cluster_map(&mut self) -> Result<Option<ClusterMap>, Violation> {
+    pub fn fetch_cluster_map(&mut self) -> Result<Option<ClusterMap>, Violation> {
         let request = Request::Metadata(MetadataRequest::GetClusterMap);
         Ok(
             match self.send_request(

@@ -44,6 +44,8 @@ pub struct World {
     session_monitor: SessionMonitor,
     pub event_detector: EventDetector,
     pub step_count: u64,
+    /// What [`Self::set_clocks_back`] has subtracted from every clock.
+    clock_correction_us: i64,
     next_expiry_at: MonotonicTime,
 }
 
@@ -66,12 +68,21 @@ impl World {
             session_monitor,
             event_detector,
             step_count: 0,
+            clock_correction_us: 0,
             next_expiry_at: MonotonicTime(0),
         }
     }
 
     pub fn get_host(&mut self, node: NodeId) -> &mut Host {
-        self.hosts.entry(node).or_default()
+        let clock_offset_us = -self.clock_correction_us;
+        self.hosts.entry(node).or_insert_with(|| Host { clock_offset_us, ..Host::default() })
+    }
+
+    /// Also applies to the hosts that are added later.
+    pub fn set_clocks_back(&mut self, step: Duration) {
+        let step_us = step.as_micros() as i64;
+        self.clock_correction_us += step_us;
+        self.hosts.values_mut().for_each(|host| host.clock_offset_us -= step_us);
     }
 
     pub fn list_nodes(&self, role: Role) -> Vec<NodeId> {
@@ -80,10 +91,10 @@ impl World {
 
     /// Starts the node's process unless it runs.
     pub fn start_process(&mut self, node: NodeId) -> Result<(), Violation> {
-        let host = self.hosts.entry(node).or_default();
-        if host.process.is_some() {
+        if self.get_host(node).process.is_some() {
             return Ok(());
         }
+        let host = self.hosts.get_mut(&node).expect("`get_host` has created it");
         tracing::info!(time = self.scheduler.now.0, %node, "starting");
         self.network.power_on(&mut self.scheduler, node);
         match host.create_process(node, &self.config, self.scheduler.random.random()) {

@@ -33,6 +33,8 @@ use crate::{
 /// The default `max.poll.interval.ms`.
 const REBALANCE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_BATCH_DURATION: Duration = Duration::from_secs(75);
+/// A shard's time follows a jump of the clocks once its leader has heard from a majority.
+const MAX_JUMP_DELAY: Duration = Duration::from_millis(500);
 
 /// The membership of one generation.
 struct Assignment {
@@ -223,7 +225,7 @@ async fn send_heartbeats(group: &Group, assignment: &Assignment) -> Result<(), V
         .with_group_id(coordinator.get_group_id())
         .with_member_id(assignment.member_id.clone())
         .with_generation_id(assignment.generation_id);
-    let skipped_time = context.lock_state().skipped_time;
+    let started_at = context.lock_state().true_time;
     // When the last heartbeat that the coordinator accepted was sent.
     let mut accepted_at = assignment.requested_at;
     loop {
@@ -245,7 +247,8 @@ async fn send_heartbeats(group: &Group, assignment: &Assignment) -> Result<(), V
             }
             Some(Some(error)) => {
                 // A jump of the clocks removes a group that has no offsets.
-                let has_clock_jumped = context.lock_state().skipped_time > skipped_time;
+                let has_clock_jumped =
+                    context.lock_state().jumped_at >= started_at.saturating_sub(MAX_JUMP_DELAY);
                 let has_missed_heartbeats =
                     has_timed_out && !context.lock_state().is_network_reliable;
                 ensure!(
