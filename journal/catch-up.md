@@ -48,7 +48,23 @@ checkpoint. Each waited for the other: the leader asked for a checkpoint as rece
 | The leader seals at its applied index when a peer asks | Chosen. Seal thresholds depend on the previous seal, so it requests a seal entry until one is applied. One proposal is not enough, because a new leader cannot propose before its first commit |
 | Repair from any checkpoint that reaches the damaged file's end | Chosen for segments, key runs and modules. Each kind is cut at its own last common boundary; one boundary for all kinds rarely exists at an old checkpoint |
 
-The unit of repair is the file. A merged file whose range the follower holds only in part stays damaged, even if the flipped bit is in that part.
+The unit of repair is the file, so a merged file whose range the follower held only in part still blocked the shard: 16 corrupt
+bytes of old history stalled every workload until the dead node returned. The follower now accepts the damaged file, because each
+block has its own checksum and nothing that it needs for new entries is in old segments.
+
+| Danger | Answer |
+|---|---|
+| The import replaces the follower's intact copy of the damaged range | It commits the part of its log that the checkpoint covers, flushes it, and keeps its own files or the segments that they replace |
+| The damage is forgotten at a restart | The manifest lists the files, after the fields that 0.2 reads |
+| The controller replaces the dead node, which has the only intact copy | A voter stays while all the others report damage |
+| A replica that already has the damage first tries every source at each import, and never reaches a short tail | It accepts at once. One scenario seed in five found this |
+
+## The tail under a 20 s freeze
+
+On five machines at 250,000 inputs/s of 384 bytes, a resumed node installed 37 checkpoints, because the tail covered about a
+second. A quarter of the memory budget covers the freeze. Unpaced, that catch-up took the leaders' links and the follower's disk, so
+it is paced, and the node leads nothing until all of its replicas have caught up. It then needed no checkpoint, and 19 s.
+
 
 ## Idle cost
 

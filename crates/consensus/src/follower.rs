@@ -123,9 +123,14 @@ impl RaftNode {
         term_starts: &[LogPosition],
     ) {
         let committed = self.log.get_committed_position();
-        let term_start = term_starts.iter().rfind(|start| start.index <= committed.index);
+        let find_term = |index| Some(term_starts.iter().rfind(|start| start.index <= index)?.term);
+        let last = self.log.get_last_position();
+        if last.index < position.index && find_term(last.index) == Some(last.term) {
+            // This log is part of the leader's checkpoint, and can be its only intact copy.
+            self.commit_through(last.index);
+        }
         if committed.index < position.index
-            && term_start.is_some_and(|start| start.term != committed.term)
+            && find_term(committed.index).is_some_and(|term| term != committed.term)
         {
             self.suspect_conflict(committed.index);
         } else if position.index <= self.get_commit_index()

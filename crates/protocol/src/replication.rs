@@ -113,6 +113,9 @@ pub struct NodeHealth {
     /// The latest time that any group has committed, continued at half speed.
     #[serde(default, with = "crate::version::since_v3")]
     pub time_floor: Timestamp,
+    /// Whether a replica of the lane has a damaged file.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub has_damage: bool,
 }
 
 /// A set of log nodes, in which indexes that are equal modulo 64 are indistinguishable.

@@ -1,7 +1,7 @@
 //! The manifest: a checkpoint and the files that hold everything applied up to it.
 //!
 //! ```text
-//! "TAILMNFT" | version: u32 | Manifest (postcard) | zeros | XXH3-64 of all preceding bytes
+//! "TAILMNFT" | version: u32 | Manifest (postcard) | ReceivedDamage (postcard) | zeros | XXH3-64 of all preceding bytes
 //! ```
 //!
 //! It is replaced by a rename, after every file that it references is durable.
@@ -22,7 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Digest, LogIndex, Term, Timestamp, WorkloadIndex,
-    codec::{decode_sequence_in, encode_into_in},
+    codec::{decode_prefix, decode_prefix_in, encode_into, encode_into_in},
     version::{FormatVersion, since_v2},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -76,6 +76,15 @@ pub struct ExpiredObject {
     pub delete_at: Timestamp,
 }
 
+/// What a replica keeps after it has installed damaged files, until they are repaired. The padding of
+/// a manifest without it decodes as the default.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ReceivedDamage {
+    pub file_hashes: Vec<u128>,
+    /// The replica's earlier segments, which can be the only intact copy of a damaged block's records.
+    pub replaced_segments: Vec<Segment>,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// Stored in the header.
@@ -99,6 +108,8 @@ pub(crate) struct Manifest {
     /// After a restore, the object of each inherited file by its hash, until all are on the disk.
     #[serde(default, with = "since_v2")]
     pub remote_files: Option<Arc<BTreeMap<u128, String>>>,
+    #[serde(skip)]
+    pub received_damage: ReceivedDamage,
 }
 
 impl Manifest {
@@ -162,6 +173,9 @@ impl Manifest {
         let mut bytes = [&MANIFEST_MAGIC[..], &version_number.to_le_bytes()].concat();
         encode_into_in(self.version, self, &mut bytes)
             .expect("the files have the manifest's version");
+        if !self.received_damage.file_hashes.is_empty() {
+            encode_into(&self.received_damage, &mut bytes);
+        }
         let checksum_size = size_of::<u64>();
         bytes.resize(
             (bytes.len() + checksum_size).next_multiple_of(BLOCK_SIZE_BYTES) - checksum_size,
@@ -189,11 +203,16 @@ impl Manifest {
         };
         let is_out_of_range =
             |file: &Arc<StoredFile>| file.id.max(file.size_bytes) > MAX_FILE_ID_AND_SIZE;
-        match decode_sequence_in::<Self>(version, body).next() {
+        let mut body = body;
+        match (!body.is_empty()).then(|| decode_prefix_in::<Self>(version, &mut body)) {
             Some(Ok(manifest)) if manifest.list_files().any(is_out_of_range) => {
                 Err(StorageError::new_corrupt(path, "a file's id or size_bytes exceeds 2^63"))
             }
-            Some(Ok(manifest)) => Ok(Self { version, ..manifest }),
+            Some(Ok(manifest)) => Ok(Self {
+                version,
+                received_damage: decode_prefix(&mut body).unwrap_or_default(),
+                ..manifest
+            }),
             Some(Err(error)) => Err(StorageError::new_corrupt(path, error)),
             None => Err(StorageError::new_corrupt(path, "the manifest is empty")),
         }

@@ -45,6 +45,8 @@ enum Stage {
 
 struct Fetch {
     min_index: LogIndex,
+    /// Whether the replica cannot continue, and no other source is left to try.
+    accepts_damage: bool,
     connection: ConnectionId,
     stage: Stage,
     deadline: MonotonicTime,
@@ -103,16 +105,29 @@ impl Fetcher {
             let mut sources = replica.list_checkpoint_sources();
             sources.retain(|node| peers.get_health(*node).is_some());
             let source = sources[attempts.failure_count.checked_rem(sources.len())?];
-            Some((attempts.next_start_at, *group, min_index, lane.map.get_target(source, lane.id)?))
+            // Entries that it has yet to apply or flush can still yield an intact copy.
+            let is_settled = replica.get_raft().get_next_committed_entry().is_none()
+                && !replica.get_store().is_flushing();
+            let is_last_source = attempts.failure_count + 1 >= sources.len();
+            let accepts_damage = replica.needs_replacement()
+                && (replica.get_store().has_damage() || (is_settled && is_last_source));
+            Some((
+                attempts.next_start_at,
+                *group,
+                min_index,
+                accepts_damage,
+                lane.map.get_target(source, lane.id)?,
+            ))
         });
         let mut needs: Vec<_> = needs.filter(|(start_at, ..)| *start_at <= now).collect();
         needs.sort_by_key(|(start_at, ..)| *start_at);
         needs.truncate(MAX_CONCURRENT_FETCHES - self.fetches.len());
-        for (_, group, min_index, target) in needs {
+        for (_, group, min_index, accepts_damage, target) in needs {
             tracing::debug!(%group, %min_index, source = %target.node, "fetching a checkpoint");
             let (connection, stage) = (network.connect(&target), Stage::Starting(now));
             let deadline = now + REPLY_TIMEOUT;
-            self.fetches.insert(group, Fetch { min_index, connection, stage, deadline });
+            self.fetches
+                .insert(group, Fetch { min_index, accepts_damage, connection, stage, deadline });
         }
     }
 
@@ -134,7 +149,12 @@ impl Fetcher {
             ) => {
                 manifest.extend_from_slice(&data);
                 if is_last {
-                    let import = replica.get_store().begin_import(&manifest);
+                    let mut import = replica.get_store().begin_import(&manifest);
+                    if let Ok(import) = &mut import
+                        && fetch.accepts_damage
+                    {
+                        import.accept_damage();
+                    }
                     import.map_or_else(|error| Stage::Failed(error.to_string()), Stage::Ready)
                 } else {
                     Stage::AwaitingManifest(manifest)

@@ -133,6 +133,7 @@ impl Lane {
             lane.info.map = map;
         }
         let health = NodeHealth {
+            has_damage: self.replicas.values_mut().any(|replica| replica.get_store().has_damage()),
             wall_time: lane.info.now.wall,
             map_version: lane.info.map.version,
             write_latency: lane.writes.get_latency(lane.info.now.monotonic),

@@ -9,10 +9,11 @@
 //!
 //! - A change adds, replaces or removes one voter at most, and a node has one voter at most.
 //! - A voter is removed only if a majority of the remaining voters is caught up.
+//! - A voter stays while every remaining one has damaged files, unless an operator removed its node.
 //! - A leader never removes itself. It transfers its leadership first.
 
 use tailfold_consensus::{FollowerView, RaftNode};
-use tailfold_health::TICKS_PER_SECOND;
+use tailfold_health::{PeerView, TICKS_PER_SECOND};
 use tailfold_protocol::{
     GroupId, NodeId,
     replication::{GroupMessage, Membership, MembershipVersion, ReplicaId},
@@ -104,11 +105,23 @@ impl MembershipPolicy {
     }
 
     /// Proposes the next membership on the way to the placement, if there is one.
-    pub fn advance_membership(&self, raft: &mut RaftNode, lane: &LaneInfo) {
+    pub fn advance_membership(&self, raft: &mut RaftNode, lane: &LaneInfo, peers: &Peers) {
         if raft.can_change_membership() {
             let (current, placement) = (raft.get_membership(), lane.get_placement(self.group));
             let followers: Vec<_> = raft.list_followers().collect();
-            if let Some(next) = plan_membership(current, placement, &followers) {
+            let is_intact = |voter: &ReplicaId| {
+                peers.get_health(voter.get_node()).is_some_and(|health| !health.has_damage)
+            };
+            let deletes_last_intact_copy = |next: &Membership| {
+                let is_removed = |voter: &ReplicaId| {
+                    lane.map.nodes.contains_key(&voter.get_node())
+                        && next.voters.iter().all(|other| other.node_index != voter.node_index)
+                };
+                current.voters.iter().any(is_removed) && !next.voters.iter().any(is_intact)
+            };
+            if let Some(next) = plan_membership(current, placement, &followers)
+                && !deletes_last_intact_copy(&next)
+            {
                 self.propose_membership(raft, next);
             }
         }
@@ -116,7 +129,7 @@ impl MembershipPolicy {
 
     pub fn tick(&mut self, raft: &mut RaftNode, lane: &LaneInfo, peers: &mut Peers) {
         self.tick_count += 1;
-        self.advance_membership(raft, lane);
+        self.advance_membership(raft, lane, peers);
         if !raft.is_leader() {
             self.change_tick = self.tick_count;
         }

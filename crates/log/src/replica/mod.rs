@@ -555,7 +555,7 @@ impl Replica {
     pub fn flush_output(&mut self, lane: &LaneInfo, peers: &mut Peers, writes: &mut WriteQueue) {
         // A restarted node has no vote until its promotion, which therefore waits for no tick.
         if !self.raft.get_membership().learners.is_empty() {
-            self.membership.advance_membership(&mut self.raft, lane);
+            self.membership.advance_membership(&mut self.raft, lane, peers);
         }
         let output = self.raft.take_output(writes.get_write_sequence());
         if let Some(write) = output.write {

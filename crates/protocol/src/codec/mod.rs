@@ -140,6 +140,14 @@ pub fn decode_value_in<'a, T: Deserialize<'a>>(
     Scope::new(version).enter(|| decode_value(bytes))
 }
 
+/// Like [`decode_prefix`], in `version`.
+pub fn decode_prefix_in<'a, T: Deserialize<'a>>(
+    version: FormatVersion,
+    bytes: &mut &'a [u8],
+) -> Result<T, DecodeError> {
+    Scope::new(version).enter(|| decode_prefix(bytes))
+}
+
 /// Like [`decode_sequence`], in `version`.
 #[inline]
 pub fn decode_sequence_in<'a, T: Deserialize<'a>>(

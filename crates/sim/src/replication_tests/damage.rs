@@ -52,3 +52,50 @@ fn a_follower_catches_up_from_a_leader_with_damaged_workload_runs_and_modules() 
         simulation.require_convergence()
     });
 }
+
+/// Damages the leader's newest segment, which only the dead node has intact, and resumes output.
+fn resume_with_damaged_segment(
+    simulation: &mut Simulation,
+    nodes: &[NodeId],
+) -> Result<(), Violation> {
+    simulation.create_lagging_majority(nodes)?;
+    let path = simulation.list_shard_files(nodes[0], "segment").into_iter().max().unwrap();
+    // The file's header, which no read needs.
+    simulation.world.get_host(nodes[0]).disk.flip_bit(&path, 8);
+    simulation.heal_network();
+    simulation.require_progress()?;
+    for node in &nodes[..2] {
+        assert!(simulation.fetch_status(*node)?.unwrap().corruption.is_some(), "{node} is intact");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_accepts_a_damaged_segment_and_repairs_it_after_its_own_restart() {
+    run_scenario(3, 3, |simulation, nodes| {
+        resume_with_damaged_segment(simulation, nodes)?;
+        simulation.world.kill_process(nodes[1]);
+        simulation.start_node(nodes[1])?;
+        simulation.run_for(SECOND)?;
+        assert!(simulation.fetch_status(nodes[1])?.unwrap().corruption.is_some());
+        simulation.start_node(nodes[2])?;
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+fn the_node_with_the_only_intact_copy_stays_a_voter_until_the_others_are_repaired() {
+    run_scenario(4, 3, |simulation, nodes| {
+        resume_with_damaged_segment(simulation, nodes)?;
+        let spare =
+            simulation.list_log_nodes().into_iter().find(|node| !nodes.contains(node)).unwrap();
+        let mut placement = simulation.world.config.initial_map.shards[0].clone();
+        placement.replicas[2] = spare;
+        simulation.apply_change(Change::SetPlacements(vec![(SHARD, placement)]))?;
+        simulation.measure_append_latency(20 * SECOND)?;
+        let voters = simulation.fetch_status(nodes[0])?.unwrap().voters;
+        assert!(voters.len() == 4 && voters.contains(&nodes[2]), "{voters:?}");
+        simulation.start_node(nodes[2])?;
+        simulation.require_convergence()
+    });
+}

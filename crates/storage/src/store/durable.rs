@@ -65,7 +65,13 @@ impl DurableCheckpoint {
 
     /// Returns the argument of [`GroupStore::open_backup`].
     pub fn encode_manifest(&self) -> Bytes {
-        Manifest { remote_files: None, ..Manifest::clone(&self.manifest) }.encode().into()
+        Manifest {
+            remote_files: None,
+            received_damage: Default::default(),
+            ..Manifest::clone(&self.manifest)
+        }
+        .encode()
+        .into()
     }
 
     /// Oldest first within each kind of file.

@@ -296,6 +296,10 @@ impl GroupStore {
         self.sealed.len() >= MAX_SEALED_COUNT
     }
 
+    pub fn has_damage(&self) -> bool {
+        self.corruption.is_some()
+    }
+
     /// Describes a damaged file, from the next `poll` after its detection until it is replaced.
     pub fn get_corruption(&self) -> Option<String> {
         self.corruption.clone()
@@ -340,6 +344,9 @@ impl GroupStore {
     fn edit_manifest(&mut self, edit: impl FnOnce(&mut Manifest)) {
         let mut manifest = Manifest::clone(&self.manifest);
         edit(&mut manifest);
+        if manifest.list_files().all(|file| file.get_damage().is_none()) {
+            manifest.received_damage = Default::default();
+        }
         self.manifest = Arc::new(manifest);
         self.update_corruption();
         self.scheduler.request_scheduling();

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 
 use tailfold_protocol::{GroupId, Timestamp, machine::Executor};
 
+use super::transfer::RECEIVED_DAMAGE;
 use super::{GroupStore, jobs::Scheduler, scrub::Scrubber};
 use crate::{
     Checkpoint, Storage, StorageError, WorkloadVisitor,
@@ -15,6 +16,7 @@ use crate::{
     memtable::Memtable,
     tail_table::TailTable,
 };
+use crate::{file::StoredFile, segment::Segment};
 
 impl GroupStore {
     /// Opens or creates the store, and returns its latest durable checkpoint, whose workloads it
@@ -48,6 +50,16 @@ impl GroupStore {
                 }
             }
         }
+        for Segment { file, .. } in &manifest.received_damage.replaced_segments {
+            directory.adopt_file(file);
+            file_names.remove(&file.get_name());
+        }
+        let is_damaged =
+            |file: &&Arc<StoredFile>| manifest.received_damage.file_hashes.contains(&file.hash);
+        manifest
+            .list_files()
+            .filter(is_damaged)
+            .for_each(|file| drop(file.report_damage(RECEIVED_DAMAGE)));
         file_names.iter().for_each(|name| directory.add_unreferenced_path(path.join(name)));
         if let Some(identity) = &storage.archive_identity {
             identity.record_opened_store(&manifest);

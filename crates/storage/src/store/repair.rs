@@ -11,7 +11,7 @@ use super::{CheckpointImport, GroupStore};
 use crate::{file::StoredFile, keys::KeyRun, segment::Segment, workloads::WorkloadRun};
 
 /// An entry of the manifest whose file covers a range of log indexes.
-trait RangeFile {
+pub(super) trait RangeFile {
     fn get_file(&self) -> &Arc<StoredFile>;
     fn get_indexes(&self) -> RangeInclusive<LogIndex>;
 }
@@ -123,7 +123,7 @@ fn find_damage_end(files: &[impl RangeFile]) -> Option<LogIndex> {
 
 /// Replaces the files of `local` with those of `peer`, up to their last common boundary at or before
 /// `peer_index`. Returns false, and changes nothing, unless that replaces a damaged file.
-fn replace_prefix<T: RangeFile + Clone>(
+pub(super) fn replace_prefix<T: RangeFile + Clone>(
     local: &mut Vec<T>,
     peer: &[T],
     peer_index: LogIndex,

@@ -2,9 +2,12 @@
 //!
 //! The receiver requests the pieces of each file that it does not hold intact, and verifies each
 //! file against the hash in the sender's manifest. Its own manifest changes only at the end.
+//!
+//! A replica that finds no intact source can accept damaged files, whose intact blocks stay readable.
+//! It marks them for repair, and keeps the segments that they replace until then.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     path::Path,
     sync::Arc,
 };
@@ -13,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::GroupStore;
+use super::{GroupStore, repair::replace_prefix};
 use crate::{
     Checkpoint, StorageError, WorkloadVisitor,
     file::{FileReader, FileVerifier, FileWriter, PIECE_SIZE_BYTES, StoredFile},
@@ -23,9 +26,12 @@ use crate::{
     segment::{Segment, Stage},
     tail_table::TailTable,
 };
+use crate::{file::FileKind, manifest::ReceivedDamage};
 
 /// Names the sender in errors about what it sent.
 const PEER_PATH: &str = "the peer's checkpoint";
+
+pub(super) const RECEIVED_DAMAGE: &str = "the only available copy was damaged on its peer";
 
 /// One piece of a file of a checkpoint. `file_index` is the file's position in the manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,12 +53,19 @@ impl CheckpointExport {
         get_checkpoint(&self.manifest)
     }
 
+    /// The encoding names every file that is known to be damaged.
     pub fn encode_manifest(&self) -> Vec<u8> {
-        self.manifest.encode()
+        let damaged = self
+            .manifest
+            .list_files()
+            .filter(|file| file.get_damage().is_some() && !file.is_object_missing());
+        let file_hashes = damaged.map(|file| file.hash).collect();
+        let received_damage = ReceivedDamage { file_hashes, replaced_segments: Vec::new() };
+        Manifest { received_damage, ..Manifest::clone(&self.manifest) }.encode()
     }
 
     /// Returns a piece of at most 1 MiB. Blocks. A file that is read in order is also verified, so
-    /// that the sender learns of its own damage.
+    /// that the sender learns of its own damage. A damaged piece is returned as it is, and an unreadable one as zeros.
     pub fn read_piece(&self, piece: PieceId) -> Result<Bytes, StorageError> {
         let offset = u64::from(piece.piece_index) * PIECE_SIZE_BYTES;
         let file = self.manifest.list_files().nth(piece.file_index as usize);
@@ -61,16 +74,22 @@ impl CheckpointExport {
             .ok_or_else(|| create_piece_error(piece))?;
         let continued = self.verification.lock().take_if(|(expected, _)| *expected == piece);
         let verifier = continued.map(|(_, verifier)| verifier);
-        let Some(mut verifier) = verifier.or_else(|| (offset == 0).then(FileVerifier::default))
-        else {
-            return FileReader::new(file, WriteMode::Direct)
-                .read_piece(offset)
-                .map(Bytes::copy_from_slice);
-        };
-        let data = verifier.verify_piece(file, Bytes::copy_from_slice)?;
-        *self.verification.lock() =
-            Some((PieceId { piece_index: piece.piece_index + 1, ..piece }, verifier));
-        Ok(data)
+        if let Some(mut verifier) = verifier.or_else(|| (offset == 0).then(FileVerifier::default)) {
+            match verifier.verify_piece(file, Bytes::copy_from_slice) {
+                Err(StorageError::Corrupt { .. }) => {}
+                result => {
+                    let next_piece = PieceId { piece_index: piece.piece_index + 1, ..piece };
+                    return result
+                        .inspect(|_| *self.verification.lock() = Some((next_piece, verifier)));
+                }
+            }
+        }
+        match FileReader::new(file, WriteMode::Direct).read_piece(offset) {
+            Err(StorageError::Corrupt { .. }) => {
+                Ok(vec![0; PIECE_SIZE_BYTES.min(file.size_bytes - offset) as usize].into())
+            }
+            result => result.map(Bytes::copy_from_slice),
+        }
     }
 }
 
@@ -83,6 +102,7 @@ pub struct CheckpointImport {
     /// Writes the first missing file.
     writer: Option<FileWriter>,
     next_piece_index: u32,
+    accepts_damage: bool,
 }
 
 /// A complete import whose workload table has been read.
@@ -102,6 +122,11 @@ impl CheckpointImport {
         get_checkpoint(&self.manifest)
     }
 
+    /// Makes the import keep files that are damaged on the sender.
+    pub fn accept_damage(&mut self) {
+        self.accepts_damage = true;
+    }
+
     /// Returns the next `limit` pieces to write, in order; none when the import is complete.
     pub fn list_missing_pieces(&self, limit: usize) -> Vec<PieceId> {
         let pieces = self.missing_files.iter().flat_map(|&(file_index, ref file)| {
@@ -116,6 +141,17 @@ impl CheckpointImport {
             return Err(create_piece_error(piece));
         }
         let file = &self.missing_files[0].1;
+        // A workload run is read whole, and its sender rewrites it from memory.
+        let accepts_damage = self.accepts_damage && file.kind != FileKind::Workloads;
+        let create_error = || {
+            StorageError::new_corrupt(
+                Path::new(PEER_PATH),
+                format!("file hash mismatch: file_index={}", piece.file_index),
+            )
+        };
+        if !accepts_damage && self.manifest.received_damage.file_hashes.contains(&file.hash) {
+            return Err(create_error());
+        }
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
             None => FileWriter::create(file.get_directory(), file.get_path())?,
@@ -124,13 +160,15 @@ impl CheckpointImport {
         self.next_piece_index += 1;
         if self.next_piece_index < count_pieces(file) {
             self.writer = Some(writer);
-        } else if writer.finish()? == (file.size_bytes, file.hash) {
-            self.missing_files.pop_front();
-            self.next_piece_index = 0;
-        } else {
-            let reason = format!("file hash mismatch: file_index={}", piece.file_index);
-            return Err(StorageError::new_corrupt(Path::new(PEER_PATH), reason));
+            return Ok(());
         }
+        match writer.finish()? == (file.size_bytes, file.hash) {
+            true => {}
+            false if accepts_damage => drop(file.report_damage(RECEIVED_DAMAGE)),
+            false => return Err(create_error()),
+        }
+        self.missing_files.pop_front();
+        self.next_piece_index = 0;
         Ok(())
     }
 
@@ -147,6 +185,7 @@ impl CheckpointImport {
         assert!(self.missing_files.is_empty(), "the import is complete");
         self.keep_local_base(local);
         self.manifest.remote_files.clone_from(&local.remote_files);
+        self.manifest.received_damage = Default::default();
         self.manifest
     }
 
@@ -197,13 +236,20 @@ impl GroupStore {
                 local_file
             });
         }
-        Ok(CheckpointImport { manifest, missing_files, writer: None, next_piece_index: 0 })
+        Ok(CheckpointImport {
+            manifest,
+            missing_files,
+            writer: None,
+            next_piece_index: 0,
+            accepts_damage: false,
+        })
     }
 
     /// Replaces all content with a complete import, which is durable once
     /// [`Self::get_durable_index`] reaches the returned checkpoint's index.
     pub fn install_checkpoint(&mut self, loaded: LoadedImport) -> Checkpoint {
-        let installed = loaded.import.into_manifest(&self.manifest);
+        let mut installed = loaded.import.into_manifest(&self.manifest);
+        keep_intact_files(&mut installed, &self.manifest);
         let replaced_tails = std::mem::replace(&mut self.flushed_tails, loaded.tails);
         self.drop_in_background(replaced_tails);
         self.version = installed.version;
@@ -216,6 +262,24 @@ impl GroupStore {
         self.scheduler.wake_lane();
         get_checkpoint(&self.manifest).clone()
     }
+}
+
+/// Uses the files of `local` instead of damaged ones of `installed` that they cover, and retains its
+/// other segments while damage remains.
+fn keep_intact_files(installed: &mut Manifest, local: &Manifest) {
+    if local.list_files().all(|file| file.get_damage().is_none()) {
+        if replace_prefix(&mut installed.segments, &local.segments, local.get_index()) {
+            installed.expired_objects.clone_from(&local.expired_objects);
+        }
+        replace_prefix(&mut installed.key_runs, &local.key_runs, local.get_index());
+    }
+    let damaged = installed.list_files().filter(|file| file.get_damage().is_some());
+    let file_hashes = damaged.map(|file| file.hash).collect();
+    let file_ids: BTreeSet<_> = installed.list_files().map(|file| file.id).collect();
+    let segments = local.received_damage.replaced_segments.iter().chain(&local.segments);
+    let replaced_segments =
+        segments.filter(|segment| !file_ids.contains(&segment.file.id)).cloned().collect();
+    installed.received_damage = ReceivedDamage { file_hashes, replaced_segments };
 }
 
 fn get_checkpoint(manifest: &Manifest) -> &Checkpoint {
