@@ -38,7 +38,7 @@ impl Resource {
     }
 }
 
-pub struct HistoryRequest {
+pub struct RestoreRequest {
     app: AppId,
     priority: Priority,
     connection: ConnectionId,
@@ -48,7 +48,7 @@ pub struct HistoryRequest {
 
 #[derive(Default)]
 pub struct Fetcher {
-    histories: BTreeMap<WorkloadIndex, HistoryRequest>,
+    histories: BTreeMap<WorkloadIndex, RestoreRequest>,
     /// By [`Priority`].
     history_counts: ApplicationTable<[usize; 2]>,
     /// Not yet sent. Modules precede chunks.
@@ -81,18 +81,18 @@ impl Fetcher {
             };
         self.history_counts.get_mut(app)[priority as usize] += 1;
         self.histories
-            .insert(workload, HistoryRequest { app, priority, connection, sent_at: now, from });
+            .insert(workload, RestoreRequest { app, priority, connection, sent_at: now, from });
         let is_bulk = priority == Priority::Bulk;
         let request = AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk };
         port.send_message(network, connection, request);
     }
 
     /// Returns the request that a history on `connection` answers.
-    pub fn take_history_request(
+    pub fn take_restore_request(
         &mut self,
         connection: ConnectionId,
         workload: WorkloadIndex,
-    ) -> Option<HistoryRequest> {
+    ) -> Option<RestoreRequest> {
         self.histories.get(&workload).filter(|request| request.connection == connection)?;
         self.histories.remove(&workload).inspect(|request| {
             self.history_counts.get_mut(request.app)[request.priority as usize] -= 1

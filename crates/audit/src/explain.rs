@@ -10,7 +10,7 @@ use tailfold_runtime::{DueTimer, QueryError};
 
 use crate::{
     AuditError, Auditor, CauseReport, ExplainedInput, Explanation, Payload, Period, StatePoint,
-    history::History,
+    history::WorkloadHistory,
     replay::{Replay, Transaction, visit_inputs},
     source::WorkloadSource,
     state_diff::{Value, list_changes, parse_state},
@@ -167,7 +167,7 @@ impl Auditor {
         period: Period,
         input_limit: u32,
     ) -> Result<Explanation, AuditError> {
-        let mut history = match (History::open(self, source, period).await, period.from) {
+        let mut history = match (WorkloadHistory::open(self, source, period).await, period.from) {
             // The state at `requested` exists, and the input that follows it does not.
             (
                 Err(AuditError::OffsetNotProcessed { first, last, .. }),

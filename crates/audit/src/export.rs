@@ -12,7 +12,7 @@ use tailfold_runtime::{Runtime, Workload};
 use crate::{
     AuditError, Auditor, Period, WorkloadVerification,
     export_file::{Frame, FrameReader, FrameWriter},
-    history::History,
+    history::WorkloadHistory,
     replay::{PendingMigration, Replay, create_mismatch},
     source::WorkloadSource,
 };
@@ -60,7 +60,7 @@ impl Auditor {
         let admission = self.admit_scan(app_id).await?;
         let source = WorkloadSource::new(client, app_id, key.into(), &admission);
         let start_replay = || async {
-            let history = History::open(self, &source, period).await?;
+            let history = WorkloadHistory::open(self, &source, period).await?;
             Ok((history.start_replay().await?, history))
         };
         let (mut replay, history) = source.retry_after_trim(start_replay).await?;

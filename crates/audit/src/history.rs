@@ -34,7 +34,7 @@ const CONCURRENT_CHUNK_READS: usize = 8;
 const CHAIN_CHECK_SEARCH_INPUTS: [u64; 2] = [2, 2048];
 
 /// One workload's history as of one moment, with a resolved period.
-pub struct History {
+pub struct WorkloadHistory {
     pub auditor: Auditor,
     pub source: WorkloadSource,
     /// The requested period, as input offsets.
@@ -50,7 +50,7 @@ pub struct History {
     may_have_snapshots: bool,
 }
 
-impl History {
+impl WorkloadHistory {
     /// Resolves `period`, after waiting until the inputs before its times are processed. Refuses a key
     /// without inputs, so that a mistyped key has no state.
     pub async fn open(

@@ -9,7 +9,7 @@ use tailfold_runtime::{QueryError, Workload};
 
 use crate::{
     AuditError, Auditor, DeploymentReport, Period, StatePoint, StateReport,
-    history::{History, wait_until_processed},
+    history::{WorkloadHistory, wait_until_processed},
     replay::{Replay, get_failure},
     source::WorkloadSource,
 };
@@ -48,7 +48,7 @@ impl StateReport {
     }
 }
 
-impl History {
+impl WorkloadHistory {
     /// Returns the state at `range.start`, after the committed timers that are due by `time`.
     pub async fn query_state(
         &self,
@@ -113,7 +113,7 @@ impl Auditor {
     ) -> Result<StateReport, AuditError> {
         let attempt = || async {
             let mut history =
-                History::open(self, source, Period { from: point, to: point }).await?;
+                WorkloadHistory::open(self, source, Period { from: point, to: point }).await?;
             if let StatePoint::Time(time) = point
                 && history.range.end.0 == 0
             {

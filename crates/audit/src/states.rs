@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::{
     AuditError, Auditor, StatePoint, StateReport,
     bulk_replay::{BulkReplay, ListedWorkload},
-    history::{History, PROCESSING_TIMEOUT, wait_until_processed},
+    history::{PROCESSING_TIMEOUT, WorkloadHistory, wait_until_processed},
     source::WorkloadSource,
 };
 
@@ -168,8 +168,12 @@ impl ScanParameters {
                 .unwrap_or(info);
         }
         if info.position.deployment.0 as usize <= self.deployments.len() {
-            let mut history =
-                History::from_description(&auditor, &source, &info, self.deployments.clone());
+            let mut history = WorkloadHistory::from_description(
+                &auditor,
+                &source,
+                &info,
+                self.deployments.clone(),
+            );
             if FoldPoint::from(offset) < info.position.get_point() {
                 (history.range, history.first_offset) = (offset..offset, Default::default());
             }

@@ -5,7 +5,8 @@ use tailfold_client::Client;
 use tailfold_protocol::Timestamp;
 
 use crate::{
-    AuditError, Auditor, Mismatch, Period, Verification, history::History, source::WorkloadSource,
+    AuditError, Auditor, Mismatch, Period, Verification, history::WorkloadHistory,
+    source::WorkloadSource,
 };
 
 const CONCURRENT_WORKLOADS: usize = 16;
@@ -57,7 +58,7 @@ impl Auditor {
         source: &WorkloadSource,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Verification, AuditError> {
-        let history = History::open(self, source, Period::HORIZON).await?;
+        let history = WorkloadHistory::open(self, source, Period::HORIZON).await?;
         let replay = history.start_replay().await?;
         let start = replay.workload.get_position();
         let reader = history.create_reader(history.range.clone(), true);

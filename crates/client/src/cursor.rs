@@ -8,7 +8,7 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, Error, GroupId, OutputSequence, codec,
-    history::{HistoryId, OutputPosition},
+    history::{BranchId, OutputPosition},
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -24,7 +24,7 @@ pub struct Cursor {
     positions: BTreeMap<GroupId, OutputSequence>,
     /// The branch of each element of `positions` that has one.
     #[serde(default)]
-    histories: BTreeMap<GroupId, HistoryId>,
+    histories: BTreeMap<GroupId, BranchId>,
 }
 
 impl Cursor {
@@ -138,7 +138,7 @@ mod tests {
     fn parses_its_text_and_refuses_any_truncation_or_changed_character() {
         let mut cursor = create_cursor([0, 300, u64::MAX]);
         assert_eq!(cursor.to_string().parse().as_ref(), Ok(&cursor));
-        let history = Some(HistoryId::default().create_successor(Default::default(), u32::MAX));
+        let history = Some(BranchId::default().create_successor(Default::default(), u32::MAX));
         cursor.set_position(GroupId(1), OutputPosition { sequence: OutputSequence(7), history });
         let text = cursor.to_string();
         assert_eq!(text.parse(), Ok(cursor));
@@ -163,7 +163,7 @@ mod tests {
     fn fuzz_cursors() {
         let mut cursor = create_cursor([0, 300, u64::MAX]);
         let without_history = (FORMAT_WITHOUT_HISTORY, cursor.scope, cursor.positions.clone());
-        cursor.histories.insert(GroupId(1), HistoryId::default());
+        cursor.histories.insert(GroupId(1), BranchId::default());
         let corpus = [
             codec::encode_value(&without_history),
             codec::encode_value(&(FORMAT_WITH_HISTORY, &cursor)),

@@ -61,7 +61,7 @@ struct InboxState {
     charge: MemoryCharge,
     /// Increases when the inbox overflows. The results of earlier streams are then discarded, and the
     /// subscriber opens new ones from its cursor once it has consumed `chunks`.
-    generation: u64,
+    discard_count: u64,
     /// The position before each shard's first chunk.
     start_positions: BTreeMap<GroupId, OutputPosition>,
     /// Where to resume in each shard that has refused the subscription's position.
@@ -71,10 +71,10 @@ struct InboxState {
 
 impl Inbox {
     fn new(share: SubscriptionShare) -> Self {
-        let (chunks, generation, start_positions, resume_positions, error) = Default::default();
+        let (chunks, discard_count, start_positions, resume_positions, error) = Default::default();
         let charge = share.memory.charge(0);
         let state =
-            InboxState { chunks, charge, generation, start_positions, resume_positions, error };
+            InboxState { chunks, charge, discard_count, start_positions, resume_positions, error };
         Self { share, state: state.into(), changed: Notify::new() }
     }
 
@@ -82,15 +82,15 @@ impl Inbox {
         self.state.lock().expect("no thread panics while it holds the lock")
     }
 
-    fn push_result(&self, generation: u64, result: Result<OutputChunk, Error>) {
+    fn push_result(&self, discard_count: u64, result: Result<OutputChunk, Error>) {
         let mut state = self.lock_state();
-        let is_current = generation == state.generation;
+        let is_current = discard_count == state.discard_count;
         match result {
             Ok(chunk) => {
                 state.record_start_position(&chunk);
                 let size_bytes = state.charge.get_size_bytes();
                 if is_current && !chunk.outputs.is_empty() && self.share.is_exceeded(size_bytes) {
-                    state.generation += 1;
+                    state.discard_count += 1;
                 } else if is_current {
                     state.push_chunk(chunk);
                 }
@@ -181,7 +181,7 @@ pub struct Subscription {
     key_prefix: String,
     max_window_bytes: u32,
     /// Of `streams`.
-    generation: u64,
+    discard_count: u64,
 }
 
 impl Client {
@@ -222,7 +222,7 @@ impl Client {
             cursor: Cursor::new(&self.shared.cluster_id, app, &options.key_prefix),
             app,
             key_prefix: options.key_prefix.clone(),
-            generation: 0,
+            discard_count: 0,
             max_window_bytes: options.window_bytes_per_shard.max(1),
         };
         if let Some(shard) =
@@ -272,8 +272,8 @@ impl Subscription {
             SubscriptionId(self.client.shared.next_subscription_id.fetch_add(1, Ordering::Relaxed));
         let credit_bytes = self.get_window_bytes();
         self.streams.insert(shard, ShardStream { id, credit_bytes: credit_bytes.into() });
-        let (inbox, generation) = (self.inbox.clone(), self.generation);
-        let sink = Box::new(move |result| inbox.push_result(generation, result));
+        let (inbox, discard_count) = (self.inbox.clone(), self.discard_count);
+        let sink = Box::new(move |result| inbox.push_result(discard_count, result));
         let (app, key_prefix) = (self.app, self.key_prefix.clone());
         let subscription = ShardSubscription { shard, app, key_prefix, start, credit_bytes, sink };
         self.client.get_driver(shard).send_command(move |core, _| core.subscribe(id, subscription));
@@ -314,12 +314,12 @@ impl Subscription {
     fn consume_chunk(&mut self, chunk: OutputChunk) -> OutputChunk {
         self.cursor.set_position(chunk.shard, chunk.get_position(chunk.next_sequence));
         let state = self.inbox.lock_state();
-        let (generation, is_drained) = (state.generation, state.chunks.is_empty());
+        let (discard_count, is_drained) = (state.discard_count, state.chunks.is_empty());
         drop(state);
-        if generation == self.generation {
+        if discard_count == self.discard_count {
             self.renew_credit(&chunk);
         } else if is_drained {
-            self.generation = generation;
+            self.discard_count = discard_count;
             for shard in self.close_streams() {
                 let position =
                     self.cursor.get_position(shard).expect("an open stream has a position");

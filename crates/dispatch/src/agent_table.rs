@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //!
-//! - `epoch` increases whenever the result of a selection can change.
+//! - `version` increases whenever the result of a selection can change.
 //! - A link is dialed, or its index reused, only while its status is `Down`. Its assignments end
 //!   then, and each route drops them at its next use.
 
@@ -26,7 +26,7 @@ pub(crate) struct AgentTable {
     pub links: Vec<Link>,
     pub overrides: BTreeMap<WorkloadIndex, NodeId>,
     pub spreads: BTreeMap<AppId, Spread>,
-    pub epoch: u32,
+    pub version: u32,
     pub counters: DispatchCounters,
 }
 
@@ -38,7 +38,7 @@ impl AgentTable {
             links: Vec::new(),
             overrides: placement.overrides.clone(),
             spreads: placement.spreads.clone(),
-            epoch: 1,
+            version: 1,
             counters: DispatchCounters::default(),
         }
     }
@@ -73,7 +73,7 @@ impl AgentTable {
     }
 
     pub fn set_spread(&mut self, app: AppId, spread: Spread) {
-        self.epoch += u32::from(self.get_spread(app) != spread);
+        self.version += u32::from(self.get_spread(app) != spread);
         if spread == Spread::default() {
             self.spreads.remove(&app);
         } else {
@@ -101,11 +101,11 @@ impl AgentTable {
         let mut is_changed = false;
         for (link, status) in self.links.iter_mut().zip(statuses) {
             if link.status == Status::Down {
-                link.lease_epoch = self.epoch + 1;
+                link.lease_table_version = self.version + 1;
             }
             is_changed |= std::mem::replace(&mut link.status, status) != status;
         }
-        self.epoch += u32::from(is_changed);
+        self.version += u32::from(is_changed);
         is_changed
     }
 

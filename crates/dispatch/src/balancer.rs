@@ -39,7 +39,7 @@ impl Balancer {
             agent_table.overrides.pop_last();
         }
         agent_table.overrides.insert(workload, agent);
-        agent_table.epoch += 1;
+        agent_table.version += 1;
         agent_table.counters.record_move("load");
     }
 }

@@ -97,7 +97,7 @@ impl AgentConnector {
             is_changed |= std::mem::replace(&mut link.is_owner_by_spread, is_owner) != is_owner;
             is_changed |= copy_node_info(context, link);
         }
-        agent_table.epoch += u32::from(is_changed);
+        agent_table.version += u32::from(is_changed);
         true
     }
 

@@ -57,7 +57,7 @@ use self::{
     dormancy::DormancyScanner,
     fragmentation::FragmentationScanner,
     link::Urgency,
-    restore_reads::{HistoryReader, HistoryRequest},
+    restore_reads::{RestoreReader, RestoreRequest},
     router::Router,
     spread::SpreadController,
     sweep::Sweeper,
@@ -134,7 +134,7 @@ pub struct Dispatcher {
     spread_controller: SpreadController,
     dormancy_scanner: DormancyScanner,
     fragmentation_scanner: FragmentationScanner,
-    history_reader: HistoryReader,
+    restore_reader: RestoreReader,
 
     proposed_placement: Placement,
     next_tick_at: MonotonicTime,
@@ -174,7 +174,7 @@ impl Dispatcher {
             spread_controller: SpreadController::default(),
             dormancy_scanner: DormancyScanner::default(),
             fragmentation_scanner: FragmentationScanner::default(),
-            history_reader: HistoryReader::default(),
+            restore_reader: RestoreReader::default(),
 
             proposed_placement: state.placement.clone(),
             next_tick_at: now,
@@ -212,9 +212,9 @@ impl Dispatcher {
             AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk } => {
                 let end = end.min(self.router.get_input_tail(shard.state, workload));
                 let request =
-                    HistoryRequest { connection, workload, from, end, limit_bytes, is_bulk };
+                    RestoreRequest { connection, workload, from, end, limit_bytes, is_bulk };
                 let workload = shard.state.get_workload(workload);
-                self.history_reader.start_read(context, shard.store, workload, request);
+                self.restore_reader.start_read(context, shard.store, workload, request);
             }
             AgentMessage::Upload { part: SnapshotPart::Chunk(chunk), .. }
                 if chunk.len() > MAX_CHUNK_BYTES =>
@@ -311,7 +311,7 @@ impl Dispatcher {
     ) -> Option<MonotonicTime> {
         let state = shard.state;
         self.committed_time = state.time;
-        self.history_reader.collect_reads(context, state, shard.store);
+        self.restore_reader.collect_reads(context, state, shard.store);
         let is_new_map = self.connector.apply_cluster_map(context, &mut self.router.agent_table);
         let deployment_count = state.deployments.iter().map(Vec::len).sum();
         let is_deployed =

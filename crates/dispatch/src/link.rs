@@ -77,8 +77,8 @@ pub(crate) struct Link {
     pub is_draining: bool,
     /// Changes in `AgentTable::update_statuses` only.
     pub status: Status,
-    /// The epoch at which `status` last left `Down`.
-    pub lease_epoch: u32,
+    /// The table version at which `status` last left `Down`.
+    pub lease_table_version: u32,
     pub health: Health,
     pub channel: Channel,
     pub redial_at: MonotonicTime,
@@ -94,7 +94,7 @@ impl Link {
             is_owner_by_spread: Default::default(),
             is_draining: false,
             status: Status::Down,
-            lease_epoch: 0,
+            lease_table_version: 0,
             health: Health::default(),
             channel: Channel::default(),
             redial_at: MonotonicTime(0),

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     AppId, ConnectionId, Error, InputOffset, WorkloadIndex,
-    agent::{AgentMessage, History},
+    agent::{AgentMessage, RestoreData},
     machine::JobClass,
     message::Message,
 };
@@ -21,12 +21,12 @@ use tailfold_storage::{GroupStore, Query, ReadPlan, ReadResult};
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
 /// The size of a snapshot that takes as long to restore as one input takes to replay.
 const SNAPSHOT_BYTES_PER_INPUT: u64 = 64;
-const MAX_HISTORY_BYTES: usize = 1 << 20;
+const MAX_RESTORE_INPUT_BYTES: usize = 1 << 20;
 const MAX_PENDING_READS: usize = 4096;
 /// Leaves the rest to live requests.
 const MAX_PENDING_BULK_READS: usize = MAX_PENDING_READS / 2;
 
-pub(crate) struct HistoryRequest {
+pub(crate) struct RestoreRequest {
     pub connection: ConnectionId,
     pub workload: WorkloadIndex,
     pub from: Option<InputOffset>,
@@ -37,41 +37,41 @@ pub(crate) struct HistoryRequest {
 
 struct PendingRead {
     app: AppId,
-    request: HistoryRequest,
+    request: RestoreRequest,
     needs_snapshot: bool,
     /// The offset of the latest snapshot. Earlier inputs can be in an unreachable archive.
     snapshot_offset: InputOffset,
     next_offset: InputOffset,
-    history: Box<History>,
+    restore_data: Box<RestoreData>,
 }
 
 #[derive(Default)]
-pub(crate) struct HistoryReader {
+pub(crate) struct RestoreReader {
     reader: StoreReader<PendingRead>,
     /// Requests that start at an input which was sent before its commit and is not yet applied.
-    early_requests: Vec<HistoryRequest>,
+    early_requests: Vec<RestoreRequest>,
     /// The bulk reads that need files and have no job yet.
     batches: BTreeMap<AppId, Vec<(ReadPlan, PendingRead)>>,
 }
 
-impl HistoryReader {
+impl RestoreReader {
     pub fn start_read(
         &mut self,
         context: &mut Context<'_>,
         store: &GroupStore,
         workload: Option<&Workload>,
-        mut request: HistoryRequest,
+        mut request: RestoreRequest,
     ) {
         let Some(workload) = workload else {
             let error = Error::NotFound(format!("workload {}", request.workload));
-            return send_history(context, &request, Err(error));
+            return send_restore_data(context, &request, Err(error));
         };
         let batched_count: usize = self.batches.values().map(Vec::len).sum();
         let max_count = if request.is_bulk { MAX_PENDING_BULK_READS } else { MAX_PENDING_READS };
         if self.reader.get_running_count() + self.early_requests.len() + batched_count >= max_count
         {
             let error = Error::Overloaded(format!("{max_count} history reads are pending"));
-            return send_history(context, &request, Err(error));
+            return send_restore_data(context, &request, Err(error));
         }
         if request.from.is_some_and(|from| (workload.input_tail..request.end).contains(&from)) {
             return self.early_requests.push(request);
@@ -93,7 +93,7 @@ impl HistoryReader {
             needs_snapshot,
             snapshot_offset: snapshots.latest_offset,
             next_offset,
-            history: Box::default(),
+            restore_data: Box::default(),
         };
         self.continue_read(context, store, read);
     }
@@ -111,11 +111,12 @@ impl HistoryReader {
             match result.and_then(|result| read.record_result(result)) {
                 Ok(()) => self.continue_read(context, store, read),
                 Err(_) if !read.needs_snapshot && read.next_offset < read.snapshot_offset => {
-                    let (next_offset, history) = (read.snapshot_offset, Box::default());
-                    let read = PendingRead { needs_snapshot: true, next_offset, history, ..read };
+                    let (next_offset, restore_data) = (read.snapshot_offset, Box::default());
+                    let read =
+                        PendingRead { needs_snapshot: true, next_offset, restore_data, ..read };
                     self.continue_read(context, store, read);
                 }
-                Err(error) => send_history(context, &read.request, Err(error)),
+                Err(error) => send_restore_data(context, &read.request, Err(error)),
             }
         }
         for mut batch in std::mem::take(&mut self.batches).into_values() {
@@ -126,7 +127,7 @@ impl HistoryReader {
 
     fn continue_read(&mut self, context: &mut Context<'_>, store: &GroupStore, read: PendingRead) {
         let Some(query) = read.build_next_query() else {
-            return send_history(context, &read.request, Ok(read.history));
+            return send_restore_data(context, &read.request, Ok(read.restore_data));
         };
         let plan = store.plan_read(query);
         match read.request.is_bulk && !plan.is_in_memory() {
@@ -138,20 +139,20 @@ impl HistoryReader {
 
 impl PendingRead {
     fn build_next_query(&self) -> Option<Query> {
-        let (workload, history) = (self.request.workload, &self.history);
-        match &history.snapshot {
+        let (workload, restore_data) = (self.request.workload, &self.restore_data);
+        match &restore_data.snapshot {
             None if self.needs_snapshot => {
                 return Some(Query::SnapshotAtOrBefore { workload, offset: self.next_offset });
             }
             Some(snapshot) if snapshot.size_bytes <= MAX_INLINE_SNAPSHOT_BYTES => {
-                if let Some(offset) = snapshot.chunk_offsets.get(history.chunks.len()) {
+                if let Some(offset) = snapshot.chunk_offsets.get(restore_data.chunks.len()) {
                     return Some(Query::Chunk { workload, offset: *offset });
                 }
             }
             _ => {}
         }
-        let limit_bytes = MAX_HISTORY_BYTES.min(self.request.limit_bytes as usize);
-        let missing_bytes = limit_bytes.saturating_sub(history.inputs.get_size_bytes());
+        let limit_bytes = MAX_RESTORE_INPUT_BYTES.min(self.request.limit_bytes as usize);
+        let missing_bytes = limit_bytes.saturating_sub(restore_data.inputs.get_size_bytes());
         let missing_count = self.request.end.0.saturating_sub(self.next_offset.0);
         // The store limits reads by count. A typical record has at least 128 bytes.
         let limit = missing_count.min(missing_bytes as u64 / 128) as u32;
@@ -163,12 +164,12 @@ impl PendingRead {
         match result {
             ReadResult::Snapshot(Some(snapshot)) => {
                 self.next_offset = snapshot.manifest.position.next_input_offset;
-                self.history.snapshot = Some(snapshot);
+                self.restore_data.snapshot = Some(snapshot);
             }
-            ReadResult::Bytes(Some(chunk)) => self.history.chunks.push(chunk),
+            ReadResult::Bytes(Some(chunk)) => self.restore_data.chunks.push(chunk),
             ReadResult::Inputs(inputs) if !inputs.is_empty() => {
                 self.next_offset = self.next_offset + inputs.iter().count() as u64;
-                self.history.inputs.0.extend_from_slice(&inputs.0);
+                self.restore_data.inputs.0.extend_from_slice(&inputs.0);
             }
             _ => {
                 let (workload, offset) = (self.request.workload, self.next_offset);
@@ -181,10 +182,10 @@ impl PendingRead {
     }
 }
 
-fn send_history(
+fn send_restore_data(
     context: &mut Context<'_>,
-    request: &HistoryRequest,
-    result: Result<Box<History>, Error>,
+    request: &RestoreRequest,
+    result: Result<Box<RestoreData>, Error>,
 ) {
     let message = AgentMessage::History { workload: request.workload, result };
     context.network.send(request.connection, &Message::Agent { shard: context.group, message });

@@ -41,10 +41,10 @@ pub(crate) struct Route {
     /// The offset after the last input that this leader routed. Inputs that are sent before their
     /// commit put it above the workload's input tail.
     pub routed_tail: InputOffset,
-    /// The epoch of the agent table that `feeds` reflects.
-    pub epoch: u32,
-    /// The epoch at which `feeds` had no assignment of a link that had been down.
-    checked_epoch: u32,
+    /// The version of the agent table that `feeds` reflects.
+    pub table_version: u32,
+    /// The table version at which `feeds` had no assignment of a link that had been down.
+    checked_table_version: u32,
     /// The number of boundaries in the latest assignments.
     pub boundary_count: u32,
     /// The tick of the last step, or of the input that ended the last idle period.
@@ -132,9 +132,9 @@ impl WorkloadMap<Route> {
         index: WorkloadIndex,
     ) -> &mut Route {
         let route = self.get_or_default(index);
-        if route.checked_epoch != agent_table.epoch {
+        if route.checked_table_version != agent_table.version {
             route.feeds = route.list_feeds(agent_table).copied().collect();
-            route.checked_epoch = agent_table.epoch;
+            route.checked_table_version = agent_table.version;
         }
         route
     }
@@ -145,7 +145,7 @@ impl Route {
     pub fn list_feeds(&self, agent_table: &AgentTable) -> impl Iterator<Item = &Feed> {
         self.feeds.iter().filter(|feed| {
             let link = agent_table.get_link(feed.link);
-            link.status != Status::Down && link.lease_epoch <= self.checked_epoch
+            link.status != Status::Down && link.lease_table_version <= self.checked_table_version
         })
     }
 
@@ -173,7 +173,7 @@ impl Route {
         index: WorkloadIndex,
         workload: &Workload,
     ) {
-        self.epoch = agent_table.epoch;
+        self.table_version = agent_table.version;
         let Some(plan) = self.plan_roles(agent_table, index, workload.app) else { return };
         self.feeds.retain(|feed| {
             let is_planned = plan.iter().any(|(link, _)| *link == feed.link);

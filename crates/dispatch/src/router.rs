@@ -95,7 +95,7 @@ impl Router {
                 feed.push_assignment(&mut self.agent_table, index, workload, route.routed_tail);
             }
         }
-        if route.epoch != self.agent_table.epoch {
+        if route.table_version != self.agent_table.version {
             route.reconcile(&mut self.agent_table, index, workload);
         }
         if input.offset < route.routed_tail {
@@ -226,7 +226,7 @@ impl Router {
     /// Assigns the workload if it is dormant, and returns a responsive owner, preferably a ready one.
     pub fn assign_owner(&mut self, state: &ShardState, index: WorkloadIndex) -> Option<LinkIndex> {
         let route = self.routes.get_route(&self.agent_table, index);
-        if route.epoch != self.agent_table.epoch {
+        if route.table_version != self.agent_table.version {
             route.reconcile(&mut self.agent_table, index, state.get_workload(index)?);
         }
         let owners = route.feeds.iter().filter(|feed| {

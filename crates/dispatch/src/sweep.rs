@@ -116,7 +116,7 @@ impl Sweeper {
         route.feeds.retain(|feed| match agent_table.get_link(feed.link).status {
             Status::Leaving if !is_needed && idle_tick_count >= IDLE_TICK_COUNT => {
                 feed.push_release(agent_table, index);
-                route.epoch = 0;
+                route.table_version = 0;
                 false
             }
             status => {
@@ -132,7 +132,7 @@ impl Sweeper {
                 true
             }
         });
-        if route.epoch != agent_table.epoch && (is_needed || is_leaving) {
+        if route.table_version != agent_table.version && (is_needed || is_leaving) {
             route.reconcile(agent_table, index, workload);
             if !route.is_stalled {
                 route.progress_tick = *tick;

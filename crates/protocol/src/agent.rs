@@ -56,7 +56,7 @@ pub enum AgentMessage {
         is_bulk: bool,
     },
     /// From the leader, on the connection of the request.
-    History { workload: WorkloadIndex, result: Result<Box<History>, Error> },
+    History { workload: WorkloadIndex, result: Result<Box<RestoreData>, Error> },
     /// From the agent. Renews its lease.
     Report(Report),
     /// From the agent, on either connection.
@@ -152,7 +152,7 @@ pub struct Assignment {
 
 /// The start of what an agent needs to reach a workload's input tail.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct History {
+pub struct RestoreData {
     /// The latest snapshot, if restoring it is cheaper than replay from the agent's offset.
     pub snapshot: Option<SnapshotRecord>,
     /// The snapshot's chunks if it is small, otherwise none.

@@ -12,9 +12,9 @@ const NONCE_BITS: u32 = 20;
 /// Identifies a branch: the outputs that a shard committed in one leadership. It is the start time
 /// in milliseconds followed by random bits. The default is the branch of format version 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct HistoryId(#[serde(with = "postcard::fixint::le")] u64);
+pub struct BranchId(#[serde(with = "postcard::fixint::le")] u64);
 
-impl HistoryId {
+impl BranchId {
     /// Returns a greater id for a branch that starts at `time`.
     pub fn create_successor(self, time: Timestamp, nonce: u32) -> Self {
         let time_ms = (time.get_unsigned_micros() / 1000).max((self.0 >> NONCE_BITS) + 1);
@@ -29,7 +29,7 @@ pub struct OutputPosition {
     pub sequence: OutputSequence,
     /// The branch of the last output before `sequence`, or a later one. `None` in a position from
     /// release 0.1, which a shard can check only against the rewinds that it knows of.
-    pub history: Option<HistoryId>,
+    pub history: Option<BranchId>,
 }
 
 impl From<OutputSequence> for OutputPosition {

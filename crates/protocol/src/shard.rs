@@ -11,7 +11,7 @@ use crate::{
     cluster::Retention,
     deployment::{Boundary, Deployment},
     fault::FaultRange,
-    history::{HistoryId, OutputPosition},
+    history::{BranchId, OutputPosition},
     kafka::{KafkaCommand, KafkaQuery, KafkaResponse},
     origin::{InputOrigin, Redrive},
     pause::{ApplicationStatus, Incident, Pause, Skip},
@@ -197,7 +197,7 @@ pub enum ShardResponse {
         outputs: KeyedOutputBatch,
         next_sequence: OutputSequence,
         #[serde(default, with = "crate::version::since_v2")]
-        history: Option<HistoryId>,
+        history: Option<BranchId>,
     },
     Keys(Vec<KeyStatus>),
     NotProcessed,

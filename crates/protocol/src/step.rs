@@ -7,7 +7,7 @@
 //! - A step commits only if `revision` is the workload's, and the workload is not paused.
 //! - A step that has a fault starts with one of the same kind, so that the shard can pause there.
 //! - A step commits whole or not at all, and has at least one transaction.
-//! - No lease, epoch or clock is part of the condition.
+//! - No lease or clock is part of the condition.
 
 use serde::{Deserialize, Serialize};
 

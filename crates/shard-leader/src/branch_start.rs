@@ -1,6 +1,6 @@
 //! Starts a leadership's branch of the history, and an epoch if an override preceded it.
 
-use tailfold_protocol::{Error, history::HistoryId};
+use tailfold_protocol::{Error, history::BranchId};
 use tailfold_service::Context;
 use tailfold_shard_state::{Command, ShardState};
 
@@ -9,7 +9,7 @@ use crate::proposals::Proposals;
 pub struct BranchStart {
     /// `None` once the commands are queued.
     nonce: Option<u32>,
-    previous_branch: Option<HistoryId>,
+    previous_branch: Option<BranchId>,
 }
 
 impl BranchStart {

@@ -28,8 +28,8 @@ use tailfold_storage::{GroupStore, KeyRecord, StorageError};
 use crate::{
     command::Command,
     entry_compression::with_decompressed_entry,
-    history::OutputRange,
     keys::{FoundKeys, find_retry_outcome, hash_idempotency_key},
+    lineage::OutputRange,
     logged_step::{LoggedPosition, LoggedStep},
     producers::stops_session,
     state::ShardState,

@@ -10,8 +10,8 @@ use tailfold_storage::GroupStore;
 use crate::{
     control::ApplicationControl,
     effects::Channels,
-    history::{History, OutputRange},
     kafka::KafkaState,
+    lineage::{Lineage, OutputRange},
     output_times::OutputTimes,
     producers::Producers,
     workload::Workload,
@@ -38,7 +38,7 @@ pub struct ShardState {
     pub deployments: Vec<Vec<Deployment>>,
     pub placement: Placement,
     pub next_output_sequence: OutputSequence,
-    pub history: History,
+    pub history: Lineage,
     pub output_times: OutputTimes,
     pub kafka: KafkaState,
     pub counters: ShardCounters,

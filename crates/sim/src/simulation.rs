@@ -14,7 +14,7 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    check::{History, Violation, ensure, fail},
+    check::{Recording, Violation, ensure, fail},
     faults::FaultSchedule,
     kafka::KafkaClients,
     profile::{OUTDATED_NODE, Profile},
@@ -31,7 +31,7 @@ pub const MAX_STALL: Duration = Duration::from_secs(15);
 pub struct Simulation {
     pub profile: Profile,
     pub world: World,
-    pub history: History,
+    pub history: Recording,
     pub traffic: Traffic,
     pub faults: FaultSchedule,
     pub kafka: Option<KafkaClients>,
@@ -65,7 +65,7 @@ impl Simulation {
         for node in nodes.into_iter().filter(|node| *node != OUTDATED_NODE).chain([OBSERVER]) {
             world.start_process(node)?;
         }
-        let history = History::new(profile.workload_count, profile.get_retention().audit_horizon);
+        let history = Recording::new(profile.workload_count, profile.get_retention().audit_horizon);
         let traffic = Traffic::new(profile.workload_count);
         let mut simulation = Self {
             profile,

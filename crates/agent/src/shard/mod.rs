@@ -152,7 +152,7 @@ impl Shard {
                 }
             }
             AgentMessage::History { workload, result } => {
-                if let Some(request) = scope.fetcher.take_history_request(connection, workload)
+                if let Some(request) = scope.fetcher.take_restore_request(connection, workload)
                     && let Some(slot) = slots.find_slot(workload)
                 {
                     slot.handle_history(&mut scope, request.from, result);

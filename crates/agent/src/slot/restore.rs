@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    ChunkOffset, Error, InputOffset, MonotonicTime, agent::History, limits::MAX_CHUNK_BYTES,
+    ChunkOffset, Error, InputOffset, MonotonicTime, agent::RestoreData, limits::MAX_CHUNK_BYTES,
     step::SnapshotRecord,
 };
 use tailfold_runtime::Workload;
@@ -227,9 +227,9 @@ impl Slot {
         &mut self,
         scope: &mut Scope<'_>,
         from: Option<InputOffset>,
-        result: Result<Box<History>, Error>,
+        result: Result<Box<RestoreData>, Error>,
     ) {
-        let History { snapshot, chunks, inputs } = match result {
+        let RestoreData { snapshot, chunks, inputs } = match result {
             Ok(history) if self.role.is_some() => *history,
             Ok(_) => return,
             Err(error) => return self.handle_read_error(scope, error),

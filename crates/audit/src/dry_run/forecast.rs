@@ -14,7 +14,7 @@ use super::{
 use crate::{
     AuditError, Auditor,
     bulk_replay::{BulkReplay, ListedWorkload},
-    history::History,
+    history::WorkloadHistory,
 };
 
 /// The result of [`Auditor::forecast_pauses`].
@@ -99,7 +99,7 @@ async fn predict_pause(
     ListedWorkload { auditor, source, info }: &ListedWorkload,
 ) -> Result<(DryRunReport, bool), AuditError> {
     let deployments = plan.list_earlier_deployments().to_vec();
-    let history = History::from_description(auditor, source, info, deployments);
+    let history = WorkloadHistory::from_description(auditor, source, info, deployments);
     let job = history.prepare_replay().await?.add_step(|replay| Ok((replay, ())));
     let target = plan.candidate.clone();
     let job = plan.prepare_latest_state(&history, job).await?.add_step(move |(state, ())| {

@@ -39,7 +39,7 @@ use self::{
 use crate::{
     AuditError, Auditor, Period,
     bulk_replay::{BulkReplay, ListedWorkload},
-    history::History,
+    history::WorkloadHistory,
 };
 
 /// How long the dry run waits for the inputs that were acknowledged before it.
@@ -176,8 +176,8 @@ async fn check_workload(
 ) -> Result<DryRunReport, AuditError> {
     let earlier = plan.list_earlier_deployments();
     let mut history = match is_sampled {
-        true => History::open(auditor, source, Period::HORIZON).await?,
-        false => History::from_description(auditor, source, info, earlier.to_vec()),
+        true => WorkloadHistory::open(auditor, source, Period::HORIZON).await?,
+        false => WorkloadHistory::from_description(auditor, source, info, earlier.to_vec()),
     };
     if history.committed.deployment.0 as usize > earlier.len() {
         let message = "another deployment took effect during the dry run; retry";

@@ -9,7 +9,7 @@ use tailfold_runtime::{Program, RuntimeError};
 use tokio::sync::OnceCell;
 
 use super::latest_state::LatestState;
-use crate::{AuditError, deferred_job::DeferredJob, history::History, replay::Replay};
+use crate::{AuditError, deferred_job::DeferredJob, history::WorkloadHistory, replay::Replay};
 
 /// What the workloads of one scan share.
 pub struct Plan {
@@ -42,7 +42,7 @@ impl Plan {
     /// The state has passed the committed boundaries up to and including those at input `offset`.
     pub async fn load_path(
         &self,
-        history: &History,
+        history: &WorkloadHistory,
         offset: InputOffset,
     ) -> Result<Vec<Program>, AuditError> {
         let (passed, running) =
@@ -62,7 +62,7 @@ impl Plan {
     /// migration to the candidate.
     pub async fn prepare_latest_state<T: Send + 'static>(
         &self,
-        history: &History,
+        history: &WorkloadHistory,
         mut job: DeferredJob<(Replay, T)>,
     ) -> Result<DeferredJob<(LatestState, T)>, AuditError> {
         if history.committed.timer_count > 0 {
@@ -81,7 +81,7 @@ impl Plan {
     /// the deployment that replaces it.
     pub async fn load_valid_program(
         &self,
-        history: &History,
+        history: &WorkloadHistory,
         id: DeploymentId,
     ) -> Result<Option<Program>, AuditError> {
         let load_program = async || match history.load_program(id).await {

@@ -18,7 +18,7 @@ use super::{DryRunReport, NewFault, OutputDifference, plan::Plan};
 use crate::{
     AuditError, Payload,
     deferred_job::DeferredJob,
-    history::History,
+    history::WorkloadHistory,
     replay::{Replay, visit_inputs},
     span::Span,
 };
@@ -48,7 +48,7 @@ impl Trial {
     /// Returns the steps that replay `history.range`.
     pub async fn prepare_replay(
         plan: &Plan,
-        history: &History,
+        history: &WorkloadHistory,
     ) -> Result<DeferredJob<Self>, AuditError> {
         let range = history.range.clone();
         let upgrades = history.boundaries.iter().map(|boundary| boundary.input_offset);

@@ -11,9 +11,9 @@ use anyhow::{Context, ensure};
 use tailfold_bench::{
     clock::to_us,
     cluster::ClusterAccess,
-    history::{
+    recording::{
         Recorder, RecorderOptions,
-        check::{History, check_history},
+        check::{Recording, check_recording},
     },
 };
 use tailfold_protocol::text::parse_duration;
@@ -57,7 +57,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(file) = history_file {
         write_events(&history, file).context("cannot write the history file")?;
     }
-    let report = check_history(&history, to_us(arguments.max_stall));
+    let report = check_recording(&history, to_us(arguments.max_stall));
     spinner.finish_and_clear();
     arguments.output.print_result(&report, ToString::to_string)?;
     ensure!(report.violations.count == 0, "the history has {} violations", report.violations.count);
@@ -65,7 +65,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn write_events(history: &History, file: File) -> anyhow::Result<()> {
+fn write_events(history: &Recording, file: File) -> anyhow::Result<()> {
     let mut writer = BufWriter::new(file);
     for event in &history.events {
         serde_json::to_writer(&mut writer, event)?;

@@ -120,7 +120,7 @@ fn format_dry_run(report: &DryRunReport) -> String {
 }
 
 #[derive(clap::Args)]
-pub struct HistoryArguments {
+pub struct DeploymentsArguments {
     app: String,
     /// Also show where each deployment took effect in this workload
     key: Option<String>,
@@ -130,7 +130,7 @@ pub struct HistoryArguments {
     cluster: ClusterArguments,
 }
 
-pub async fn list_deployments(arguments: HistoryArguments) -> anyhow::Result<()> {
+pub async fn list_deployments(arguments: DeploymentsArguments) -> anyhow::Result<()> {
     let client = arguments.cluster.connect_client().await?;
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
     let deployments =

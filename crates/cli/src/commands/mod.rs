@@ -59,7 +59,7 @@ pub enum Command {
     /// Create or upgrade an application from a WebAssembly module
     Deploy(deploy::Arguments),
     /// List an application's deployments
-    Deployments(deploy::HistoryArguments),
+    Deployments(deploy::DeploymentsArguments),
     /// Append records from an argument, a file or stdin
     Append(append::Arguments),
     /// Print a workload's outputs or inputs

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use tailfold_bench::{
     cluster::DiskFault,
-    history::event::{AppendResult, Event, Observation},
+    recording::event::{AppendResult, Event, Observation},
 };
 use tailfold_protocol::{NodeId, Role, access::Grant};
 

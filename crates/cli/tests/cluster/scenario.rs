@@ -9,9 +9,9 @@ use anyhow::{Context, ensure};
 use tailfold_bench::{
     clock::to_us,
     cluster::ManagedCluster,
-    history::{
+    recording::{
         Recorder, RecorderOptions,
-        check::{HistoryReport, check_history},
+        check::{RecordingReport, check_recording},
         event::{AppendResult, Event, Observation},
     },
     violation::MAX_STALL,
@@ -42,7 +42,7 @@ pub async fn run_scenario(
 pub async fn run_scenario_with_report(
     options: &str,
     inject_faults: impl AsyncFnOnce(&Scenario<'_>) -> anyhow::Result<()>,
-) -> anyhow::Result<HistoryReport> {
+) -> anyhow::Result<RecordingReport> {
     let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(&format!("--gateways 2 {options}")).await?;
     let record_history = async {
@@ -58,7 +58,7 @@ pub async fn run_scenario_with_report(
         inject_faults(&scenario).await?;
         scenario.wait_for_progress().await?;
         let outages_us = scenario.outages_us.into_inner();
-        let report = check_history(&recorder.finish(outages_us).await?, to_us(MAX_STALL));
+        let report = check_recording(&recorder.finish(outages_us).await?, to_us(MAX_STALL));
         println!("{report}");
         ensure!(report.violations.count == 0, "{}", report.violations);
         ensure!(report.state_query_count > 0, "no state query was answered");

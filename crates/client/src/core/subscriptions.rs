@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, OutputSequence, RequestId,
-    history::{HistoryId, OutputPosition},
+    history::{BranchId, OutputPosition},
     message::{Request, Response},
     records::KeyedOutputBatch,
     shard::{ShardRequest, ShardResponse, SubscriptionStart},
@@ -34,7 +34,7 @@ pub struct OutputChunk {
     pub shard: GroupId,
     pub outputs: KeyedOutputBatch,
     pub next_sequence: OutputSequence,
-    pub history: Option<HistoryId>,
+    pub history: Option<BranchId>,
 }
 
 impl OutputChunk {

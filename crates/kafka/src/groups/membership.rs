@@ -16,7 +16,7 @@ use kafka_protocol::{
         join_group_response::JoinGroupResponseMember,
     },
 };
-use tailfold_protocol::kafka::{Assignments, Generation};
+use tailfold_protocol::kafka::{Assignments, GroupGeneration};
 use tokio::{sync::oneshot, time::Instant};
 
 pub(super) const PROTOCOL_TYPE: &str = "consumer";
@@ -113,13 +113,13 @@ pub(super) struct Membership {
     /// Ids that were issued and have not joined, with their deadlines.
     reserved_ids: BTreeMap<String, Instant>,
     /// A generation that the coordinator has yet to store.
-    pub unsaved_generation: Option<Generation>,
+    pub unsaved_generation: Option<GroupGeneration>,
     pub replies: Replies,
 }
 
 impl Membership {
     /// Without stored assignments, the members can commit their offsets and must then rejoin.
-    pub fn restore(generation: Generation, now: Instant) -> Self {
+    pub fn restore(generation: GroupGeneration, now: Instant) -> Self {
         let is_stable = generation.assignments.is_some() || generation.members.is_empty();
         let Assignments { protocol, members: assignments } =
             generation.assignments.unwrap_or_default();
@@ -158,7 +158,7 @@ impl Membership {
                 Assignments { protocol: self.protocol.clone(), members: members.collect() }
             });
         let session_timeouts = members().map(|member| member.settings.session_timeout);
-        self.unsaved_generation = Some(Generation {
+        self.unsaved_generation = Some(GroupGeneration {
             id: self.generation_id,
             members: self.members.keys().cloned().zip(session_timeouts).collect(),
             rebalance_timeouts: members().map(|member| member.settings.rebalance_timeout).collect(),
@@ -380,9 +380,9 @@ mod tests {
     const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
     const REBALANCE_TIMEOUT: Duration = Duration::from_secs(100);
 
-    fn create_generation(assignment_bytes: usize) -> Generation {
+    fn create_generation(assignment_bytes: usize) -> GroupGeneration {
         let now = Instant::now();
-        let mut membership = Membership::restore(Generation::default(), now);
+        let mut membership = Membership::restore(GroupGeneration::default(), now);
         let settings = MemberSettings {
             client_id: String::new(),
             session_timeout: SESSION_TIMEOUT,
@@ -398,7 +398,7 @@ mod tests {
     }
 
     /// Returns when a new coordinator evicts a member that only sends heartbeats.
-    fn measure_eviction_time(generation: Generation) -> Option<Duration> {
+    fn measure_eviction_time(generation: GroupGeneration) -> Option<Duration> {
         let started_at = Instant::now();
         let mut membership = Membership::restore(generation, started_at);
         (0..1000).map(Duration::from_secs).find(|elapsed| {
@@ -413,7 +413,7 @@ mod tests {
         assert_eq!(measure_eviction_time(create_generation(MAX_STORED_ASSIGNMENT_BYTES)), None);
         let large = create_generation(MAX_STORED_ASSIGNMENT_BYTES + 1);
         assert_eq!(measure_eviction_time(large.clone()), Some(REBALANCE_TIMEOUT));
-        let from_version_2 = Generation { rebalance_timeouts: Vec::new(), ..large };
+        let from_version_2 = GroupGeneration { rebalance_timeouts: Vec::new(), ..large };
         assert_eq!(measure_eviction_time(from_version_2), Some(DEFAULT_REBALANCE_TIMEOUT));
     }
 }

@@ -16,7 +16,7 @@ mod exports;
 mod fetcher;
 mod hosting;
 mod marks;
-mod node_duties;
+mod node_tasks;
 mod pending_job;
 mod routing;
 mod shutdown;
@@ -37,7 +37,7 @@ use tailfold_protocol::{
 };
 
 use self::{
-    exports::Exports, fetcher::Fetcher, hosting::Hosting, marks::MarkFile, node_duties::NodeDuties,
+    exports::Exports, fetcher::Fetcher, hosting::Hosting, marks::MarkFile, node_tasks::NodeTasks,
     state::LaneState,
 };
 use crate::{
@@ -53,7 +53,7 @@ pub struct Lane {
     hosting: Hosting,
     fetcher: Fetcher,
     exports: Exports,
-    duties: NodeDuties,
+    tasks: NodeTasks,
     controller: Controller,
     versions: NodeVersions,
     next_tick_at: MonotonicTime,
@@ -205,7 +205,7 @@ impl Lane {
             self.versions.remove_closed_connections(network);
         }
         if self.state.info.is_assigned(GroupId::METADATA) {
-            self.tick_node_duties(network)?;
+            self.tick_node_tasks(network)?;
         }
         self.tick_count += 1;
         Ok(())

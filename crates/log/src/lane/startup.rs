@@ -58,7 +58,7 @@ impl Lane {
             hosting: Default::default(),
             fetcher: Default::default(),
             exports: Default::default(),
-            duties: Default::default(),
+            tasks: Default::default(),
             controller: Default::default(),
             versions: Default::default(),
             next_tick_at: Default::default(),

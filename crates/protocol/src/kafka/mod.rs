@@ -120,13 +120,13 @@ pub struct StoredGroup {
     pub coordinator: NodeId,
     pub renewed_at: Timestamp,
     pub revision: u64,
-    pub generation: Generation,
+    pub generation: GroupGeneration,
     pub offsets: GroupOffsets,
 }
 
 /// The members that a new coordinator waits for before it reassigns their partitions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Generation {
+pub struct GroupGeneration {
     pub id: i32,
     /// The id and the session timeout of each.
     pub members: Vec<(String, Duration)>,
@@ -142,7 +142,7 @@ pub struct Generation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignments {
     pub protocol: String,
-    /// The client id and the assignment of each member, in the order of [`Generation::members`].
+    /// The client id and the assignment of each member, in the order of [`GroupGeneration::members`].
     pub members: Vec<(String, bytes::Bytes)>,
 }
 
@@ -157,7 +157,7 @@ pub struct CommittedOffset {
 /// The default changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupUpdate {
-    pub generation: Option<Generation>,
+    pub generation: Option<GroupGeneration>,
     /// Applies before `offsets`.
     pub clears_offsets: bool,
     pub offsets: GroupOffsets,

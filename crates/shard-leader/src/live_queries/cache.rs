@@ -6,17 +6,17 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use tailfold_protocol::{InputOffset, WorkloadIndex, live_query::QueryOutcome};
 
-const GENERATION_BYTES: usize = 4 << 20;
+const MAX_TABLE_BYTES: usize = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
-type Generation = HashMap<(WorkloadIndex, Bytes), (InputOffset, QueryOutcome)>;
+type AnswerTable = HashMap<(WorkloadIndex, Bytes), (InputOffset, QueryOutcome)>;
 
 /// When `current` is full it replaces `previous`. Neither is iterated, so their random hash seeds
 /// have no visible effect.
 #[derive(Default)]
 pub(super) struct AnswerCache {
-    current: Generation,
-    previous: Generation,
+    current: AnswerTable,
+    previous: AnswerTable,
     current_bytes: usize,
 }
 
@@ -38,7 +38,7 @@ impl AnswerCache {
         offset: InputOffset,
         outcome: QueryOutcome,
     ) {
-        if self.current_bytes >= GENERATION_BYTES {
+        if self.current_bytes >= MAX_TABLE_BYTES {
             (self.previous, self.current_bytes) = (mem::take(&mut self.current), 0);
         }
         let key_bytes = ENTRY_OVERHEAD_BYTES + key.1.len();

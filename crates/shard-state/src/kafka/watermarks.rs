@@ -14,7 +14,7 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    history::{History, OutputRange},
+    lineage::{Lineage, OutputRange},
     output_times::OutputTimes,
 };
 
@@ -33,8 +33,8 @@ pub struct Watermarks {
 
 /// Returns the public sequence after the output that precedes the dense sequence `end`. An epoch
 /// that starts at `end` must not move it.
-fn get_public_end(history: &History, end: OutputSequence) -> OutputSequence {
-    (end.0.checked_sub(1)).map_or(end, |last| history.get_public_sequence(OutputSequence(last)) + 1)
+fn get_public_end(lineage: &Lineage, end: OutputSequence) -> OutputSequence {
+    (end.0.checked_sub(1)).map_or(end, |last| lineage.get_public_sequence(OutputSequence(last)) + 1)
 }
 
 impl Watermarks {
@@ -84,12 +84,12 @@ impl Watermarks {
     /// horizon is refused only if an output of `app` at or after it was trimmed.
     pub fn resolve_start(
         &self,
-        (shard, history, outputs): (GroupId, &History, OutputRange),
+        (shard, lineage, outputs): (GroupId, &Lineage, OutputRange),
         app: AppId,
         start: SubscriptionStart,
     ) -> Result<OutputSequence, Error> {
-        let trimmed_end = get_public_end(history, self.find_gap(app, outputs.first, outputs).start);
-        let sequence = match history.resolve_start(shard, start, outputs) {
+        let trimmed_end = get_public_end(lineage, self.find_gap(app, outputs.first, outputs).start);
+        let sequence = match lineage.resolve_start(shard, start, outputs) {
             Err(Error::Trimmed { requested, .. }) if requested >= trimmed_end.0 => outputs.first,
             result => result?,
         };
@@ -100,28 +100,28 @@ impl Watermarks {
     /// `find_first_since` returns a sequence before every output committed at or after a time.
     pub fn locate_outputs(
         &self,
-        shard @ (_, history, outputs): (GroupId, &History, OutputRange),
+        shard @ (_, lineage, outputs): (GroupId, &Lineage, OutputRange),
         app: AppId,
         target: OutputTarget,
         find_first_since: impl Fn(Timestamp) -> OutputSequence,
     ) -> OutputLocation {
         let tail = self.get_tail(app, outputs);
-        let end = get_public_end(history, tail);
-        let first = history.get_public_sequence(outputs.first);
-        let shard_tail = history.get_public_sequence(outputs.tail);
+        let end = get_public_end(lineage, tail);
+        let first = lineage.get_public_sequence(outputs.first);
+        let shard_tail = lineage.get_public_sequence(outputs.tail);
         let high_watermark = end.max(first);
         let target = match target {
             OutputTarget::Earliest => Some(first),
             OutputTarget::Latest => Some(high_watermark),
             OutputTarget::Time(time) => Some(find_first_since(time).max(outputs.first))
                 .filter(|sequence| *sequence < tail)
-                .map(|sequence| history.get_public_sequence(sequence)),
+                .map(|sequence| lineage.get_public_sequence(sequence)),
             OutputTarget::Sequence(sequence) if sequence >= end => {
                 (sequence <= shard_tail).then_some(shard_tail)
             }
             OutputTarget::Sequence(sequence) => {
                 match self.resolve_start(shard, app, SubscriptionStart::At(sequence)) {
-                    Ok(start) => Some(history.get_public_sequence(start)),
+                    Ok(start) => Some(lineage.get_public_sequence(start)),
                     // The sequences that a rewind lost are a gap before the next epoch.
                     Err(Error::PositionLost { resume, .. }) => {
                         Some(resume.sequence).filter(|resume| *resume > sequence)
@@ -145,8 +145,8 @@ mod tests {
     #[test]
     fn refuses_a_position_exactly_if_an_output_of_its_application_was_trimmed() {
         let (mut watermarks, mut times) = (Watermarks::default(), OutputTimes::default());
-        let (mut random, history, mut apps) =
-            (SmallRng::seed_from_u64(1), History::default(), vec![]);
+        let (mut random, lineage, mut apps) =
+            (SmallRng::seed_from_u64(1), Lineage::default(), vec![]);
         for second in 0..20_000 {
             let time = Timestamp(second * 1_000_000);
             let horizon_start = time.saturating_sub(Duration::from_secs(5_000));
@@ -159,7 +159,7 @@ mod tests {
             let tail = OutputSequence(apps.len() as u64);
             times.record_tail(time, tail, horizon_start);
             let first = times.find_first_unexpired(horizon_start);
-            let shard = (GroupId(0), &history, OutputRange { first, tail });
+            let shard = (GroupId(0), &lineage, OutputRange { first, tail });
             let app = AppId(random.random_range(0..6));
             let position =
                 (first.0 + 20).saturating_sub(1 << random.random_range(0..12)).min(tail.0);
@@ -177,15 +177,15 @@ mod tests {
 
     #[test]
     fn resolves_offsets_across_trimming_other_applications_and_a_rewind() {
-        let (mut watermarks, mut history) = (Watermarks::default(), History::default());
+        let (mut watermarks, mut lineage) = (Watermarks::default(), Lineage::default());
         for (sequence, app) in (0..).zip([0, 1, 1, 2, 1, 1]) {
             watermarks.record_output(AppId(app), OutputSequence(sequence), None);
         }
-        history.begin_epoch(Timestamp(1000), 1, OutputSequence(4));
+        lineage.begin_epoch(Timestamp(1000), 1, OutputSequence(4));
         let outputs = OutputRange { first: OutputSequence(2), tail: OutputSequence(6) };
         let locate_offset = |app, offset| {
             let target = OutputTarget::Sequence(OutputSequence(offset));
-            let shard = (GroupId(0), &history, outputs);
+            let shard = (GroupId(0), &lineage, outputs);
             let location = watermarks.locate_outputs(shard, AppId(app), target, |_| outputs.first);
             (location.high_watermark.0, location.target.map(|sequence| sequence.0))
         };

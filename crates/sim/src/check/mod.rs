@@ -1,11 +1,11 @@
 //! The checks of a run. None reads the internal state of a node.
 
-mod history;
+mod recording;
 mod reference;
 mod replicas;
 mod sessions;
 
-pub use history::{AppendState, CLOCK_TOLERANCE, History, Tails};
+pub use recording::{AppendState, CLOCK_TOLERANCE, Recording, Tails};
 pub use reference::ReferenceRun;
 pub use replicas::ReplicaMonitor;
 pub use sessions::SessionMonitor;

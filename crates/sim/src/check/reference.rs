@@ -7,7 +7,7 @@ use tailfold_protocol::{
     shard::WorkloadInfo,
 };
 
-use super::{History, Violation, ensure, fail};
+use super::{Recording, Violation, ensure, fail};
 use crate::guest::{Behavior, Guests, ReferenceState};
 
 pub struct ReferenceRun {
@@ -18,7 +18,7 @@ pub struct ReferenceRun {
 impl ReferenceRun {
     /// Requires that every input of the workload is processed and has been observed.
     pub fn check_history(
-        history: &History,
+        history: &Recording,
         workload: usize,
         info: &WorkloadInfo,
         deployments: &[Deployment],

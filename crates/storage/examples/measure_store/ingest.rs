@@ -26,7 +26,7 @@ const INPUTS_PER_BATCH: usize = 1024;
 const JOB_INTERVAL: Duration = Duration::from_millis(10);
 const SERVICE_STATE_BYTES_PER_WORKLOAD: usize = 100;
 
-pub struct History {
+pub struct IngestSummary {
     /// By workload index.
     pub input_counts: Vec<u64>,
     pub start_time: Timestamp,
@@ -55,7 +55,7 @@ pub fn append_history(
     mut store: GroupStore,
     executor: &ManualExecutor,
     arguments: &Arguments,
-) -> anyhow::Result<History> {
+) -> anyhow::Result<IngestSummary> {
     let workload_count = arguments.workloads as usize;
     let weights =
         (1..=workload_count).map(|rank| if arguments.uniform { 1.0 } else { 1.0 / rank as f64 });
@@ -139,7 +139,7 @@ pub fn append_history(
         "CPU ns per input: append {append}, keys {keys}, flush {flush}, merge and archive {merge}, total {}",
         append + keys + flush + merge
     );
-    Ok(History { input_counts, start_time: START_TIME, end_time: time })
+    Ok(IngestSummary { input_counts, start_time: START_TIME, end_time: time })
 }
 
 fn insert_keys(

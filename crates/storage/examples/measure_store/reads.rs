@@ -8,12 +8,12 @@ use tailfold_ledger::generate_record;
 use tailfold_protocol::{InputOffset, OutputSequence, Timestamp, WorkloadIndex};
 use tailfold_storage::{GroupStore, Query, ReadResult};
 
-use crate::ingest::History;
+use crate::ingest::IngestSummary;
 
 const QUERY_COUNT: usize = 500;
 const MAX_CATCH_UP_COUNT: u64 = 4_000_000;
 
-pub fn measure_reads(store: &GroupStore, history: &History, seed: u64) -> anyhow::Result<()> {
+pub fn measure_reads(store: &GroupStore, history: &IngestSummary, seed: u64) -> anyhow::Result<()> {
     let mut random = SmallRng::seed_from_u64(seed);
     let workload_count = history.input_counts.len() as u32;
     measure_latency("takeover", || {

@@ -34,9 +34,9 @@ use crate::{
         BlockHandle, Directory, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow,
         StoredFile,
     },
-    history::History,
     manifest::{ExpiredObject, Manifest},
     record::{Bound, Stream, Tails, get_tail},
+    record_sources::RecordSources,
     segment::{
         Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage,
         StubMap, read_all_tails,
@@ -272,7 +272,7 @@ fn select_latest_snapshots(
             && let Some(offset) = tail.key_end.checked_sub(1)
         {
             let flushed_tails = latest_tails[workload as usize];
-            let history = History { segments, memtables: &[], flushed_tails, access };
+            let history = RecordSources { segments, memtables: &[], flushed_tails, access };
             let (bound, decode) = (Bound::Key(offset), SnapshotReferences::decode);
             let snapshot = history.find_record(workload, Stream::Snapshots, bound, decode)?;
             snapshots.extend(snapshot.map(|snapshot| (workload, snapshot)));

@@ -12,9 +12,9 @@ use crate::{
     Expiry, MAX_READ_BYTES, Query, ReadResult, StorageError,
     file::FileReader,
     fs::WriteMode,
-    history::{History, compute_order_after},
     manifest::Manifest,
     record::{Bound, Stream, Tails},
+    record_sources::{RecordSources, compute_order_after},
     segment::Access,
 };
 
@@ -53,7 +53,7 @@ impl GroupStore {
         let memtables: Vec<_> = self.list_memtables().collect();
         let get_flushed_tails = |workload: WorkloadIndex| self.flushed_tails.get_tails(workload.0);
         let flushed_tails = query.get_workload().map(get_flushed_tails).unwrap_or_default();
-        let memory = History {
+        let memory = RecordSources {
             segments: &[],
             memtables: &memtables,
             flushed_tails,
@@ -72,7 +72,7 @@ impl GroupStore {
         }))
     }
 
-    fn needs_files(&self, query: Query, memory: &History<'_>) -> bool {
+    fn needs_files(&self, query: Query, memory: &RecordSources<'_>) -> bool {
         let (stream, bound) = match query {
             Query::Inputs { from, .. } => (Stream::Inputs, Bound::Key(from.0)),
             Query::Outputs { from, .. } => (Stream::Outputs, Bound::Key(from.0)),
@@ -134,7 +134,7 @@ impl GroupStore {
             }
             _ => return None,
         };
-        let active = History {
+        let active = RecordSources {
             segments: &[],
             memtables: &[&self.active],
             flushed_tails,
@@ -209,7 +209,7 @@ impl DeferredRead {
             return Ok(ReadResult::Bytes(Some(content.into())));
         }
         let memtables: Vec<_> = self.sealed.iter().map(|sealed| &sealed.memtable).collect();
-        let history = History {
+        let history = RecordSources {
             segments: &self.manifest.segments,
             memtables: &memtables,
             flushed_tails: self.flushed_tails,

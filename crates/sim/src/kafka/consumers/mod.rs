@@ -5,8 +5,8 @@
 
 mod coordinator;
 mod fetcher;
-mod history;
 mod member;
+mod recording;
 mod seeks;
 
 use std::{sync::Arc, time::Duration};
@@ -18,7 +18,7 @@ use tailfold_kafka::OUTPUT_TOPIC_SUFFIX;
 use tailfold_protocol::{AppId, records::AppendRecord};
 use tokio::time::{Instant, sleep};
 
-use self::{history::GroupHistory, member::Member};
+use self::{member::Member, recording::GroupRecording};
 use super::{
     CONSUMER_APP, ClientContext, ClientModel, GATEWAYS, OutputLog, connection::REQUEST_TIMEOUT,
     context::SharedState,
@@ -51,7 +51,7 @@ struct Group {
     commit_interval: Duration,
     partition_max_bytes: i32,
     resets_to_earliest: bool,
-    history: Mutex<GroupHistory>,
+    history: Mutex<GroupRecording>,
 }
 
 impl Group {
@@ -65,7 +65,7 @@ impl Group {
             commit_interval: Duration::from_secs(context.draw_item(&[0, 1, 5])),
             partition_max_bytes: context.draw_item(&[100, 1 << 20]),
             resets_to_earliest: context.draw_bool(0.5),
-            history: GroupHistory::new(name.clone(), map.retention.audit_horizon).into(),
+            history: GroupRecording::new(name.clone(), map.retention.audit_horizon).into(),
             name,
         }
     }
@@ -74,7 +74,7 @@ impl Group {
         Duration::from_secs(3).min(self.session_timeout / 6)
     }
 
-    fn update_history<T>(&self, update: impl FnOnce(&mut GroupHistory, &SharedState) -> T) -> T {
+    fn update_history<T>(&self, update: impl FnOnce(&mut GroupRecording, &SharedState) -> T) -> T {
         let state = self.context.lock_state();
         update(&mut self.history.lock(), &state)
     }

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::{
     get_topic_name,
-    history::{get_coordinates, list_outputs, may_be_trimmed},
+    recording::{get_coordinates, list_outputs, may_be_trimmed},
 };
 use crate::{
     check::{Violation, ensure},

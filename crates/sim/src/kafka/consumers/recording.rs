@@ -18,7 +18,7 @@ const AGE_TOLERANCE: Duration = Duration::from_secs(5 * 60);
 const MIN_OFFSET_LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 #[derive(Default)]
-struct PartitionHistory {
+struct PartitionRecording {
     /// By offset.
     records: BTreeMap<i64, Record>,
     /// The greatest position of any member.
@@ -28,10 +28,10 @@ struct PartitionHistory {
     has_commit: bool,
 }
 
-pub struct GroupHistory {
+pub struct GroupRecording {
     name: String,
     audit_horizon: Duration,
-    partitions: BTreeMap<i32, PartitionHistory>,
+    partitions: BTreeMap<i32, PartitionRecording>,
     /// The true time of the coordinator's last answer.
     used_at: Timestamp,
     /// Whether the members have closed until the next round.
@@ -55,13 +55,13 @@ pub fn may_be_trimmed(output: &ObservedOutput, time: Timestamp, audit_horizon: D
     time.duration_since(output.observed_at) + AGE_TOLERANCE >= audit_horizon
 }
 
-impl GroupHistory {
+impl GroupRecording {
     pub fn new(name: String, audit_horizon: Duration) -> Self {
         let (partitions, used_at, is_closed) = Default::default();
         Self { name, audit_horizon, partitions, used_at, is_closed }
     }
 
-    fn get_partition(&mut self, partition: i32) -> &mut PartitionHistory {
+    fn get_partition(&mut self, partition: i32) -> &mut PartitionRecording {
         self.partitions.entry(partition).or_default()
     }
 

@@ -33,7 +33,7 @@ const MAX_CLOCK_ERROR_US: i64 = 5_000_000;
 
 /// Every operation that a [`super::Recorder`] observed.
 #[derive(Clone, Debug, Default)]
-pub struct History {
+pub struct Recording {
     /// The recorder's wall clock when its monotonic clock read 0.
     pub start_time: Timestamp,
     pub audit_horizon: Duration,
@@ -49,7 +49,7 @@ pub struct History {
 
 /// The counts of checked operations and the violations among them.
 #[derive(Debug, Default, Serialize)]
-pub struct HistoryReport {
+pub struct RecordingReport {
     pub saved_input_count: u64,
     pub refused_append_count: u64,
     pub unknown_append_count: u64,
@@ -71,7 +71,7 @@ pub struct HistoryReport {
     pub violations: Violations,
 }
 
-impl fmt::Display for HistoryReport {
+impl fmt::Display for RecordingReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { saved_input_count, refused_append_count, unknown_append_count, .. } = self;
         let Self { repeated_acknowledgement_count, read_count, state_query_count, .. } = self;
@@ -94,12 +94,12 @@ impl fmt::Display for HistoryReport {
 }
 
 /// Checks each workload of `history`. A stall longer than `max_stall_us` is a violation.
-pub fn check_history(history: &History, max_stall_us: u64) -> HistoryReport {
+pub fn check_recording(history: &Recording, max_stall_us: u64) -> RecordingReport {
     let mut events_by_key = BTreeMap::<&str, Vec<&Event>>::new();
     for event in &history.events {
         events_by_key.entry(&event.key).or_default().push(event);
     }
-    let mut report = HistoryReport::default();
+    let mut report = RecordingReport::default();
     for (key, events) in &events_by_key {
         let final_logs = events.iter().find_map(|event| match &event.observation {
             Observation::FinalLogs(logs) => Some((logs, event.returned_us)),
@@ -126,13 +126,13 @@ pub fn check_history(history: &History, max_stall_us: u64) -> HistoryReport {
 }
 
 struct WorkloadCheck<'a> {
-    history: &'a History,
+    history: &'a Recording,
     key: &'a str,
     events: &'a [&'a Event],
     inputs: &'a [Input],
     outputs: Vec<Output>,
     states: Vec<Value>,
-    report: &'a mut HistoryReport,
+    report: &'a mut RecordingReport,
 }
 
 impl WorkloadCheck<'_> {

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// `segments` followed by `memtables`. Each of them is a source.
-pub(crate) struct History<'a> {
+pub(crate) struct RecordSources<'a> {
     pub segments: &'a [Segment],
     pub memtables: &'a [&'a Memtable],
     /// The tails of the queried workload before `memtables`.
@@ -30,7 +30,7 @@ pub(crate) fn compute_order_after(time: Timestamp) -> u64 {
     time.0.saturating_add(1).max(0).cast_unsigned()
 }
 
-impl History<'_> {
+impl RecordSources<'_> {
     /// Executes any query except `Blob`. A batch ends at `max_bytes`.
     pub fn execute_query(
         &self,

@@ -8,7 +8,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    check::{History, check_history},
+    check::{Recording, check_recording},
     event::*,
     reference::fold_inputs,
 };
@@ -35,7 +35,7 @@ fn create_logs(ids: &[u64]) -> FinalLogs {
 }
 
 /// Input `n` is appended at `100 * n`, and its output is delivered 10 us later.
-fn create_history(mut logs: FinalLogs) -> History {
+fn create_history(mut logs: FinalLogs) -> Recording {
     logs.outputs = fold_inputs(&logs).outputs;
     let mut events = Vec::new();
     for (Input { offset, timestamp, data }, output) in
@@ -46,22 +46,22 @@ fn create_history(mut logs: FinalLogs) -> History {
         events.push(create_event(100 * offset + 10, Observation::Delivery { output }));
     }
     events.push(create_event(1000, Observation::FinalLogs(logs)));
-    History {
+    Recording {
         events,
         audit_horizon: Duration::from_secs(60),
         subscribers: vec!["client".into()],
-        ..History::default()
+        ..Recording::default()
     }
 }
 
-fn list_broken_promises(history: &History) -> Vec<Promise> {
-    let examples = check_history(history, MAX_STALL_US).violations.examples;
+fn list_broken_promises(history: &Recording) -> Vec<Promise> {
+    let examples = check_recording(history, MAX_STALL_US).violations.examples;
     let mut promises: Vec<_> = examples.iter().map(|violation| violation.promise).collect();
     promises.dedup();
     promises
 }
 
-fn check_changed_history(change: impl FnOnce(&mut History)) -> Vec<Promise> {
+fn check_changed_history(change: impl FnOnce(&mut Recording)) -> Vec<Promise> {
     let mut history = create_history(create_logs(&[0, 1, 2]));
     change(&mut history);
     list_broken_promises(&history)
@@ -164,7 +164,7 @@ fn detects_retry_saved_twice() {
 
 #[test]
 fn detects_lost_repeated_and_altered_outputs() {
-    let changes: [fn(&mut History); 4] = [
+    let changes: [fn(&mut Recording); 4] = [
         |history| drop(history.events.remove(3)),
         |history| drop(history.events.remove(5)),
         |history| history.events.insert(3, history.events[3].clone()),
@@ -300,7 +300,7 @@ fn detects_early_and_late_upgrade_and_wrong_verdict() {
             } else {
                 MigrationVerdict::Failed { reason: String::new() }
             });
-        let history = History { deployments_us: vec![request_us], ..create_history(logs) };
+        let history = Recording { deployments_us: vec![request_us], ..create_history(logs) };
         let expected = Vec::from_iter((!is_correct).then_some(Promise::OrderedUpgrades));
         assert_eq!(list_broken_promises(&history), expected, "{:?}", history.deployments_us);
     }

@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use super::{
-    check::History,
+    check::Recording,
     event::{AppendResult, Event, Observation, Output},
     final_logs::{LogCopy, WorkloadReader, copy_logs},
     http_clients, kafka_clients, native_clients,
@@ -288,7 +288,7 @@ impl Recorder {
 
     /// Stops the clients, waits for the last outputs and reads the final logs. The cluster must
     /// be available.
-    pub async fn finish(mut self, outages_us: Vec<Range<u64>>) -> anyhow::Result<History> {
+    pub async fn finish(mut self, outages_us: Vec<Range<u64>>) -> anyhow::Result<Recording> {
         self.shared.stop_signal.set(())?;
         let stop_clients =
             async { tokio::join!(self.clients.join_all(), self.copier.join_next()).1 };
@@ -331,7 +331,7 @@ impl Recorder {
             session.record_event(key, self.shared.clock.read_us(), Observation::FinalLogs(logs));
         }
         let Record { events, deployments_us, .. } = std::mem::take(&mut *self.shared.record.lock());
-        Ok(History {
+        Ok(Recording {
             start_time: self.start_time,
             audit_horizon: self.shared.audit_horizon,
             events,

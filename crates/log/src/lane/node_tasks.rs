@@ -21,7 +21,7 @@ const DISK_CHECK_TICKS: u64 = 4;
 const LOCAL_CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 
 #[derive(Default)]
-pub struct NodeDuties {
+pub struct NodeTasks {
     /// Returns the version of the map that it stored, if any.
     job: Option<PendingJob<Result<Option<u64>, NodeError>>>,
     stored_map_version: u64,
@@ -29,7 +29,7 @@ pub struct NodeDuties {
 }
 
 impl Lane {
-    pub(super) fn tick_node_duties(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
+    pub(super) fn tick_node_tasks(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         self.maintain_data_directory()?;
         let lane = &mut self.state;
         let metadata_nodes = lane.info.get_placement(GroupId::METADATA).to_vec();
@@ -85,25 +85,25 @@ impl Lane {
     }
 
     fn maintain_data_directory(&mut self) -> Result<(), NodeError> {
-        let (duties, lane) = (&mut self.duties, &self.state);
-        match PendingJob::take_finished(&mut duties.job) {
+        let (tasks, lane) = (&mut self.tasks, &self.state);
+        match PendingJob::take_finished(&mut tasks.job) {
             Some(Ok(version)) => {
-                duties.stored_map_version = version.unwrap_or(duties.stored_map_version)
+                tasks.stored_map_version = version.unwrap_or(tasks.stored_map_version)
             }
             Some(Err(error @ NodeError::SyncFailed { .. })) => return Err(error),
             Some(Err(error)) => tracing::debug!(%error, "cannot maintain the data directory"),
             None => {}
         }
-        let map = Some(lane.info.map.clone()).filter(|map| map.version > duties.stored_map_version);
+        let map = Some(lane.info.map.clone()).filter(|map| map.version > tasks.stored_map_version);
         let is_due = self.tick_count.is_multiple_of(DISK_CHECK_TICKS)
             || lane.info.map.applications.len() > lane.info.node.get_stored_application_count();
-        if duties.job.is_some() || !is_due {
+        if tasks.job.is_some() || !is_due {
             return Ok(());
         }
 
         let should_remove_marker =
-            !duties.has_removed_marker && lane.writes.are_initial_records_durable();
-        duties.has_removed_marker |= should_remove_marker;
+            !tasks.has_removed_marker && lane.writes.are_initial_records_durable();
+        tasks.has_removed_marker |= should_remove_marker;
         let node = lane.info.node.clone();
         let maintain = move || {
             if should_remove_marker {
@@ -115,7 +115,7 @@ impl Lane {
             node.record_stored_map(&map);
             Ok(Some(map.version))
         };
-        duties.job = Some(PendingJob::spawn(&*lane.info.executor, JobClass::Foreground, maintain));
+        tasks.job = Some(PendingJob::spawn(&*lane.info.executor, JobClass::Foreground, maintain));
         Ok(())
     }
 }

@@ -17,7 +17,7 @@ use std::{collections::VecDeque, ops::Range};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Error, GroupId, InputOffset, OutputSequence, Timestamp,
-    history::{HistoryId, OutputPosition},
+    history::{BranchId, OutputPosition},
     records::{KeyedOutput, KeyedOutputBatch},
     replication::ReplicaId,
     shard::{ShardResponse, SubscriptionStart},
@@ -27,7 +27,7 @@ use tailfold_protocol::{
 const MAX_TIME_GAP_COUNT: usize = 64;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct History {
+pub struct Lineage {
     /// Empty in format version 1, whose outputs have the default id.
     branches: Vec<Branch>,
     epochs: Vec<Epoch>,
@@ -43,7 +43,7 @@ pub struct History {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Branch {
-    id: HistoryId,
+    id: BranchId,
     first_sequence: OutputSequence,
 }
 
@@ -60,7 +60,7 @@ pub struct OutputRange {
     pub tail: OutputSequence,
 }
 
-impl History {
+impl Lineage {
     /// Also forgets the branches that end before `outputs.first`.
     pub(crate) fn begin_branch(&mut self, time: Timestamp, nonce: u32, outputs: OutputRange) {
         if self.branches.is_empty() {
@@ -119,7 +119,7 @@ impl History {
         Ok(())
     }
 
-    pub fn get_current_branch(&self) -> Option<HistoryId> {
+    pub fn get_current_branch(&self) -> Option<BranchId> {
         self.branches.last().map(|branch| branch.id)
     }
 
@@ -203,7 +203,7 @@ impl History {
 
     /// Returns the sequence from which this history differs from that of a position, if it does.
     /// A branch that was lost whole is located among the others by its start time.
-    fn find_fork(&self, id: HistoryId, sequence: OutputSequence) -> Option<OutputSequence> {
+    fn find_fork(&self, id: BranchId, sequence: OutputSequence) -> Option<OutputSequence> {
         let (earlier, later) =
             self.branches.split_at(self.branches.partition_point(|branch| branch.id <= id));
         let end = later.first().map(|branch| branch.first_sequence);
@@ -236,35 +236,35 @@ mod tests {
     /// each action, resumes from every position that was ever returned.
     fn check_random_history(seed: u64, are_rewinds_known: bool) {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (mut history, mut outputs) = (History::default(), Vec::new());
-        let (mut images, mut positions) = (vec![(encode_value(&history), Vec::new())], Vec::new());
+        let (mut lineage, mut outputs) = (Lineage::default(), Vec::new());
+        let (mut images, mut positions) = (vec![(encode_value(&lineage), Vec::new())], Vec::new());
         let mut outputs_by_sequence = BTreeMap::new();
-        history.begin_branch(Timestamp(0), 0, get_range(&outputs));
+        lineage.begin_branch(Timestamp(0), 0, get_range(&outputs));
         for time in (1..60).map(|second| Timestamp(second * 1_000_000)) {
             let action = random.random_range(0..8);
             if action == 0 {
                 images.truncate(random.random_range(1..=images.len()));
                 let image = images.last().unwrap();
-                (history, outputs) = (decode_value(&image.0).unwrap(), image.1.clone());
+                (lineage, outputs) = (decode_value(&image.0).unwrap(), image.1.clone());
                 if are_rewinds_known {
-                    history.begin_epoch(time, 1, get_range(&outputs).tail);
+                    lineage.begin_epoch(time, 1, get_range(&outputs).tail);
                 }
             }
             if action < 3 {
-                history.begin_branch(time, random.random(), get_range(&outputs));
+                lineage.begin_branch(time, random.random(), get_range(&outputs));
             } else {
-                let sequence = history.get_public_sequence(get_range(&outputs).tail);
+                let sequence = lineage.get_public_sequence(get_range(&outputs).tail);
                 let is_reused = outputs_by_sequence.insert(sequence, time).is_some();
                 assert!(!(is_reused && are_rewinds_known), "seed={seed}");
                 outputs.push(time.0);
             }
-            images.push((encode_value(&history), outputs.clone()));
-            positions.push((history.get_position(get_range(&outputs).tail), outputs.clone()));
+            images.push((encode_value(&lineage), outputs.clone()));
+            positions.push((lineage.get_position(get_range(&outputs).tail), outputs.clone()));
             for (position, consumed) in &positions {
                 let common_count =
                     consumed.iter().zip(&outputs).take_while(|(a, b)| a == b).count();
                 let resolve = |position: OutputPosition| {
-                    history.resolve_start(GroupId(0), position.into(), get_range(&outputs))
+                    lineage.resolve_start(GroupId(0), position.into(), get_range(&outputs))
                 };
                 let result = resolve(*position);
                 let is_intact = common_count == consumed.len();
@@ -289,12 +289,12 @@ mod tests {
 
     #[test]
     fn checks_a_position_without_a_history_against_known_rewinds() {
-        let mut history = History::default();
-        history.begin_epoch(Timestamp(1000), 1, OutputSequence(5));
+        let mut lineage = Lineage::default();
+        lineage.begin_epoch(Timestamp(1000), 1, OutputSequence(5));
         let outputs = OutputRange { first: OutputSequence(2), tail: OutputSequence(9) };
         let resolve = |sequence| {
             let start = SubscriptionStart::At(OutputSequence(sequence));
-            history.resolve_start(GroupId(0), start, outputs).map(|sequence| sequence.0)
+            lineage.resolve_start(GroupId(0), start, outputs).map(|sequence| sequence.0)
         };
         assert_eq!([5, 1005, 1009].map(resolve), [Ok(5), Ok(5), Ok(9)]);
         assert_eq!(resolve(1), Err(Error::Trimmed { requested: 1, first: 2 }));
@@ -308,13 +308,13 @@ mod tests {
 
     #[test]
     fn keeps_the_branch_of_a_position_at_the_horizon() {
-        let mut history = History::default();
+        let mut lineage = Lineage::default();
         let get_range =
             |first, tail| OutputRange { first: OutputSequence(first), tail: OutputSequence(tail) };
-        (0..10).for_each(|tail| history.begin_branch(Timestamp(0), 0, get_range(0, tail)));
-        let position = history.get_position(OutputSequence(9));
-        history.begin_branch(Timestamp(0), 0, get_range(9, 9));
-        assert_eq!(history.branches.len(), 2);
-        assert!(history.resolve_start(GroupId(0), position.into(), get_range(9, 9)).is_ok());
+        (0..10).for_each(|tail| lineage.begin_branch(Timestamp(0), 0, get_range(0, tail)));
+        let position = lineage.get_position(OutputSequence(9));
+        lineage.begin_branch(Timestamp(0), 0, get_range(9, 9));
+        assert_eq!(lineage.branches.len(), 2);
+        assert!(lineage.resolve_start(GroupId(0), position.into(), get_range(9, 9)).is_ok());
     }
 }

@@ -47,7 +47,7 @@ pub struct Tails {
 }
 
 #[derive(Default)]
-pub struct WorkloadHistory {
+pub struct WorkloadRecording {
     /// The id and timestamp of each observed input.
     pub inputs: BTreeMap<InputOffset, (u64, Timestamp)>,
     pub outputs: BTreeMap<OutputOffset, (InputOffset, Output)>,
@@ -60,10 +60,10 @@ pub struct WorkloadHistory {
     pub state_change_offsets: Vec<InputOffset>,
 }
 
-pub struct History {
+pub struct Recording {
     /// By input id.
     pub appends: Vec<Append>,
-    pub workloads: Vec<WorkloadHistory>,
+    pub workloads: Vec<WorkloadRecording>,
     pub restored_snapshot_count: u64,
     pub restored_backup_count: u64,
     pub has_manual_pauses: bool,
@@ -75,9 +75,9 @@ pub struct History {
     audit_horizon: Duration,
 }
 
-impl History {
+impl Recording {
     pub fn new(workload_count: usize, audit_horizon: Duration) -> Self {
-        let workloads = (0..workload_count).map(|_| WorkloadHistory::default()).collect();
+        let workloads = (0..workload_count).map(|_| WorkloadRecording::default()).collect();
         Self {
             appends: Vec::new(),
             workloads,
