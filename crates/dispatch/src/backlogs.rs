@@ -1,4 +1,6 @@
 //! Counts each application's inputs that wait for the agents, and derives its credit for more.
+//!
+//! Messages take none of that credit, so they delay no producer. Their senders wait for them.
 
 use tailfold_protocol::AppId;
 
@@ -7,7 +9,7 @@ use crate::route::Route;
 /// Limits what one workload adds to its application's backlog, so that it delays no other.
 const MAX_BACKLOG_PER_WORKLOAD: u32 = 2048;
 const MAX_BACKLOG_COUNT: u64 = 32_768;
-/// The limit while an agent is saturated, for which every waiting input counts.
+/// The limit while an agent is saturated, without the limit for each workload.
 const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
 
 /// An application's waiting inputs in the workloads that are neither paused nor stalled.
@@ -98,9 +100,11 @@ impl Backlogs {
             let credit = if has_full_window && backlog.recent_bytes >= max_bytes / 2 {
                 0
             } else if is_saturated {
-                MAX_SATURATED_BACKLOG_COUNT.saturating_sub(backlog.input_count)
+                MAX_SATURATED_BACKLOG_COUNT
+                    .saturating_sub(backlog.input_count - backlog.message_count)
             } else {
-                MAX_BACKLOG_COUNT.saturating_sub(backlog.capped_input_count)
+                MAX_BACKLOG_COUNT
+                    .saturating_sub(backlog.capped_input_count - backlog.capped_message_count)
             };
             backlog.credit = has_agent.then_some(credit);
             self.has_backpressure |= is_saturated || backlog.credit == Some(0);
@@ -133,6 +137,11 @@ mod tests {
         assert_eq!(list_credits(&mut backlogs, true, true), [32_700, 30_720, 0].map(Some));
         backlogs.mark_saturated(&[AppId(1)]);
         assert_eq!(list_credits(&mut backlogs, true, false), [32_700, 1144, 32_000].map(Some));
+        backlogs.update_route(AppId(0), &mut Route::default(), |route| {
+            (route.backlog_count, route.message_count) = (9000, 9000)
+        });
+        backlogs.mark_saturated(&[AppId(0)]);
+        assert_eq!(list_credits(&mut backlogs, true, false)[0], Some(6076));
         (0..15).for_each(|_| add_workload(&mut backlogs, 1, 5000));
         assert_eq!(list_credits(&mut backlogs, true, false), [32_700, 0, 32_000].map(Some));
         assert!(backlogs.has_backpressure);

@@ -67,7 +67,7 @@ pub struct Isolation {
     pub memory: MemoryBudget,
     /// For workloads, timers and Kafka producers.
     pub tables: MemoryShares,
-    /// For outboxes, and for the inputs and steps that wait for an entry.
+    /// For outboxes, the results in sessions, and the inputs and steps that wait for an entry.
     pub buffers: MemoryShares,
 }
 
@@ -96,5 +96,19 @@ impl Default for Isolation {
     /// Has no memory limit.
     fn default() -> Self {
         Self::new(IsolationConfig::default(), MemoryBudget::new(usize::MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::de::value::{Error, MapDeserializer};
+
+    use super::*;
+
+    #[test]
+    fn names_the_removed_setting() {
+        let table = MapDeserializer::<_, Error>::new([("target_commit_delay", "3ms")].into_iter());
+        let error = IsolationConfig::deserialize(table).unwrap_err().to_string();
+        assert!(error.contains("removed target_commit_delay"), "{error}");
     }
 }

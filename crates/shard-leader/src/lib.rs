@@ -208,11 +208,8 @@ impl Service for Shard {
         let (state, leader) = (&self.state, &self.leader);
         update_charges(&mut self.table_charges, || state.list_table_sizes());
         update_charges(&mut self.buffer_charges, || {
-            state
-                .channels
-                .outbox
-                .list_sizes()
-                .chain(leader.iter().flat_map(Leader::list_queued_sizes))
+            let queued = leader.iter().flat_map(Leader::list_queued_sizes);
+            state.channels.outbox.list_sizes().chain(state.producers.list_sizes()).chain(queued)
         });
         let shared_bytes =
             self.store.get_buffered_bytes() + leader.as_ref().map_or(0, Leader::get_size_bytes);

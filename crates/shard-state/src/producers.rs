@@ -23,15 +23,21 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// At this count, the least recently active half of the largest application's sessions expires.
 const MAX_SESSION_COUNT: usize = 32_768;
+/// An application whose results exceed this size keeps only the sessions that were active in the last interval.
+const MAX_RESULT_BYTES: usize = 16 << 20;
+const OUTCOME_BYTES: usize = 24;
 const MAX_SKIPPED_RANGE_COUNT: usize = 64;
 
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Producers {
     pub(crate) sessions: BTreeMap<ProducerId, ProducerSession>,
     pub(crate) next_id: ProducerId,
     pub(crate) next_expiry_at: Timestamp,
     /// The latest ranges of ids that this history never assigned, and a lost one may have.
     pub(crate) skipped_ids: VecDeque<Range<ProducerId>>,
+    /// The size of each application's results after the last expiry. No rule depends on it.
+    #[serde(skip)]
+    pub(crate) result_sizes: BTreeMap<AppId, usize>,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -127,8 +133,30 @@ impl Producers {
     pub fn expire_sessions(&mut self, time: Timestamp) {
         if time >= self.next_expiry_at {
             self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
-            self.sessions.retain(|_, session| session.is_active(time));
+            let sizes = self.measure_results();
+            let recent_time = time.saturating_sub(EXPIRY_INTERVAL);
+            self.sessions.retain(|_, session| {
+                let is_excessive = session.app.is_some_and(|app| sizes[&app] > MAX_RESULT_BYTES);
+                session.is_active(time) && !(is_excessive && session.last_active_at <= recent_time)
+            });
+            self.result_sizes = self.measure_results();
         }
+    }
+
+    fn measure_results(&self) -> BTreeMap<AppId, usize> {
+        let mut sizes = BTreeMap::new();
+        for session in self.sessions.values() {
+            if let Some(app) = session.app {
+                let counts = session.results.iter().map(|(_, result)| result.outcomes.len());
+                *sizes.entry(app).or_default() += counts.sum::<usize>() * OUTCOME_BYTES;
+            }
+        }
+        sizes
+    }
+
+    /// Returns the memory of each application's results, up to a minute ago.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.result_sizes.iter().map(|(app, size_bytes)| (*app, *size_bytes))
     }
 
     fn find_session(&self, append: &Append) -> Option<&ProducerSession> {
@@ -162,7 +190,9 @@ impl Producers {
     ) -> bool {
         self.find_session(append).is_some_and(|session| {
             check_order(append, next_sequence.unwrap_or(session.get_next_sequence())) == Ok(true)
-                && session.is_active(time)
+                // An expiry before `time` can remove any other session.
+                && (time < self.next_expiry_at
+                    || session.last_active_at > time.saturating_sub(EXPIRY_INTERVAL))
                 && !session.is_stopped
         })
     }
@@ -216,6 +246,23 @@ mod tests {
         assert!(producers.sessions.len() <= MAX_SESSION_COUNT);
         assert!(producers.check_sequence(&idle).is_ok());
         assert_eq!(producers.check_sequence(&evicted), Err(Error::ProducerExpired));
+    }
+
+    #[test]
+    fn expires_idle_sessions_early_if_their_application_has_too_many_results() {
+        let (mut producers, start) = (Producers::default(), Timestamp(1));
+        let appends = [1, MAX_RESULT_BYTES / OUTCOME_BYTES + 1].map(|count| {
+            let append = Append { producer: producers.open_session(start, 0), ..Append::default() };
+            let result =
+                AppendResult { timestamp: start, outcomes: vec![AppendOutcome::Skipped; count] };
+            producers.record_result(&append, Some(AppId(count.min(2) as u32)), result);
+            Append { sequence: 1, ..append }
+        });
+        let time = start.saturating_add(EXPIRY_INTERVAL);
+        assert!(!producers.will_accept(&appends[1], None, time));
+        producers.expire_sessions(time);
+        assert_eq!(appends.map(|append| producers.will_accept(&append, None, time)), [true, false]);
+        assert_eq!(Vec::from_iter(producers.list_sizes()), [(AppId(1), OUTCOME_BYTES)]);
     }
 
     #[test]

@@ -56,6 +56,10 @@ impl GroupApi<'_> {
         Ok(GroupKey { key_prefix: self.caller.grant.key_prefix.clone(), name: name.to_owned() })
     }
 
+    fn find_owner(self) -> Option<tailfold_protocol::AppId> {
+        self.caller.get_map().find_application(self.caller.grant.app.as_deref()?).ok()
+    }
+
     /// Runs `operation` on the coordinator, if the token can read every application in which the
     /// group has offsets, and returns what the operation's waiter receives.
     pub(super) async fn wait_for_operation<T: Send + 'static>(
@@ -79,7 +83,7 @@ impl GroupApi<'_> {
         };
         self.coordinators.submit_operation(
             &self.caller.broker,
-            self.resolve_group(name)?,
+            (self.resolve_group(name)?, self.find_owner()),
             Box::new(authorize_and_run),
         );
         let result = response.await.unwrap_or(Err(ResponseError::NotCoordinator));
@@ -113,7 +117,11 @@ impl GroupApi<'_> {
             let error = match broker
                 .send_command(
                     shard,
-                    KafkaCommand::FindCoordinator { group, candidate: broker.node },
+                    KafkaCommand::FindCoordinator {
+                        group,
+                        candidate: broker.node,
+                        owner: self.find_owner(),
+                    },
                 )
                 .await
             {

@@ -64,7 +64,7 @@ impl Coordinators {
     pub(super) fn submit_operation(
         &self,
         broker: &Arc<Broker>,
-        key: GroupKey,
+        (key, owner): (GroupKey, Option<AppId>),
         operation: Operation,
     ) {
         let mut queues = self.0.lock();
@@ -72,7 +72,7 @@ impl Coordinators {
             let (sender, mut receiver) = mpsc::unbounded_channel();
             let (coordinators, broker, key) = (self.clone(), broker.clone(), key.clone());
             tokio::spawn(async move {
-                if let Err(error) = coordinate_group(&broker, &key, &mut receiver).await {
+                if let Err(error) = coordinate_group(&broker, (&key, owner), &mut receiver).await {
                     tracing::warn!(group = key.name, %error, "cannot coordinate a consumer group");
                 }
                 coordinators.0.lock().remove(&key);
@@ -86,11 +86,11 @@ impl Coordinators {
 /// Returns when the group is idle or has another coordinator.
 async fn coordinate_group(
     broker: &Broker,
-    key: &GroupKey,
+    (key, owner): (&GroupKey, Option<AppId>),
     queue: &mut mpsc::UnboundedReceiver<Operation>,
 ) -> Result<(), Error> {
     let shard = locate_group(broker, key);
-    let load = KafkaCommand::LoadGroup { group: key.clone(), candidate: broker.node };
+    let load = KafkaCommand::LoadGroup { group: key.clone(), candidate: broker.node, owner };
     let KafkaResponse::Group(stored) = broker.send_command(shard, load).await? else {
         return Ok(());
     };

@@ -30,9 +30,20 @@ pub enum KafkaCommand {
     /// Returns `Done` or `DoneAtQuota` once the part is saved, by this request or an earlier one.
     AppendPart(Part),
     /// Returns `Coordinator`, which is `candidate` unless another gateway holds the lease.
-    FindCoordinator { group: GroupKey, candidate: NodeId },
+    /// A new group counts for `owner`.
+    FindCoordinator {
+        group: GroupKey,
+        candidate: NodeId,
+        #[serde(default, with = "crate::version::since_v3")]
+        owner: Option<AppId>,
+    },
     /// Like `FindCoordinator`, but returns `Group` to the coordinator and fences its earlier writes.
-    LoadGroup { group: GroupKey, candidate: NodeId },
+    LoadGroup {
+        group: GroupKey,
+        candidate: NodeId,
+        #[serde(default, with = "crate::version::since_v3")]
+        owner: Option<AppId>,
+    },
     /// Renews the lease and returns `Done`, or returns `Fenced` if `coordinator` does not hold the
     /// group or `revision` is below the stored one.
     UpdateGroup { group: GroupKey, coordinator: NodeId, revision: u64, update: GroupUpdate },
@@ -122,6 +133,9 @@ pub struct StoredGroup {
     pub revision: u64,
     pub generation: GroupGeneration,
     pub offsets: GroupOffsets,
+    /// The application of the token that created the group, if that is limited to one.
+    #[serde(default, with = "crate::version::since_v3")]
+    pub owner: Option<AppId>,
 }
 
 /// The members that a new coordinator waits for before it reassigns their partitions.

@@ -7,6 +7,7 @@ use tailfold_protocol::{
     live_query::MAX_ARGUMENT_BYTES,
     message::Request,
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
+    version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::{Command, ShardState};
@@ -42,7 +43,14 @@ impl Leader {
             ShardRequest::Append(append) => push_inputs(Command::Append(append))?,
             ShardRequest::KafkaCommand(command) => match *command {
                 part @ KafkaCommand::AppendPart(_) => push_inputs(Command::Kafka(part))?,
-                other => self.proposals.push_kafka_command(other, requester),
+                mut other => {
+                    if let KafkaCommand::FindCoordinator { owner, .. }
+                    | KafkaCommand::LoadGroup { owner, .. } = &mut other
+                    {
+                        owner.take_if(|_| state.active_version < FormatVersion::V3);
+                    }
+                    self.proposals.push_kafka_command(other, requester)
+                }
             },
             ShardRequest::Redrive(redrive) => push_inputs(Command::Redrive(redrive))?,
             ShardRequest::DeliverMessages(delivery) => {

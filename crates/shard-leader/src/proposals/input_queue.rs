@@ -50,7 +50,7 @@ pub struct QueuedInputs {
     /// `None` for timers.
     pub requester: Option<Requester>,
     pub tenant: Tenant,
-    /// The application that receives the inputs, and their number.
+    /// The number of inputs that count against an application's credit, which messages do not.
     pub input_count: Option<(AppId, u64)>,
     pub size: WorkSize,
     queued_at: MonotonicTime,
@@ -98,7 +98,8 @@ impl QueuedInputs {
         match &command {
             Command::Redrive(redrive) => {
                 (app, record_count) = (Some(redrive.app), redrive.inputs.iter().count());
-                tenant.app = app;
+                // A dismissal needs no credit.
+                tenant.app = app.filter(|_| record_count > 0);
             }
             Command::FireTimers { app: owner, timers } => {
                 (app, record_count) = (Some(*owner), timers.len());
@@ -109,7 +110,6 @@ impl QueuedInputs {
                 added_cost = idle.count() as u64 * WorkSize::IDLE_WORKLOAD_COST;
             }
             Command::DeliverMessages(Delivery { channel, messages, .. }) => {
-                app = Some(channel.receiver);
                 tenant = Tenant::new(WorkClass::Messages, Some(channel.sender));
                 for message in messages.iter().flatten() {
                     record_count += 1;

@@ -6,11 +6,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Error, NodeId, Timestamp,
+    AppId, Error, NodeId, Timestamp,
     kafka::{COORDINATOR_LEASE, GroupKey, GroupSummary, GroupUpdate, KafkaResponse, StoredGroup},
 };
 
 const MAX_GROUP_COUNT: usize = 2048;
+/// An application may own this many groups for each that the shard can still take.
+const OWNED_COUNT_PER_FREE_COUNT: usize = 8;
 /// Offsets are kept for the audit horizon after the group's last use, and at least this long.
 const MIN_OFFSET_LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const LIFETIME_WITHOUT_OFFSETS: Duration = Duration::from_secs(10 * 60);
@@ -26,14 +28,20 @@ impl Groups {
     /// Makes `candidate` the coordinator unless another gateway holds the lease.
     pub fn claim_group(
         &mut self,
-        key: GroupKey,
+        (key, owner): (GroupKey, Option<AppId>),
         candidate: NodeId,
         time: Timestamp,
     ) -> Result<&mut StoredGroup, Error> {
-        if self.0.len() >= MAX_GROUP_COUNT && !self.0.contains_key(&key) {
-            return Err(Error::QuotaExceeded(format!(
-                "the shard has {MAX_GROUP_COUNT} consumer groups; delete unused ones"
-            )));
+        if !self.0.contains_key(&key) {
+            let count = self.0.len();
+            let owned = self.0.values().filter(|group| owner.is_some() && group.owner == owner);
+            let owned_count = owned.count();
+            if owned_count >= MAX_GROUP_COUNT.saturating_sub(count) * OWNED_COUNT_PER_FREE_COUNT {
+                return Err(Error::QuotaExceeded(format!(
+                    "the shard has {count} of {MAX_GROUP_COUNT} consumer groups, of which the token's \
+                     application has {owned_count}; delete unused ones"
+                )));
+            }
         }
         let group = self.0.entry(key).or_insert_with(|| StoredGroup {
             coordinator: candidate,
@@ -41,6 +49,7 @@ impl Groups {
             revision: 0,
             generation: Default::default(),
             offsets: Default::default(),
+            owner,
         });
         if time.duration_since(group.renewed_at) >= COORDINATOR_LEASE {
             (group.coordinator, group.renewed_at) = (candidate, time);
@@ -50,7 +59,7 @@ impl Groups {
 
     pub fn load_group(
         &mut self,
-        key: GroupKey,
+        key: (GroupKey, Option<AppId>),
         candidate: NodeId,
         time: Timestamp,
     ) -> Result<KafkaResponse, Error> {
@@ -116,11 +125,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn leaves_groups_for_other_applications() {
+        let mut groups = Groups::default();
+        let counts = [Some(AppId(0)), Some(AppId(1)), None].map(|owner| {
+            let claim_group = |index: &usize| {
+                let key =
+                    GroupKey { key_prefix: String::new(), name: format!("{owner:?}-{index}") };
+                groups
+                    .claim_group((key, owner), NodeId::new(Role::Gateway, 0), Timestamp(0))
+                    .is_ok()
+            };
+            (0..MAX_GROUP_COUNT).take_while(claim_group).count()
+        });
+        assert_eq!(counts, [1821, 202, 25]);
+    }
+
+    #[test]
     fn fences_the_writes_of_earlier_coordinators() {
         let key = GroupKey { key_prefix: String::new(), name: "billing".into() };
         let [first, second] = [0, 1].map(|index| NodeId::new(Role::Gateway, index));
         let load_revision = |groups: &mut Groups, node, time| match groups
-            .load_group(key.clone(), node, time)
+            .load_group((key.clone(), None), node, time)
             .unwrap()
         {
             KafkaResponse::Group(group) => Some(group.revision),

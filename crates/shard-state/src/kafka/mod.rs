@@ -72,12 +72,12 @@ impl KafkaState {
                 self.warnings.record_warning(warning, time);
                 KafkaResponse::Done
             }
-            KafkaCommand::FindCoordinator { group, candidate } => {
-                let group = self.groups.claim_group(group, candidate, time)?;
+            KafkaCommand::FindCoordinator { group, candidate, owner } => {
+                let group = self.groups.claim_group((group, owner), candidate, time)?;
                 KafkaResponse::Coordinator(group.coordinator)
             }
-            KafkaCommand::LoadGroup { group, candidate } => {
-                self.groups.load_group(group, candidate, time)?
+            KafkaCommand::LoadGroup { group, candidate, owner } => {
+                self.groups.load_group((group, owner), candidate, time)?
             }
             KafkaCommand::UpdateGroup { group, coordinator, revision, update } => {
                 self.groups.update_group(&group, (coordinator, revision), update, time)

@@ -193,6 +193,41 @@ async fn an_exponential_loop_does_not_stop_other_applications_and_can_be_paused(
 }
 
 #[tokio::test]
+async fn a_message_loop_is_paused_until_a_deployment_ends_it() {
+    const KEY_COUNT: usize = 64;
+    let fixture = Fixture::start().await;
+    let state_functions =
+        r#"(func (export "export_state")) (func (export "import_state") (param i32))"#;
+    let looping = FORWARDER.replace("(func $forward", &format!("{state_functions} (func $forward"));
+    fixture.send("PUT /v1/apps/sink", looping.clone()).await.parse_json();
+    fixture.run_checked("pause sink").await;
+    for key in 0..KEY_COUNT {
+        fixture
+            .send(&format!("POST /v1/apps/sink/workloads/{key}/inputs"), "data")
+            .await
+            .parse_json();
+    }
+    fixture.run_checked("resume sink").await;
+    let is_paused = async || {
+        fixture.get("/v1/apps/sink/workloads/0").await.parse_json()["pause"]["cause"]
+            == "message_loop"
+    };
+    wait_until("the loop is paused", is_paused).await.unwrap();
+    let reply = fixture.run_command("status sink 0 --check", "").await;
+    assert!(reply.status == 1 && reply.text.contains("a module that ends the loop"), "{reply:?}");
+    let reply = fixture.run_command("status --check", "").await;
+    assert!(reply.status == 1 && reply.text.contains("paused workloads"), "{reply:?}");
+
+    fixture.write_file("fixed.wat", looping.replace("(call $forward (local.get $length))", ""));
+    fixture.run_checked("deploy sink fixed.wat").await;
+    let is_drained = async || {
+        let status = fixture.get("/v1/status").await.parse_json();
+        status["totals"]["waiting_input_count"] == 0 && status["is_healthy"] == true
+    };
+    wait_until("the messages are processed", is_drained).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_full_outbox_delays_only_its_application_until_the_receiver_exists() {
     let fixture = Fixture::start().await;
     fixture
