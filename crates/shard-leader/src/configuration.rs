@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     AppId, ConnectionId, DeploymentId, DirectiveId, Error, GroupId, MonotonicTime, NodeId,
-    RequestId, Timestamp,
+    RequestId, Role, Timestamp,
+    cluster::ClusterMap,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
     version::FormatVersion,
@@ -30,7 +31,8 @@ pub struct ConfigurationSync {
     /// silent replica and take `FETCH_TIMEOUT`.
     leader_hint: Option<NodeId>,
     asked_node: Option<NodeId>,
-    attempt_count: usize,
+    /// Of the node to ask without a hint. An answer resets it.
+    next_node_index: usize,
     /// The deployment and the directive after which an update was last fetched, and last proposed.
     fetched_update: Option<(AppId, DeploymentId, DirectiveId)>,
     proposed_update: Option<(AppId, DeploymentId, DirectiveId)>,
@@ -138,9 +140,7 @@ impl ConfigurationSync {
     fn start_fetch(&mut self, context: &mut Context<'_>, request: MetadataRequest) {
         self.close_connection(context);
         let map = context.cluster_map;
-        let replicas = &map.metadata_group.replicas;
-        let node = self.leader_hint.take().unwrap_or(replicas[self.attempt_count % replicas.len()]);
-        self.attempt_count += 1;
+        let node = self.leader_hint.take().unwrap_or_else(|| self.select_next_node(map));
         self.asked_node = Some(node);
         let Some(target) = map.get_target(node, map.get_lane(GroupId::METADATA)) else { return };
         let connection = context.network.connect(&target);
@@ -150,6 +150,19 @@ impl ConfigurationSync {
             .send(connection, &Message::Request { id, group: GroupId::METADATA, request });
         self.connection = Some(connection);
         self.deadline = context.now.monotonic + FETCH_TIMEOUT;
+    }
+
+    /// Tries the metadata group's placement, and then the other log nodes, because one of them
+    /// keeps its replica until a move is complete.
+    fn select_next_node(&mut self, map: &ClusterMap) -> NodeId {
+        let mut nodes = Vec::from_iter(map.list_nodes(Role::Log).map(|(node, _)| node));
+        nodes.sort_by_key(|node| !map.metadata_group.replicas.contains(node));
+        let mut index = self.next_node_index % nodes.len();
+        if self.asked_node == Some(nodes[index]) {
+            index = (index + 1) % nodes.len();
+        }
+        self.next_node_index = index + 1;
+        nodes[index]
     }
 
     pub fn handle_response(
@@ -163,7 +176,9 @@ impl ConfigurationSync {
             return;
         }
         self.close_connection(context);
-        self.leader_hint = self.asked_node.filter(|_| result.is_ok());
+        if result.is_ok() {
+            (self.leader_hint, self.next_node_index) = (self.asked_node, 0);
+        }
         match result {
             Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module })) => {
                 self.proposed_update = self.fetched_update;

@@ -1,6 +1,7 @@
 //! The path of deployments and directives from the metadata group to a shard.
 
 use tailfold_protocol::{
+    cluster::GroupPlacement,
     pause::{Directive, DirectiveAction},
     shard::{ShardRequest, ShardResponse},
 };
@@ -8,36 +9,62 @@ use tailfold_protocol::{
 use super::*;
 use crate::traffic::APP;
 
-#[test]
-fn a_shard_applies_changes_while_its_leader_cannot_reach_the_metadata_leader() {
-    run_scenario(6, 3, |simulation, nodes| {
-        let others = Vec::from_iter(
-            simulation.list_log_nodes().into_iter().filter(|node| !nodes.contains(node)),
-        );
-        let placement = tailfold_protocol::cluster::GroupPlacement { replicas: others.clone() };
-        simulation.apply_change(Change::SetPlacements(vec![(GroupId::METADATA, placement)]))?;
-        simulation.require_convergence()?;
-        let monitor = &simulation.world.monitor;
-        let metadata_leader = monitor.find_leader(GroupId::METADATA).unwrap().get_node();
-        simulation.block_paths(nodes, &[metadata_leader], false);
+impl Simulation {
+    fn place_metadata_group(&mut self, replicas: &[NodeId]) -> Result<(), Violation> {
+        let placement = GroupPlacement { replicas: replicas.to_vec() };
+        self.apply_change(Change::SetPlacements(vec![(GroupId::METADATA, placement)]))
+    }
 
-        let request = simulation.build_deploy_request();
-        simulation.require_response(GroupId::METADATA, request)?;
+    /// Moves the metadata group off the shard's `nodes`, and returns its replicas with the leader first.
+    fn separate_metadata_group(&mut self, nodes: &[NodeId]) -> Result<Vec<NodeId>, Violation> {
+        let mut others = self.list_log_nodes();
+        others.retain(|node| !nodes.contains(node));
+        self.place_metadata_group(&others)?;
+        self.require_convergence()?;
+        let leader = self.world.monitor.find_leader(GroupId::METADATA).unwrap().get_node();
+        others.sort_by_key(|node| *node != leader);
+        Ok(others)
+    }
+
+    /// Requires that a deployment, a pause and a resumption reach the shard under one metadata leader.
+    fn require_application_updates(&mut self) -> Result<(), Violation> {
+        let metadata_leader = self.world.monitor.find_leader(GroupId::METADATA);
+        let request = self.build_deploy_request();
+        self.require_response(GroupId::METADATA, request)?;
         for action in [DirectiveAction::Pause, DirectiveAction::Resume] {
             let directive = Directive { key: None, action };
-            simulation.apply_change(Change::IssueDirective { app: "app".into(), directive })?;
-            simulation.run_for(5 * SECOND)?;
+            self.apply_change(Change::IssueDirective { app: "app".into(), directive })?;
+            self.run_for(MAX_STALL)?;
             let request = Request::Shard(ShardRequest::DescribeApplication { app: APP });
             let Response::Shard(ShardResponse::Application(application)) =
-                simulation.require_response(SHARD, request)?
+                self.require_response(SHARD, request)?
             else {
                 panic!("the shard does not describe its application");
             };
             assert_eq!(application.is_paused, action == DirectiveAction::Pause);
         }
-        assert_eq!(simulation.fetch_deployments(0)?.len(), 2);
-        let monitor = &simulation.world.monitor;
-        assert_eq!(monitor.find_leader(GroupId::METADATA).unwrap().get_node(), metadata_leader);
+        assert_eq!(self.fetch_deployments(0)?.len(), 2);
+        assert_eq!(self.world.monitor.find_leader(GroupId::METADATA), metadata_leader);
         Ok(())
+    }
+}
+
+#[test]
+fn a_shard_applies_changes_while_its_leader_cannot_reach_the_metadata_leader() {
+    run_scenario(6, 3, |simulation, nodes| {
+        let replicas = simulation.separate_metadata_group(nodes)?;
+        simulation.block_paths(nodes, &replicas[..1], false);
+        simulation.require_application_updates()
+    });
+}
+
+#[test]
+fn a_shard_fetches_changes_from_a_metadata_replica_that_the_placement_omits() {
+    run_scenario(6, 3, |simulation, nodes| {
+        let replicas = simulation.separate_metadata_group(nodes)?;
+        simulation.block_paths(nodes, &replicas[..2], false);
+        // The new replica cannot catch up, so the move does not end.
+        simulation.place_metadata_group(&[replicas[0], replicas[1], nodes[2]])?;
+        simulation.require_application_updates()
     });
 }
