@@ -62,6 +62,8 @@ const HOUR: Duration = Duration::from_secs(60 * 60);
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Below the lifetime of a group's offsets, which a live coordinator renews between two jumps.
 const MAX_CLOCK_JUMP: Duration = Duration::from_secs(3 * 24 * 60 * 60);
+/// A shard's time follows a jump of the clocks once its leader has heard from a majority.
+const MAX_JUMP_DELAY: Duration = Duration::from_millis(500);
 /// Covers a heartbeat of each consumer and a renewal by each coordinator.
 const SETTLING_DURATION: Duration = Duration::from_secs(3);
 const FREEZE_DURATION: Duration = Duration::from_secs(16);

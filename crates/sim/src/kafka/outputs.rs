@@ -6,7 +6,7 @@ use tailfold_client::{Cursor, OutputChunk, Start, SubscribeOptions};
 use tailfold_protocol::{AppId, GroupId, OutputSequence, Timestamp, records::OutputBody};
 use tokio::time::sleep;
 
-use super::{ClientContext, process::CLUSTER_ID};
+use super::{ClientContext, MAX_CLOCK_JUMP, MAX_JUMP_DELAY, process::CLUSTER_ID};
 use crate::check::{Violation, ensure};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -41,7 +41,10 @@ impl OutputLog {
         app: AppId,
         chunk: &OutputChunk,
         observed_at: Timestamp,
+        jumped_at: Timestamp,
     ) -> Result<(), Violation> {
+        let follows_jump = observed_at.duration_since(jumped_at) < MAX_JUMP_DELAY;
+        let jump_ms = if follows_jump { MAX_CLOCK_JUMP.as_millis() as i64 } else { 0 };
         for output in chunk.outputs.iter() {
             let output = output.expect("a node sends well-formed batches");
             let outputs = self.workloads.entry((app, output.key.to_owned())).or_default();
@@ -59,7 +62,7 @@ impl OutputLog {
             let commit_time_ms = output.commit_time_ms.map_or(-1, u64::cast_signed);
             let age_ms = observed_at.0 / 1000 - commit_time_ms;
             ensure!(
-                AGES_MS.contains(&age_ms),
+                (AGES_MS.start..AGES_MS.end + jump_ms).contains(&age_ms),
                 Timestamps,
                 "{output:?} was received at {observed_at}"
             );
@@ -81,7 +84,7 @@ pub(super) async fn observe_outputs(context: ClientContext, app: AppId) -> Resul
         if let Ok(mut subscription) = context.client.subscribe(app, options).await {
             while let Ok(chunk) = subscription.next_batch().await {
                 let state = &mut *context.lock_state();
-                state.outputs.record_chunk(app, &chunk, state.true_time)?;
+                state.outputs.record_chunk(app, &chunk, state.true_time, state.jumped_at)?;
             }
             cursor = subscription.get_cursor().clone();
         }

@@ -27,14 +27,12 @@ use tokio::time::{Instant, sleep};
 use super::{Group, Library, coordinator::CoordinatorClient, fetcher::Fetcher, get_topic_name};
 use crate::{
     check::{Violation, ensure, fail},
-    kafka::connection::REQUEST_TIMEOUT,
+    kafka::{MAX_JUMP_DELAY, connection::REQUEST_TIMEOUT},
 };
 
 /// The default `max.poll.interval.ms`.
 const REBALANCE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_BATCH_DURATION: Duration = Duration::from_secs(75);
-/// A shard's time follows a jump of the clocks once its leader has heard from a majority.
-const MAX_JUMP_DELAY: Duration = Duration::from_millis(500);
 
 /// The membership of one generation.
 struct Assignment {
