@@ -14,11 +14,7 @@ use tailfold_protocol::{
 };
 use tailfold_shard_state::{Command, ShardState};
 
-use super::{
-    ENTRY_BUDGET_BYTES,
-    credit::Credit,
-    held_steps::{HeldSteps, decode_first_step},
-};
+use super::{ENTRY_BUDGET_BYTES, credit::Credit, held_steps::HeldSteps};
 
 /// Snapshots contribute up to this much to an entry, plus one command.
 const SNAPSHOT_BUDGET_BYTES: usize = 128 << 10;
@@ -160,8 +156,8 @@ impl AgentQueue {
                         );
                     }
                 }
-                Command::BacklogStep { .. } => {
-                    let step = decode_first_step(&command);
+                Command::BacklogStep { step, .. } => {
+                    let step = step.iter().find_map(Result::ok).expect("the leader encoded it");
                     let (app, input_count) =
                         (find_application(state, step.workload), step.input_count);
                     push_command(WorkClass::Steps, app, command, input_count as usize);

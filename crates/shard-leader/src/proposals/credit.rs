@@ -12,10 +12,10 @@ use std::collections::BTreeSet;
 use tailfold_dispatch::{Backlog, Dispatcher};
 use tailfold_flow_control::{Isolation, Tenant, WorkClass};
 use tailfold_protocol::{
-    AppId, MonotonicTime, effect::Effect, relay::ReceiverLoad, step::Step, version::FormatVersion,
-    wait::Blocker,
+    AppId, InputOffset, MonotonicTime, WorkloadIndex, effect::Effect, pause::Revision,
+    relay::ReceiverLoad, step::Step, timer::FoldPoint, version::FormatVersion, wait::Blocker,
 };
-use tailfold_shard_state::ShardState;
+use tailfold_shard_state::{OutboundChannel, ShardState};
 
 use crate::relay::{ReceiverState, Relay};
 
@@ -35,6 +35,51 @@ pub(crate) fn measure_receiver_load(backlog: Backlog) -> ReceiverLoad {
     }
 }
 
+/// What a step needs credit for. A held step is checked many times, and decoded once.
+pub(super) struct StepDemand {
+    pub workload: WorkloadIndex,
+    pub app: AppId,
+    pub revision: Revision,
+    start: FoldPoint,
+    input_end: InputOffset,
+    /// `None` stands for the applications that do not exist.
+    channels: BTreeSet<Option<OutboundChannel>>,
+    branching_count: u64,
+    /// Under the rules of format version 3, a workload has one deadline in the shard and no rows.
+    adds_timer_rows: bool,
+}
+
+impl StepDemand {
+    /// Returns `None` if the workload does not exist.
+    pub fn measure_step(state: &ShardState, step: &Step<'_>) -> Option<Self> {
+        let (workload, app) = (step.workload, state.get_workload(step.workload)?.app);
+        let (mut channels, mut row_change) = (BTreeSet::new(), 0);
+        let has_row = |id| state.workloads.effect_rows.timers.find_timer(workload, id).is_some();
+        for (_, effect) in step.effects.decode().flatten() {
+            match effect {
+                Effect::Send { app: receiver, key, .. } => {
+                    channels.insert(
+                        state.channels.outbox.get_directory().find_channel(app, receiver, key),
+                    );
+                }
+                _ if step.timers.is_some() => {}
+                Effect::SetTimer { timer_id, .. } => row_change += i64::from(!has_row(timer_id)),
+                Effect::CancelTimer { timer_id } => row_change -= i64::from(has_row(timer_id)),
+            }
+        }
+        Some(Self {
+            workload,
+            app,
+            revision: step.revision,
+            start: step.expected.get_point(),
+            input_end: step.get_input_range().end,
+            channels,
+            branching_count: step.effects.count_branching_inputs(),
+            adds_timer_rows: row_change > 0,
+        })
+    }
+}
+
 pub(super) enum StepAdmission {
     Propose,
     Hold(Blocker),
@@ -45,7 +90,7 @@ pub(super) enum StepAdmission {
 #[derive(Default)]
 pub(super) struct StepLimits {
     full_outboxes: BTreeSet<AppId>,
-    full_timer_tables: BTreeSet<AppId>,
+    full_tables: BTreeSet<AppId>,
     /// Includes the two other sets.
     pub limited_apps: BTreeSet<AppId>,
 }
@@ -88,70 +133,43 @@ impl Credit<'_> {
             (!has_credit).then_some(app)
         }));
         let apps = (0..state.deployments.len() as u32).map(AppId);
-        let full_timer_tables =
+        let full_tables =
             BTreeSet::from_iter(apps.clone().filter(|app| !isolation.tables.has_credit(*app)));
         let limited_apps = apps
             .filter(|app| self.dispatcher.get_backlog(*app).message_count > MAX_LOOP_MESSAGE_COUNT)
             .chain(relay.receivers.list_senders())
-            .chain(full_outboxes.union(&full_timer_tables).copied())
+            .chain(full_outboxes.union(&full_tables).copied())
             .collect();
-        StepLimits { full_outboxes, full_timer_tables, limited_apps }
+        StepLimits { full_outboxes, full_tables, limited_apps }
     }
 
-    pub(super) fn check_step(&self, limits: &StepLimits, step: &Step<'_>) -> StepAdmission {
-        let state = self.state;
-        let Some(workload) = state.get_workload(step.workload) else {
-            return StepAdmission::Propose;
-        };
+    pub(super) fn check_step(&self, limits: &StepLimits, step: &StepDemand) -> StepAdmission {
+        let (state, workload) = (self.state, &self.state.workloads[step.workload]);
         // The shard refuses these, and their verdict frees the agent's memory.
-        let is_obsolete = step.revision != workload.revision
-            || step.expected.get_point() < workload.position.get_point()
-            || state.find_imposed_pause(workload).is_some();
-        if is_obsolete || !limits.limited_apps.contains(&workload.app) {
+        if step.revision != workload.revision
+            || step.start < workload.position.get_point()
+            || state.find_imposed_pause(workload).is_some()
+        {
             return StepAdmission::Propose;
         }
-        let (directory, timers) =
-            (state.channels.outbox.get_directory(), &state.workloads.effect_rows.timers);
-        let (mut receiver_states, mut added_row_count) = (BTreeSet::new(), 0);
-        for (_, effect) in step.effects.decode().flatten() {
-            let has_row = |timer_id| timers.find_timer(step.workload, timer_id).is_some();
-            match effect {
-                Effect::Send { app, key, .. } => {
-                    let channel = directory.find_channel(workload.app, app, key);
-                    let find_state = |channel| self.relay.receivers.find_state(self.now, channel);
-                    receiver_states.insert(channel.and_then(find_state));
-                }
-                Effect::SetTimer { timer_id, .. } => {
-                    added_row_count += i64::from(!has_row(timer_id))
-                }
-                Effect::CancelTimer { timer_id } => added_row_count -= i64::from(has_row(timer_id)),
-            }
-        }
-        let has_receiver = |state| receiver_states.contains(&Some(state));
+        let find_state =
+            |channel: &OutboundChannel| self.relay.receivers.find_state(self.now, *channel);
+        let receiver = step.channels.iter().flatten().filter_map(find_state).max();
         let message_count = self.dispatcher.count_waiting_messages(step.workload);
         // The step can also have read inputs that are not yet applied.
-        let input_end = step.get_input_range().end.max(workload.input_tail);
+        let input_end = step.input_end.max(workload.input_tail);
         let other_count = input_end.0 - workload.position.next_input_offset.0 - message_count;
-        let multiplies_messages = step.effects.count_branching_inputs() > other_count;
+        let multiplies_messages = step.branching_count > other_count;
         let is_loop = multiplies_messages
-            && (message_count > MAX_LOOP_MESSAGE_COUNT
-                || has_receiver(ReceiverState::Looping)
-                || has_receiver(ReceiverState::NotDraining));
+            && (message_count > MAX_LOOP_MESSAGE_COUNT || receiver > Some(ReceiverState::Draining));
+        let is_backlogged = receiver.is_some_and(|state| state < ReceiverState::Looping);
         if is_loop && state.active_version >= FormatVersion::V3 {
             StepAdmission::PauseLoop
-        } else if is_loop
-            || ((multiplies_messages || message_count == 0)
-                && (has_receiver(ReceiverState::Draining)
-                    || has_receiver(ReceiverState::NotDraining)))
-        {
+        } else if is_loop || (is_backlogged && (multiplies_messages || message_count == 0)) {
             StepAdmission::Hold(Blocker::Receiver)
-        } else if !receiver_states.is_empty() && limits.full_outboxes.contains(&workload.app) {
+        } else if !step.channels.is_empty() && limits.full_outboxes.contains(&step.app) {
             StepAdmission::Hold(Blocker::Outbox)
-        } else if added_row_count > 0
-            // Under the rules of format version 3, a workload has one deadline in the shard.
-            && step.timers.is_none()
-            && limits.full_timer_tables.contains(&workload.app)
-        {
+        } else if step.adds_timer_rows && limits.full_tables.contains(&step.app) {
             StepAdmission::Hold(Blocker::TimerMemory)
         } else {
             StepAdmission::Propose

@@ -6,14 +6,10 @@ use std::{
 };
 
 use tailfold_flow_control::{Tenant, WorkClass};
-use tailfold_protocol::{
-    AppId, MonotonicTime, WorkloadIndex,
-    step::{Step, StepBatch},
-    wait::Blocker,
-};
+use tailfold_protocol::{AppId, MonotonicTime, WorkloadIndex, step::StepBatch, wait::Blocker};
 use tailfold_shard_state::Command;
 
-use super::credit::{Credit, StepAdmission, StepLimits};
+use super::credit::{Credit, StepAdmission, StepDemand, StepLimits};
 
 /// The interval at which every held workload is checked again.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -21,7 +17,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(super) struct HeldSteps {
     /// Each command has one step. No queue is empty.
-    steps: BTreeMap<WorkloadIndex, VecDeque<Command>>,
+    steps: BTreeMap<WorkloadIndex, VecDeque<(StepDemand, Command)>>,
     /// The keys of `steps`, of which the first `unchecked_count` are due for a check.
     order: VecDeque<WorkloadIndex>,
     unchecked_count: usize,
@@ -30,11 +26,11 @@ pub(super) struct HeldSteps {
     applications: BTreeMap<AppId, (usize, Blocker)>,
 }
 
-pub(super) fn decode_first_step(command: &Command) -> Step<'_> {
-    let (Command::Steps { steps, .. } | Command::BacklogStep { step: steps, .. }) = command else {
-        unreachable!("the command has steps");
-    };
-    steps.iter().find_map(Result::ok).expect("the leader encoded the step")
+fn get_steps_mut(command: &mut Command) -> &mut StepBatch {
+    match command {
+        Command::Steps { steps, .. } | Command::BacklogStep { step: steps, .. } => steps,
+        _ => unreachable!("the command has steps"),
+    }
 }
 
 impl HeldSteps {
@@ -50,49 +46,40 @@ impl HeldSteps {
     pub fn admit_steps(
         &mut self,
         (credit, limits): (&Credit<'_>, &StepLimits),
-        command: Command,
+        mut command: Command,
         commands: &mut Vec<Command>,
     ) {
-        let mut admit_step = |step: &Step<'_>, build_command: &dyn Fn() -> Command| {
-            let app = || credit.state.workloads[step.workload].app;
-            let blocker = match self.steps.contains_key(&step.workload) {
-                true => self.find_blocker(app()).expect("the application has held steps"),
-                false => match credit.check_step(limits, step) {
-                    StepAdmission::Propose => return true,
-                    StepAdmission::Hold(blocker) => blocker,
+        let steps = std::mem::take(get_steps_mut(&mut command));
+        let mut admitted = StepBatch(Vec::with_capacity(steps.get_size_bytes()));
+        for step in steps.iter().map_while(Result::ok) {
+            let demand = StepDemand::measure_step(credit.state, &step);
+            let blocker =
+                demand.as_ref().and_then(|demand| match credit.check_step(limits, demand) {
+                    _ if self.steps.contains_key(&demand.workload) => self.find_blocker(demand.app),
+                    StepAdmission::Propose => None,
+                    StepAdmission::Hold(blocker) => Some(blocker),
                     // The next check proposes the pause.
-                    StepAdmission::PauseLoop => Blocker::Receiver,
-                },
+                    StepAdmission::PauseLoop => Some(Blocker::Receiver),
+                });
+            let Some((demand, blocker)) = demand.zip(blocker) else {
+                admitted.push(&step);
+                continue;
             };
-            let (held, steps) = (build_command(), self.steps.entry(step.workload).or_default());
-            let application = self.applications.entry(app()).or_insert((0, Blocker::Backlog));
+            let (mut held, queue) = (command.clone(), self.steps.entry(step.workload).or_default());
+            get_steps_mut(&mut held).push(&step);
+            let application = self.applications.entry(demand.app).or_insert((0, Blocker::Backlog));
             *application = (application.0 + held.estimate_size_bytes(), blocker);
-            self.order.extend(steps.is_empty().then_some(step.workload));
-            steps.push_back(held);
-            false
-        };
-        if let Command::Steps { agent, steps } = &command {
-            let mut admitted = StepBatch(Vec::with_capacity(steps.get_size_bytes()));
-            for step in steps.iter().map_while(Result::ok) {
-                let build_command = || {
-                    let mut steps = StepBatch::default();
-                    steps.push(&step);
-                    Command::Steps { agent: *agent, steps }
-                };
-                if admit_step(&step, &build_command) {
-                    admitted.push(&step);
-                }
-            }
-            if !admitted.is_empty() {
-                commands.push(Command::Steps { agent: *agent, steps: admitted });
-            }
-        } else if admit_step(&decode_first_step(&command), &|| command.clone()) {
+            self.order.extend(queue.is_empty().then_some(step.workload));
+            queue.push_back((demand, held));
+        }
+        if !admitted.is_empty() {
+            *get_steps_mut(&mut command) = admitted;
             commands.push(command);
         }
     }
 
-    /// Adds the held steps that now have credit, and the pauses of loops, to `commands`. Returns the
-    /// size of the steps that it has checked, and stops once that reaches `budget_bytes`.
+    /// Adds the held steps that now have credit, and the pauses of loops, to `commands`. Returns
+    /// their size, and stops once that reaches `budget_bytes`.
     pub fn release_steps(
         &mut self,
         (credit, limits): (&Credit<'_>, &StepLimits),
@@ -107,23 +94,22 @@ impl HeldSteps {
                 credit.isolation.shares.record_throttle(credit.now, tenant);
             }
         }
-        let mut checked_bytes = 0;
-        while checked_bytes < budget_bytes && self.unchecked_count > 0 {
-            let workload = self.order[0];
-            let app = credit.state.workloads[workload].app;
-            let steps = self.steps.get_mut(&workload).expect("`order` has the keys of `steps`");
+        let mut released_bytes = 0;
+        while released_bytes < budget_bytes && self.unchecked_count > 0 {
+            let steps =
+                self.steps.get_mut(&self.order[0]).expect("`order` has the keys of `steps`");
+            let (demand @ &StepDemand { workload, app, revision, .. }, size_bytes) =
+                (&steps[0].0, steps[0].1.estimate_size_bytes());
             let (held_bytes, cause) = self.applications.get_mut(&app).expect("it has held steps");
-            let step = decode_first_step(&steps[0]);
-            checked_bytes += steps[0].estimate_size_bytes();
-            match credit.check_step(limits, &step) {
+            match credit.check_step(limits, demand) {
                 StepAdmission::Propose => {
-                    *held_bytes -= steps[0].estimate_size_bytes();
-                    commands.extend(steps.pop_front());
+                    (*held_bytes, released_bytes) =
+                        (*held_bytes - size_bytes, released_bytes + size_bytes);
+                    commands.extend(steps.pop_front().map(|(_, command)| command));
                 }
                 StepAdmission::PauseLoop => {
-                    commands.push(Command::PauseLoop { workload, revision: step.revision });
-                    *held_bytes -=
-                        steps.drain(..).map(|held| held.estimate_size_bytes()).sum::<usize>();
+                    commands.push(Command::PauseLoop { workload, revision });
+                    steps.drain(..).for_each(|(_, held)| *held_bytes -= held.estimate_size_bytes());
                 }
                 StepAdmission::Hold(blocker) => {
                     (*cause, self.unchecked_count) = (blocker, self.unchecked_count - 1);
@@ -139,6 +125,6 @@ impl HeldSteps {
                 self.unchecked_count -= 1;
             }
         }
-        checked_bytes
+        released_bytes
     }
 }

@@ -12,6 +12,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 /// A backlog that reaches no new minimum for this long does not drain. It exceeds an agent's lease.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// In the order of severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReceiverState {
     Draining,
