@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "{{ $value }} inputs of {{ $labels.app }} wait in paused workloads. Run `tailfold status`."
 
+      - alert: TailfoldRestorePaused
+        expr: max(tailfold_restore_paused) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The restored cluster processes no input or timer. After the resends, run `tailfold resume --all`."
+
       - alert: TailfoldUndeliveredMessages
         expr: max by (app) (tailfold_app_undelivered_messages) > 0
         for: 1m
@@ -169,7 +176,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "A restore would lose the last {{ $value | humanizeDuration }}. Run `tailfold backup status`."
+          summary: "A restore could lose the last {{ $value | humanizeDuration }}. Run `tailfold backup status`."
 
       - alert: TailfoldBackupDamaged
         expr: sum(tailfold_backup_damaged_objects) > 0

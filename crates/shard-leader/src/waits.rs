@@ -63,7 +63,8 @@ impl Describer<'_, '_> {
     fn list_timer_waits(&self) -> impl Iterator<Item = Wait> {
         let (timers, time) = (&self.state.workloads.effect_rows.timers, self.get_shard_time());
         timers.list_next_deadlines().filter_map(move |(app, deadline)| {
-            let (index, _) = timers.list_due_timers(app, time).next()?;
+            let (index, _) = (timers.list_due_timers(app, time).next())
+                .filter(|_| self.state.restore_pause.is_none())?;
             Some(Wait {
                 app,
                 kind: WaitKind::Timer,

@@ -45,6 +45,8 @@ pub struct ClusterReport {
     pub format_version: VersionReport,
     /// Null without an archive, before format version 2, and while a group has no leader.
     pub backup: Option<BackupReport>,
+    /// Whether the cluster was restored and waits for `tailfold resume --all`.
+    pub has_restore_pause: bool,
     /// After a restore, the files that replicas have not yet copied to their disks.
     pub remote_file_count: u64,
     /// Sums over the shards that answered.
@@ -186,7 +188,9 @@ impl ClusterReport {
         let waits = describe_waits(&status);
         problems.extend(list_wait_problems(&waits, &applications, true));
         let are_nodes_healthy = problems.is_empty();
-        problems.extend(diagnose_restore_pause(&status));
+        let restore_pause = diagnose_restore_pause(&status);
+        let has_restore_pause = restore_pause.is_some();
+        problems.extend(restore_pause);
         problems.extend(list_wait_problems(&waits, &applications, false));
         let mut warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
         warnings.extend(applications.iter().filter_map(diagnose_old_rules));
@@ -207,6 +211,7 @@ impl ClusterReport {
             waits,
             format_version,
             backup,
+            has_restore_pause,
             remote_file_count: count_remote_files(&status),
             throttles: describe_throttles(
                 map,

@@ -103,6 +103,8 @@ pub fn render_cluster_metrics(report: &ClusterReport) -> String {
         write_latency(&mut exposition, labels, &shard.latency_counts, &report.latency_bounds_ms);
     }
     write_applications(&mut exposition, report);
+    exposition.start_family("restore_paused", "gauge", "Whether the restored cluster is paused.");
+    exposition.write_sample("", "", u8::from(report.has_restore_pause));
     exposition.start_family("agent_up", "gauge", "Whether the agent holds a lease or is drained.");
     report.agents.iter().for_each(|node| write_liveness(&mut exposition, node.id, node.state));
     exposition.start_family("gateway_up", "gauge", "Whether the gateway answers or is drained.");

@@ -71,6 +71,9 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
         let reply = fixture.run_command("status --check", "").await;
         assert!(reply.status == 1 && reply.text.contains("tailfold resume --all"), "{reply:?}");
         assert_eq!(fetch_pause_cause(&fixture, "abandoned").await, "restore");
+        let status = fixture.get("/v1/status").await.parse_json();
+        assert!(!status["waits"].to_string().contains("timer"), "{status}");
+        fixture.assert_problem("is paused", "tailfold_restore_paused{} 1").await;
         assert_eq!(
             read_outputs(&fixture, "shop").await + &read_outputs(&fixture, "abandoned").await,
             ""
@@ -97,6 +100,7 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
     assert_eq!(fetch_pause_cause(&fixture, "held").await, "operator");
     fixture.run_checked("resume payments held").await;
     fixture.wait_until_healthy().await;
+    assert_eq!(fixture.get("/v1/status").await.parse_json()["has_restore_pause"], false);
     fixture.run_checked("verify payments").await;
     assert!(fixture.run_checked("resume --all").await.contains("has no pause from a restore"));
     assert_eq!(fixture.run_checked("admin-log").await.matches("ended the pause").count(), 1);
