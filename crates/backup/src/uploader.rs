@@ -158,7 +158,13 @@ impl GroupBackup {
         };
         // A restore also omits what other groups have stamped after this end.
         let time = group_time.max(self.cluster_time);
-        let lag = time.duration_since(restorable_period.map_or(time, |period| period.end));
+        let end = match restorable_period {
+            Some(period) => period.end,
+            // The outage can have started at any time before this leader's election.
+            None if uploader.error.is_some() => Timestamp::default(),
+            None => time,
+        };
+        let lag = time.duration_since(end);
         status.age = now.duration_since(uploader.reached_at).max(status.estimate_elapsed_time(lag));
         uploader.maintenance.complete_status(&mut status);
         if let Some(shard) = self.unrestored_shard {

@@ -57,6 +57,7 @@ pub struct BackupStatus {
     /// The latest period in which the group can be restored to any time.
     pub restorable_period: Option<Period>,
     /// The elapsed time since the end of that period or, without one, since this leader's election.
+    /// With an error and no known period, it counts from 1970.
     pub age: Duration,
     /// The error of a job that has not succeeded since.
     pub error: Option<String>,

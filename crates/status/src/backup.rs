@@ -20,7 +20,8 @@ const MAX_FAILING_AGE: Duration = Duration::from_secs(10);
 /// The continuous backup to the archive.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct BackupReport {
-    /// The length of the period that a restore would lose now.
+    /// The length of the period that a restore would lose now. While an error hides the latest
+    /// backup, a restore could lose everything, and this counts from 1970.
     pub age_ms: u64,
     /// The cluster can be restored to every time from this one to `latest_time`. Both are null
     /// until the first backup is complete.

@@ -85,6 +85,7 @@ pub fn format_summary(report: &BackupReport) -> String {
         Some((earliest, latest)) => {
             format!("{:.1} s old; covers {earliest} to {latest}", report.age_ms as f64 / 1000.0)
         }
+        None if report.error.is_some() => "of unknown age".into(),
         None => "not complete yet".into(),
     }
 }

@@ -285,6 +285,28 @@ async fn an_outage_of_the_archive_delays_only_the_backup() {
 }
 
 #[tokio::test]
+async fn an_election_during_an_outage_does_not_lower_the_age() {
+    let (mut fixture, archive) = start_fixture().await;
+    wait_for_backup(&fixture).await;
+    fs::rename(&archive, tempdir().unwrap()).unwrap();
+    fs::create_dir_all(&archive).unwrap();
+    let outage_start = std::time::Instant::now();
+    for node in fixture.cluster.list_nodes(tailfold_protocol::Role::Log) {
+        fixture.cluster.kill_node(node).unwrap();
+    }
+    fixture.cluster.start_nodes().unwrap();
+    let has_error = async || {
+        let outage_ms = outage_start.elapsed().as_millis() as u64;
+        let backup = &fixture.get("/v1/status").await.parse_json()["backup"];
+        let has_error = backup["error"].is_string();
+        assert!(!has_error || backup["age_ms"].as_u64() >= Some(outage_ms), "{backup}");
+        has_error
+    };
+    wait_until("a new leader reports the outage", has_error).await.unwrap();
+    assert!(fixture.run_checked("backup status").await.contains("Backup: of unknown age"));
+}
+
+#[tokio::test]
 async fn deletes_the_objects_from_before_the_audit_horizon() {
     let archive = tempdir().unwrap();
     let mut fixture = Fixture::start_with(|options| {
