@@ -26,18 +26,20 @@ const WARNING_SHARD: GroupId = GroupId(0);
 #[derive(Default)]
 pub(super) struct NonIdempotentProducers {
     producers: HashMap<AppId, Producer>,
-    /// Whether the token had the right at the last warning, and the time of that warning.
-    last_warning: Option<(bool, Instant)>,
+    /// Whether the token had the right at the last warning, the active version, and the time. A
+    /// warning from before format version 3 was not stored.
+    last_warning: Option<((bool, FormatVersion), Instant)>,
 }
 
 impl NonIdempotentProducers {
     fn check_right(&mut self, caller: &Caller) -> Result<(), Refusal> {
         let (is_allowed, token_name) = (caller.allows_non_idempotent(), &caller.grant.name);
-        let is_recorded = |(was_allowed, time): (bool, Instant)| {
-            was_allowed == is_allowed && time.elapsed() < WARNING_INTERVAL
+        let conditions = (is_allowed, caller.get_map().active_version);
+        let is_recorded = |(previous, time): (_, Instant)| {
+            previous == conditions && time.elapsed() < WARNING_INTERVAL
         };
         if !self.last_warning.is_some_and(is_recorded) {
-            self.last_warning = Some((is_allowed, Instant::now()));
+            self.last_warning = Some((conditions, Instant::now()));
             let warning = if is_allowed {
                 ProducerWarning::NonIdempotentAppend
             } else {
