@@ -22,6 +22,8 @@ use crate::{
 
 /// The number of a round's changes after which every group is restored.
 const RESTORED_CHANGE_COUNT: usize = 4;
+/// About one round in this many restores after every change, which finds a briefly invalid backup.
+const EXHAUSTIVE_ROUND_INTERVAL: usize = 10;
 
 /// The bucket after one change, and what a restore to one time holds.
 #[derive(Clone)]
@@ -73,6 +75,10 @@ impl Simulation {
         let (random, change_count) = (&mut self.world.scheduler.random, changes.len());
         let restored_indexes =
             sample(random, change_count, RESTORED_CHANGE_COUNT.min(change_count)).into_vec();
+        let is_exhaustive = change_count.is_multiple_of(EXHAUSTIVE_ROUND_INTERVAL);
+        if is_exhaustive {
+            self.restores.count_event("rounds with a restore after every change");
+        }
         let (mut latest_time, mut points) = (None, Vec::new());
         for (index, change) in changes.into_iter().enumerate() {
             let name = change.0.clone();
@@ -89,7 +95,7 @@ impl Simulation {
                 }
             };
             latest_time = Some(plan.time);
-            if restored_indexes.contains(&index) || index + 1 == change_count {
+            if is_exhaustive || restored_indexes.contains(&index) || index + 1 == change_count {
                 points.extend(self.restore_earlier_time(&bucket, plan.time)?);
                 let restore = prepare_restore(&bucket, None).map_err(convert_error)?;
                 ensure!(

@@ -30,17 +30,19 @@ fn detects_and_repairs_a_flipped_bit_in_any_file() {
     let files = ["segment", "keys", "blob"].map(|extension| replica.list_files(extension));
     assert!(files.iter().all(|files| !files.is_empty()));
     model.append_random_entries(5);
-    let mut failed_read_count = 0;
+    let (mut failed_read_count, mut repaired_paths) = (0, Vec::new());
     for (path, size_bytes) in files.iter().flatten().flat_map(|file| [file; 6]) {
         replica.disk.restore_image(&image);
         replica.disk.flip_bit(path, model.random.random_range(0..size_bytes * 8));
         replica.reopen().unwrap();
         replica.apply_log(&model);
-        if let Err(error) = check_replica(&replica, &model) {
+        let read_error = check_replica(&replica, &model).err();
+        if let Some(error) = &read_error {
             assert!(matches!(error, StorageError::Corrupt { .. }), "{error}");
             failed_read_count += 1;
         }
         let Some(corruption) = find_corruption(&mut replica) else {
+            assert!(read_error.is_none(), "{read_error:?}");
             // A merge reads no padding, and can replace the file before the scrub reaches it.
             assert!(replica.disk.list_files().iter().all(|(other, _)| other != path), "{path:?}");
             check_replica(&replica, &model).unwrap();
@@ -52,8 +54,12 @@ fn detects_and_repairs_a_flipped_bit_in_any_file() {
         assert!(replica.store.repair_files(import));
         assert_eq!(replica.store.get_corruption(), None);
         check_replica(&replica, &model).unwrap();
+        repaired_paths.push(path);
     }
     assert!(failed_read_count > 0);
+    for (path, _) in files.iter().flatten() {
+        assert!(repaired_paths.contains(&path), "no flipped bit of {path:?} was detected");
+    }
 }
 
 #[test]
