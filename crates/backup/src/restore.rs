@@ -165,6 +165,28 @@ fn list_common_periods(coverages: &[Coverage<'_>]) -> Result<Vec<Period>, Storag
         .map(Period::intersect_lists)
 }
 
+/// Returns each group's restore to the latest time up to `requested` that all groups cover.
+fn find_common_restores<'a>(
+    coverages: &[Coverage<'a>],
+    requested: Timestamp,
+) -> Result<Option<Vec<GroupRestore<'a>>>, StorageError> {
+    let archive = coverages[0].chain.archive;
+    let ends = coverages.iter().map(|coverage| coverage.period.end);
+    let mut time = ends.fold(requested, Timestamp::min);
+    loop {
+        let restores = map_in_parallel(archive, PLANNING_THREAD_COUNT, coverages, |coverage| {
+            coverage.find_restore(time)
+        })?;
+        let Some(restores) = restores.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        match restores.iter().map(|restore| restore.time).min() {
+            Some(earliest) if earliest < time => time = earliest,
+            _ => return Ok(Some(restores)),
+        }
+    }
+}
+
 /// Returns whether the cluster of `archive` never had a time to which it could be restored. Damage is
 /// no evidence of that. Blocks.
 pub(crate) fn lacks_first_backup(
@@ -174,7 +196,10 @@ pub(crate) fn lacks_first_backup(
     match Coverage::read_all_coverages(archive, shard_count) {
         Ok(coverages) => {
             let has_expiry = coverages.iter().any(|group| group.index.oldest_checkpoint.is_some());
-            Ok(!has_expiry && list_common_periods(&coverages)?.is_empty())
+            // A time can be restorable although no period contains it.
+            Ok(!has_expiry
+                && list_common_periods(&coverages)?.is_empty()
+                && find_common_restores(&coverages, Timestamp(i64::MAX))?.is_none())
         }
         Err(RestoreError::Storage(cause @ StorageError::ArchiveUnavailable { .. })) => Err(cause),
         Err(error) => Ok(matches!(error, RestoreError::Incomplete { .. })),
@@ -191,25 +216,14 @@ impl RestorePlan {
         let coverages = Coverage::read_all_coverages(archive, shard_count)?;
         let times = coverages.iter().map(|coverage| coverage.last.time);
         let source_time = times.max().expect("there is a metadata group");
-        let ends = coverages.iter().map(|coverage| coverage.period.end);
         let requested = requested_time.unwrap_or(source_time);
-        let mut time = ends.fold(requested, Timestamp::min);
-        let restores = loop {
-            let restores =
-                map_in_parallel(archive, PLANNING_THREAD_COUNT, &coverages, |coverage| {
-                    coverage.find_restore(time)
-                })?;
-            let Some(restores) = restores.into_iter().collect::<Option<Vec<_>>>() else {
-                return Err(match list_common_periods(&coverages)?.first() {
-                    Some(&period) => RestoreError::TooEarly { requested, period },
-                    None => RestoreError::NoCommonTime { requested },
-                });
-            };
-            match restores.iter().map(|restore| restore.time).min() {
-                Some(earliest) if earliest < time => time = earliest,
-                _ => break restores,
-            }
+        let Some(restores) = find_common_restores(&coverages, requested)? else {
+            return Err(match list_common_periods(&coverages)?.first() {
+                Some(&period) => RestoreError::TooEarly { requested, period },
+                None => RestoreError::NoCommonTime { requested },
+            });
         };
+        let time = restores[0].time;
         if requested_time.is_some() && requested != time {
             return Err(RestoreError::NotCovered { requested, nearest: time });
         }
@@ -376,5 +390,39 @@ mod tests {
             restore.map(|restore| (restore.time.0, restore.checkpoint.number)),
             Some((40, 1))
         );
+    }
+
+    #[test]
+    fn a_restorable_time_outside_every_common_period_is_a_first_backup() {
+        let archive = MemoryArchive::default();
+        // `checkpoint` is a number, a time and a first batch.
+        let insert_batch = |group,
+                            (number, run_start, time),
+                            checkpoint: Option<(u64, i64, u64)>| {
+            let checkpoint = checkpoint.map(|(number, time, first_batch)| CheckpointRef {
+                number,
+                time: Timestamp(time),
+                first_batch,
+            });
+            let (time, position) = (Timestamp(time), Default::default());
+            let restorable_period = (checkpoint
+                .filter(|checkpoint| checkpoint.first_batch >= run_start))
+            .map(|checkpoint| Period { start: checkpoint.time, end: time });
+            let header =
+                BatchHeader { number, run_start, position, time, checkpoint, restorable_period };
+            let chain = Chain { archive: &archive, group };
+            chain
+                .archive
+                .insert_object(&chain.get_batch_name(number), encode_batch(&header, &[]))
+                .unwrap();
+        };
+        insert_batch(GroupId::METADATA, (0, 0, 40), Some((0, 35, 0)));
+        insert_batch(GroupId(0), (0, 0, 40), None);
+        assert!(lacks_first_backup(&archive, 1).unwrap());
+        insert_batch(GroupId(0), (1, 1, 50), Some((0, 30, 0)));
+        insert_batch(GroupId(0), (2, 1, 60), Some((1, 50, 1)));
+        let coverages = Coverage::read_all_coverages(&archive, 1).unwrap();
+        assert_eq!(list_common_periods(&coverages).unwrap(), []);
+        assert!(!lacks_first_backup(&archive, 1).unwrap());
     }
 }
