@@ -40,6 +40,8 @@ pub struct BackupTick<'a> {
     pub leading_term: Option<Term>,
     /// A time that some group has reached.
     pub cluster_time: Timestamp,
+    /// The time of a majority of the group's clocks.
+    pub clock_time: Timestamp,
     /// Of the group's membership. A restore increases that of each shard.
     pub override_count: u32,
     pub shard_count: u32,
@@ -63,7 +65,7 @@ pub struct BackupActions {
 pub struct GroupBackup {
     buffer: EntryBuffer,
     cluster_time: Timestamp,
-    /// How far `cluster_time` is ahead of this node's clock.
+    /// How far `cluster_time` is ahead of the group's clocks.
     time_lead: Duration,
     /// A shard of a restored cluster that started without its data, as release 0.2 permitted.
     unrestored_shard: Option<GroupId>,
@@ -104,7 +106,7 @@ impl GroupBackup {
     /// Collects and starts jobs. Does nothing before the first [`Self::record_entry`].
     pub fn tick(&mut self, tick: &BackupTick<'_>, store: &GroupStore) -> BackupActions {
         self.cluster_time = tick.cluster_time;
-        self.time_lead = tick.cluster_time.duration_since(tick.now.wall);
+        self.time_lead = tick.cluster_time.duration_since(tick.clock_time);
         let is_unrestored = store.get_storage().get_sources().is_some() && tick.override_count == 0;
         self.unrestored_shard =
             Some(store.get_group()).filter(|group| is_unrestored && *group != GroupId::METADATA);

@@ -70,7 +70,7 @@ pub struct BackupStatus {
     /// The restorable periods before `restorable_period`, oldest first. An outage follows each.
     #[serde(default, with = "crate::version::since_v3")]
     pub earlier_periods: Vec<Period>,
-    /// How far the log's time is ahead of the leader's clock, as after the clocks were set back.
+    /// How far the log's time is ahead of the group's clocks, as after the clocks were set back.
     #[serde(default, with = "crate::version::since_v3")]
     pub time_lead: Duration,
 }

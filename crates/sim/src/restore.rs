@@ -310,8 +310,25 @@ impl Simulation {
 mod tests {
     use std::collections::BTreeSet;
 
+    use tailfold_protocol::GroupId;
+
     use super::*;
     use crate::{Variant, profile::Profile};
+
+    #[test]
+    fn a_leader_whose_clock_was_not_set_back_reports_the_lead_of_the_log() {
+        let mut scheduler = Scheduler::new(0);
+        let profile = Profile { variant: Variant::Restore, ..Profile::generate(&mut scheduler) };
+        let mut simulation = Simulation::start(profile, scheduler).unwrap();
+        simulation.run_for(MAX_STALL).unwrap();
+        simulation.world.set_clocks_back(Duration::from_secs(600));
+        let (shard, world) = (GroupId(0), &mut simulation.world);
+        world.get_host(world.monitor.find_leader(shard).unwrap().get_node()).clock_offset_us = 0;
+        simulation.run_for(Duration::from_secs(4)).unwrap();
+        let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+        let lead = backup.groups[&shard].time_lead;
+        assert!(lead.abs_diff(Duration::from_secs(598)) < Duration::from_secs(1), "{lead:?}");
+    }
 
     #[test]
     fn followers_archive_segments_without_uploading_them() {

@@ -9,7 +9,8 @@ use tailfold_protocol::{
 };
 use tailfold_service::Service;
 
-use crate::lane_io::LaneInfo;
+use super::clock::{compute_certain_time, list_node_times};
+use crate::lane_io::{LaneInfo, Peers};
 
 /// The entries of all shards that wait for the archive, relative to the node's memory budget. They
 /// are not charged to it, because an outage of the archive must not delay appends.
@@ -45,6 +46,7 @@ impl ReplicaBackup {
         &mut self,
         raft: &RaftNode,
         lane: &LaneInfo,
+        peers: &Peers,
         service: &mut dyn Service,
     ) -> Option<LogIndex> {
         if !lane.node.storage.has_archive() {
@@ -53,10 +55,13 @@ impl ReplicaBackup {
         let shard_count = lane.map.shards.len();
         let share_bytes =
             lane.node.isolation.memory.get_limit_bytes() / 100 * BUFFER_MEMORY_PERCENT;
+        let node_times =
+            list_node_times(raft.get_membership(), lane.get_placement(self.group), peers, lane.now);
         let tick = BackupTick {
             now: lane.now,
             leading_term: raft.get_leading_term(),
             cluster_time: lane.get_time_floor(),
+            clock_time: compute_certain_time(node_times).unwrap_or(lane.now.wall),
             override_count: raft.get_membership().version.override_count,
             shard_count: shard_count as u32,
             registration: lane.node.registration.as_ref(),

@@ -93,7 +93,7 @@ fn compute_with_substitute(
 }
 
 /// Returns the majority's time, unless it depends on the unknown clocks.
-fn compute_certain_time(
+pub(super) fn compute_certain_time(
     node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
 ) -> Option<Timestamp> {
     let min_time = compute_with_substitute(node_times.clone(), Timestamp(i64::MIN))?;

@@ -254,7 +254,7 @@ impl Replica {
         self.tick_leadership(lane, peers);
         let service = self.host.get_service();
         self.checkpoints.tick(&mut self.raft, service, lane, peers);
-        if let Some(index) = self.backup.tick(&self.raft, lane, service) {
+        if let Some(index) = self.backup.tick(&self.raft, lane, peers, service) {
             self.checkpoints.propose_seal(&mut self.raft, index);
         }
         let view = lane.view_group(self.group, peers);
