@@ -162,3 +162,41 @@ Each of these first looked like a product fault.
 | From 73,000,000: about 800 `restore`, with a limit of 120 s each | Commit df2e82f | 73000804 exceeded the limit on busy cores, and passed alone in 21 s. Its 2,401 restores started threads for every plan. Without those it takes 5 s, and 60 other seeds take 11 s instead of 75 s |
 | 74,000,000 to 74,014,999 | Commit e1f63c8, before a rebase | No violation. 72031148 now draws other faults, so `replication_tests/damage.rs` scripts its stall |
 | From 73,000,000: 10,080 `restore`. From 74,000,000: 1,500 `restore`, 1,800 `restored-transfers`, and 600 each of `upgrade` and `transfers`. From 74,015,000: 3,000 `plain` | Commit d68edc6 | No violation and no hang; the slowest seed took 10.7 s |
+
+## Sweeps of release 0.3
+
+Each sweep ran on 16 machines of 8 cores. Machine N, from 12 to 27, ran one variant from the seed `base + N * 1,000,000`.
+
+| Base | Code | Seeds | Failures |
+|---|---|---|---|
+| 500,000,000 | 5fa030f | 26,200 | 18 |
+| 600,000,000 | f850e7f, with the first corrections | 71,600 | 8 |
+| 700,000,000 | a017df5, with further corrections | 105,800 | 3 |
+
+### Faults in the product
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 5 of 2,000 `releases`, such as 524001742 | A shard's leader that could not reach the metadata leader never received a resumption or a deployment | A metadata follower answers, if it has a leader and its node knows no newer map. Without those conditions it could serve a history that a rewind had replaced |
+| 724007583 | The only such follower was one that the placement already omitted | The leader also asks the other log nodes |
+| 615011843, 715007511 | A leader without agents handed over to a node outside the placement, which returned the group after 50 ms, again and again | That node waits until its successor has been stable for 2 s. Waiting for the whole backoff would delay a drain by up to 120 s |
+| 613004614, 621000339 | An idle shard did not dial its only agent, which was draining, and `status` called it stalled | It dials draining agents if there are no others |
+| 618002398 | After all clocks were set back, a leader whose own clock was an hour ahead reported 1.5 s as the backup's age, for 2.5 s | The lead is measured against a majority of clocks |
+| 819001021, 827000231 | A restore skipped a cluster that was restorable only to a time outside every reported period, and took the previous cluster | The choice of the source uses the planner |
+
+### Faults in the simulator
+
+Each was confirmed at the commit of its seed. A seed that passes on later code shows nothing: all 15 that were tried did.
+
+| Seeds | Cause | Correction |
+|---|---|---|
+| 515005321, 525001191 | A repair rewrites a replica's workloads in version 3, while its peers keep the unchanged ones in version 2. The values were equal | The check compares decoded workloads |
+| 513000576 and 3 others | The operator chose a rollback from a shard's list, which lacked its previous rollback | A refusal is accepted if the metadata group has a newer deployment |
+| 519000309, 625003393 | A client's retry of a pause arrived after the final resumption. The variant's name suggested a restore, but none had happened | The checks wait until submitted changes have ended |
+| 516000566 | The metadata group had lost its majority before the shard had the second application, whose append preceded the probe in one session | The exemption for a first deployment covers every application, if a shard says that it lacks one |
+| 519000328 | A node that joined after the clocks were set back kept the old time, which made two wrong clocks in one group | New hosts get the correction |
+| 627000196 | A time before the first restorable one was refused as `NoCommonTime`, not `TooEarly` | Both are accepted |
+| 627000561 | A leader that keeps 2 KiB of entries cannot cover a transfer of 350 ms under load, so a learner fetched checkpoints for 60 s | With that limit, the load ends after 3 s. With 1 MiB it continues |
+| 25001146, 622000495, 723001414 | A shard's time follows a jump of all clocks up to a heartbeat later. A group that was joined meanwhile expired, and an output had the old time | The exemption for a jump extends 500 ms past it |
+| 521000133, 522000153 | librdkafka renumbered a record after another topic's error, and a request was delayed by 11 days. No broker can recognize either retry | See [kafka-producer-errors.md](kafka-producer-errors.md) |
+| 520000553, 520001335 | `status` called a node degraded; this one was in the product | An idle link's sample counts once (f850e7f) |
