@@ -32,6 +32,12 @@ buys 15 ms of stall for half as much CPU again.
 
 The spread is per application because a move costs each workload a restore, which a noisy neighbor should not cause.
 
+## One decision
+
+The spread and the moves of hot workloads were two controllers with their own timers. Both reacted to an agent at 30%, so a
+workload could be pinned to a new agent in the same second in which its application widened, and the pin outlived the load. One
+policy now lists the justified changes, and moves a workload only when widening cannot help.
+
 ## Not built
 
 One connection for all shards that a lane sends to one agent. It saves system calls but no wake-up, an estimated 0.1 core.

@@ -7,7 +7,7 @@ mod affinity;
 mod agent_table;
 
 mod backlogs;
-mod balancer;
+
 mod config;
 mod connector;
 mod detector;
@@ -15,11 +15,11 @@ mod dormancy;
 mod fragmentation;
 mod health;
 mod link;
+mod placement;
 mod restore_reads;
 mod route;
 mod router;
 mod slowness;
-mod spread;
 mod supervision;
 mod sweep;
 mod workload_map;
@@ -51,15 +51,14 @@ use tailfold_storage::GroupStore;
 
 use self::{
     agent_table::{AgentTable, LinkIndex},
-    balancer::Balancer,
     connector::AgentConnector,
     detector::FailureDetector,
     dormancy::DormancyScanner,
     fragmentation::FragmentationScanner,
     link::Urgency,
+    placement::PlacementPolicy,
     restore_reads::{RestoreReader, RestoreRequest},
     router::Router,
-    spread::SpreadController,
     sweep::Sweeper,
 };
 
@@ -130,8 +129,8 @@ pub struct Dispatcher {
     router: Router,
     connector: AgentConnector,
     detector: FailureDetector,
-    balancer: Balancer,
-    spread_controller: SpreadController,
+
+    placement_policy: PlacementPolicy,
     dormancy_scanner: DormancyScanner,
     fragmentation_scanner: FragmentationScanner,
     restore_reader: RestoreReader,
@@ -170,8 +169,8 @@ impl Dispatcher {
             router,
             connector,
             detector: FailureDetector::default(),
-            balancer: Balancer::new(now, seed),
-            spread_controller: SpreadController::default(),
+
+            placement_policy: PlacementPolicy::new(seed),
             dormancy_scanner: DormancyScanner::default(),
             fragmentation_scanner: FragmentationScanner::default(),
             restore_reader: RestoreReader::default(),

@@ -11,9 +11,9 @@ use tailfold_service::Context;
 use crate::{
     Dispatcher,
     agent_table::AgentTable,
-    balancer::BUSY_LOAD,
     health::Status,
     link::{Link, Urgency},
+    placement::BUSY_LOAD,
 };
 
 /// An agent is slow if its mean answer time exceeds the minimum, and that of the fastest agent by
@@ -24,7 +24,7 @@ const SLOW_ANSWER_FACTOR: u32 = 5;
 
 /// Puts slow agents on probation, and keeps them there while they stay slow. Runs once per tick.
 ///
-/// An agent that is slow because of its own load is left to the balancer, because its workloads
+/// An agent that is slow because of its own load is left to the placement policy, because its workloads
 /// would make any other agent as slow.
 pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentTable) {
     let now = context.now.monotonic;

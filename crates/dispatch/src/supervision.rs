@@ -26,7 +26,7 @@ impl Dispatcher {
         }
         self.router.set_time(now);
         if is_tick {
-            self.spread_controller.tick(now, state.deployments.len(), &mut self.router.agent_table);
+            self.placement_policy.tick(now, state.deployments.len(), &mut self.router.agent_table);
         }
         let is_changed = self.router.agent_table.update_statuses(now);
         if is_changed {
@@ -59,7 +59,7 @@ impl Dispatcher {
             let durable_index = shard.store.get_durable_index();
             self.fragmentation_scanner.request_snapshots(state, durable_index, &mut self.router);
             self.router.backlogs.tick();
-            self.balancer.balance_load(now, &mut self.router.agent_table);
+
             self.replicate_placement(shard.proposals);
         }
         let agent_table = &mut self.router.agent_table;
