@@ -37,3 +37,7 @@ Three formulas failed the simulator's check, which requires the age to cover the
 
 A group's age now starts when the replica applied the period's last entry. The cluster's is also at least the distance from the
 common period to the latest group's time, doubled while any leader reports a lead. One slow clock can therefore double the age.
+
+A leader that is elected during an outage of the archive cannot read the period. It counted from its election, so a rolling restart
+lowered an age of 41 s to 10 s, which would end an alert. Once a read has failed, it now counts from 1970. A null age was not used,
+because `null < 30000` is true in jq and JavaScript. Replicating the period's end would be exact, but needs a new command in both kinds of group.

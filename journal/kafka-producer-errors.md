@@ -79,3 +79,17 @@ revert, these seeds passed. Seeds belong to the commit at which they were run; t
 | A full disk refuses a pipeline | 0 | | The checker accepts this renumbering; a process test finds it |
 
 With all fixes, seeds 25,000,000 to 25,001,199 had no violation of a producer's guarantees.
+
+## With the stock clients
+
+Each producer sent about 9,000 to 10,000 records while gateways and log nodes were killed, or frozen for up to 8 s. None lost an acknowledged record.
+
+| Producer | Saved twice |
+|---|---|
+| Java, also with invalid records or `delivery.timeout.ms=3000` | 0 |
+| librdkafka with `message.timeout.ms=0`, also with invalid records in two topics | 0 |
+| librdkafka with `message.timeout.ms=3000` | 287 |
+| The same with `idempotency-key` | 0 |
+
+Refusing a new epoch's batch whose timestamps overlap the previous epoch's was considered, and not built. It would refuse every later
+batch of a producer that sets one timestamp, and the application's own retry of a refused record would repeat it anyway.

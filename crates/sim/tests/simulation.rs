@@ -34,6 +34,7 @@ fn restores_the_backup_under_random_faults() {
         "early deletions of the source",
         "late deletions of the source",
         "clock corrections",
+        "rounds with a restore after every change",
         "backups with several periods",
     ] {
         assert!(summaries.iter().any(|summary| summary.counts.contains_key(event)), "no {event}");
