@@ -11,7 +11,7 @@ use std::{
 use tailfold_protocol::Error;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::fair_limit::{FairLimit, FairPermit, Requester};
+use tailfold_fair_limit::{FairLimit, FairPermit, Requester};
 
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 

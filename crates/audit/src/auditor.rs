@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use tailfold_client::Client;
+use tailfold_fair_limit::{FairLimit, FairLimitConfig, Requester, ThrottleSet};
 use tailfold_protocol::{
     AppId, Error,
     deployment::{Deployment, GuestLimits},
@@ -19,7 +20,6 @@ use tokio::sync::Semaphore;
 use crate::{
     AuditError,
     admission::{Admission, RequestLimit},
-    fair_limit::{FairLimit, FairLimitConfig, Requester, ThrottleSet},
     replay_pool::{ReplayPool, Reservation},
     source::WorkloadSource,
 };

@@ -19,7 +19,6 @@ mod error;
 mod explain;
 mod export;
 mod export_file;
-pub mod fair_limit;
 mod history;
 mod replay;
 mod replay_pool;

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use tailfold_fair_limit::{FairLimit, FairPermit, Requester};
 use tailfold_protocol::Error;
 use tailfold_runtime::{CallMonitor, Runtime, run_monitored};
 use tokio::{
@@ -22,7 +23,6 @@ use tokio::{
 use crate::{
     AuditError,
     admission::{ADMISSION_TIMEOUT, Admission},
-    fair_limit::{FairLimit, FairPermit, Requester},
 };
 
 const MAX_SMALL_STATE_BYTES: usize = 4 << 20;
@@ -195,7 +195,7 @@ mod tests {
     use tailfold_runtime::{QueryError, RuntimeConfig, Workload};
 
     use super::*;
-    use crate::fair_limit::FairLimitConfig;
+    use tailfold_fair_limit::FairLimitConfig;
 
     /// A query adds 1 MiB of memory for each byte of its argument, and loops without one.
     const MODULE: &str = r#"(module (memory (export "memory") 1) (func (export "apply") (param i32 i64 i64))

@@ -16,11 +16,13 @@ use tailfold_bench::{
 };
 use tailfold_client::{Client, SubscribeOptions};
 use tailfold_cluster::{LocalCluster, LocalOptions};
-use tailfold_protocol::records::OutputBody;
+use tailfold_protocol::{Role, records::OutputBody};
 use tailfold_transfer_guest::{Output, Request};
 use tokio::time::sleep;
 
 const SECOND_US: i64 = 1_000_000;
+/// A rate at which a cluster surely creates accounts.
+const MIN_ACCOUNTS_PER_SECOND: usize = 50_000;
 const HOP_COUNT: i64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -29,7 +31,8 @@ enum Scenario {
     Timers,
     /// Fires 10 timers of each account at one time, during live traffic
     Midnight,
-
+    /// Fires one timer of each of `--dormant-accounts`, which no agent has loaded, during live traffic
+    Dormant,
     /// Compares idle CPU and live traffic without and with 250 pending timers in each account
     Pending,
     /// Sends messages at `--rate`, in chains of five. Runs last, because later timers would send too
@@ -47,6 +50,8 @@ struct Arguments {
     rate: i64,
     #[arg(long, default_value_t = 40_000)]
     accounts: usize,
+    #[arg(long, default_value_t = 1_000_000)]
+    dormant_accounts: usize,
     #[arg(long, default_value_t = 6)]
     agents: u32,
     #[arg(long, default_value_t = 5)]
@@ -171,6 +176,14 @@ impl Driver {
         .await
     }
 
+    async fn measure_midnight(&self, deadline_us: i64, timer_count: i64) -> anyhow::Result<()> {
+        self.measure_live_traffic("before midnight", 0).await?;
+        let remaining_us = u64::try_from(deadline_us - SECOND_US - read_wall_time_us());
+        sleep(Duration::from_micros(remaining_us.context("setting the timers took too long")?))
+            .await;
+        self.measure_live_traffic("midnight", timer_count).await
+    }
+
     async fn measure_idle(&self, name: &str) -> anyhow::Result<()> {
         sleep(Duration::from_secs(5)).await;
         self.measure_phase(name, async || {
@@ -180,7 +193,7 @@ impl Driver {
         .await
     }
 
-    async fn run_scenario(&self, scenario: Scenario) -> anyhow::Result<()> {
+    async fn run_scenario(&mut self, scenario: Scenario) -> anyhow::Result<()> {
         let account_count = self.arguments.accounts as i64;
         let set_timers =
             |count, deadline_us| Request::SetTimers { first_id: deadline_us, count, deadline_us };
@@ -192,13 +205,37 @@ impl Driver {
             Scenario::Midnight => {
                 let deadline_us = read_wall_time_us() + (self.arguments.seconds + 6) * SECOND_US;
                 self.send_to_all_accounts(set_timers(10, deadline_us)).await?;
-                self.measure_live_traffic("before midnight", 0).await?;
-                let remaining_us = u64::try_from(deadline_us - SECOND_US - read_wall_time_us());
-                sleep(Duration::from_micros(
-                    remaining_us.context("setting the timers took too long")?,
-                ))
-                .await;
-                self.measure_live_traffic("midnight", 10 * account_count).await
+                self.measure_midnight(deadline_us, 10 * account_count).await
+            }
+            Scenario::Dormant => {
+                let Arguments { accounts, dormant_accounts, seconds, .. } = self.arguments;
+                let delay_s = (dormant_accounts / MIN_ACCOUNTS_PER_SECOND) as i64 + 2 * seconds + 6;
+                let deadline_us = read_wall_time_us() + delay_s * SECOND_US;
+                let transfers = self.transfers.with_account_count(accounts + dormant_accounts);
+                let request = set_timers(1, deadline_us).encode();
+                for indexes in Vec::from_iter(accounts..accounts + dormant_accounts).chunks(50_000)
+                {
+                    transfers
+                        .append_inputs(indexes.iter().map(|index| (*index, request.clone())))
+                        .await?;
+                }
+                while transfers
+                    .client
+                    .describe_application(transfers.app)
+                    .await?
+                    .effects
+                    .pending_timer_count
+                    < dormant_accounts as u64
+                {
+                    sleep(Duration::from_millis(100)).await;
+                }
+                for agent in self.cluster.list_nodes(Role::Agent) {
+                    self.cluster.kill_node(agent)?;
+                }
+                self.cluster.start_nodes()?;
+                self.cluster.wait_until_ready()?;
+                self.measure_live_traffic("after the agents' restart", 0).await?;
+                self.measure_midnight(deadline_us, dormant_accounts as i64).await
             }
             Scenario::Messages => {
                 let deposit = |_| Request::Deposit {
@@ -242,12 +279,12 @@ async fn main() -> anyhow::Result<()> {
     let transfers = TransferClient::deploy_guest(client, arguments.accounts, 0).await?;
     let latencies = Arc::new(Mutex::new(create_latencies()));
     let subscriber = tokio::spawn(record_latencies(transfers.clone(), latencies.clone()));
-    let driver = Driver { arguments, cluster, transfers, latencies };
+    let mut driver = Driver { arguments, cluster, transfers, latencies };
     let run_scenarios = async {
         driver.send_to_all_accounts(Request::CancelTimer { id: 0 }).await?;
         driver.measure_live_traffic("warm-up", 0).await?;
-        for scenario in &driver.arguments.scenarios {
-            driver.run_scenario(*scenario).await?;
+        for scenario in driver.arguments.scenarios.clone() {
+            driver.run_scenario(scenario).await?;
         }
         driver.transfers.wait_until_settled().await.map(drop)
     };

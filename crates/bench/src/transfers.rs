@@ -43,6 +43,10 @@ impl TransferClient {
         Ok(Self { client, app, keys: (0..account_count).map(format_key).collect() })
     }
 
+    pub fn with_account_count(&self, account_count: usize) -> Self {
+        Self { keys: (0..account_count).map(format_key).collect(), ..self.clone() }
+    }
+
     /// Each of `inputs` is an account's index and an encoded request.
     pub fn build_batch(
         &self,

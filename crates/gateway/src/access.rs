@@ -6,7 +6,8 @@ use axum::{
     extract::FromRequestParts,
     http::{header::AUTHORIZATION, request::Parts},
 };
-use tailfold_audit::{Auditor, fair_limit::Requester};
+use tailfold_audit::Auditor;
+use tailfold_fair_limit::{FairPermit, Requester};
 use tailfold_protocol::{
     AppId, Digest, Error,
     access::{Action, Grant, Scope, Token},
@@ -16,7 +17,6 @@ use tokio::time::timeout;
 
 use crate::{
     connection_activity::ConnectionActivity, error::ApiError, extract::WorkloadPath, node::Gateway,
-    request_limit::RequestPermit,
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,7 +27,7 @@ pub(crate) struct Caller {
     pub gateway: Arc<Gateway>,
     pub grant: Grant,
     token_hash: Digest,
-    _request_permit: RequestPermit,
+    _request_permit: FairPermit,
     _connection: Option<Arc<ConnectionActivity>>,
 }
 
@@ -48,7 +48,11 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         if grant.has_expired(tailfold_transport::Clock::read_system_time()) {
             return Err(Error::Unauthenticated.into());
         }
-        let permit = gateway.limits.requests.admit_request(&grant.name)?;
+        let permit = gateway
+            .limits
+            .requests
+            .create_permit(Requester::from_grant(&grant, &map))
+            .try_acquire(1)?;
         let connection = parts.extensions.get().and_then(ConnectionActivity::begin_request);
         Ok(Self {
             gateway: gateway.clone(),
@@ -58,10 +62,6 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             _connection: connection,
         })
     }
-}
-
-pub(crate) fn create_requester(grant: &Grant, app: Option<AppId>) -> Requester {
-    Requester { app, token: grant.name.clone(), key: None }
 }
 
 fn parse_token(parts: &Parts) -> Option<Token> {

@@ -8,41 +8,15 @@ use axum::{
 };
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
-use tailfold_audit::fair_limit::FairPermit;
+use tailfold_fair_limit::{FairPermit, IDLE_TIMEOUT, ReceiveBuffer, Requester};
 use tailfold_protocol::{Error, text::strip_byte_order_mark};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{access::Caller, content_coding::ContentCoding, error::ApiError};
 
-/// A body up to this size is part of its connection's cost, so it never waits for other bodies.
-const MAX_UNCHARGED_BYTES: usize = 32 << 10;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
-/// The longest pause in a body that is charged.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_JSON_BYTES: usize = 64 << 10;
-
-/// A request body, which counts against its sender's share until it is dropped.
-pub(crate) struct BufferedBody {
-    pub bytes: Vec<u8>,
-    permit: Option<FairPermit>,
-}
-
-impl BufferedBody {
-    async fn charge_bytes(
-        &mut self,
-        size_bytes: usize,
-        create_permit: impl Fn() -> FairPermit,
-    ) -> Result<(), Error> {
-        if size_bytes <= MAX_UNCHARGED_BYTES {
-            return Ok(());
-        }
-        self.permit
-            .get_or_insert_with(create_permit)
-            .grow_to(size_bytes, Some(ADMISSION_TIMEOUT))
-            .await
-    }
-}
 
 impl Caller {
     /// Reads and decompresses the body of `request`, which is for the application `app`. A declared
@@ -53,15 +27,11 @@ impl Caller {
         request: Request,
         name: &str,
         limit_bytes: usize,
-    ) -> Result<BufferedBody, ApiError> {
-        let create_permit = || {
-            let app = self.gateway.client.get_cluster_map().find_application(app).ok();
-            self.gateway
-                .limits
-                .bodies
-                .create_permit(crate::access::create_requester(&self.grant, app))
-        };
-        read_charged_body(request, name, limit_bytes, create_permit).await
+    ) -> Result<ReceiveBuffer, ApiError> {
+        let app = self.gateway.client.get_cluster_map().find_application(app).ok();
+        let requester = Requester { app, token: self.grant.name.clone(), key: None };
+        let permit = self.gateway.limits.request_memory.create_permit(requester);
+        read_charged_body(request, name, limit_bytes, permit).await
     }
 
     /// Reads a JSON body whatever its `Content-Type`.
@@ -79,17 +49,16 @@ async fn read_charged_body(
     request: Request,
     name: &str,
     limit_bytes: usize,
-    create_permit: impl Fn() -> FairPermit + Copy,
-) -> Result<BufferedBody, ApiError> {
+    permit: FairPermit,
+) -> Result<ReceiveBuffer, ApiError> {
     let header = request.headers().get(CONTENT_LENGTH);
     let declared_bytes = header.and_then(|value| value.to_str().ok()?.parse::<usize>().ok());
     Error::check_size(name, declared_bytes.unwrap_or(0), limit_bytes)?;
     let coding = ContentCoding::from_headers(request.headers())?;
-    let mut body = BufferedBody { bytes: Vec::new(), permit: None };
+    let mut body = ReceiveBuffer::new(permit, ADMISSION_TIMEOUT);
     let (mut chunks, end) = (request.into_body().into_data_stream(), Instant::now() + BODY_TIMEOUT);
     loop {
-        let deadline =
-            if body.permit.is_some() { end.min(Instant::now() + IDLE_TIMEOUT) } else { end };
+        let deadline = if body.is_charged() { end.min(Instant::now() + IDLE_TIMEOUT) } else { end };
         let chunk = timeout_at(deadline, chunks.next()).await.map_err(|_| {
             let cause = match deadline == end {
                 true => format!("did not arrive within {BODY_TIMEOUT:?}"),
@@ -103,19 +72,14 @@ async fn read_charged_body(
             chunk.map_err(|error| ApiError::new_invalid(format!("cannot read {name}: {error}")))?;
         let size_bytes = body.bytes.len() + chunk.len();
         Error::check_size(name, size_bytes, limit_bytes)?;
-        if size_bytes > body.bytes.capacity() {
-            let capacity =
-                (2 * body.bytes.len()).min(declared_bytes.unwrap_or(limit_bytes)).max(size_bytes);
-            body.charge_bytes(capacity, create_permit).await?;
-            body.bytes.reserve_exact(capacity - body.bytes.len());
-        }
+        body.reserve_bytes(size_bytes, declared_bytes.unwrap_or(limit_bytes)).await?;
         body.bytes.extend_from_slice(&chunk);
     }
     if let Some(coding) = coding {
-        body.charge_bytes(body.bytes.len() + limit_bytes, create_permit).await?;
+        body.charge_bytes(body.bytes.len() + limit_bytes).await?;
         body.bytes =
             tokio::task::block_in_place(|| coding.decode_body(name, &body.bytes, limit_bytes))?;
-        body.permit.iter_mut().for_each(|permit| permit.shrink_to(body.bytes.len()));
+        body.permit.shrink_to(body.bytes.len());
     }
     Ok(body)
 }
@@ -124,7 +88,6 @@ async fn read_charged_body(
 mod tests {
     use axum::{body::Body, response::IntoResponse};
     use futures_util::stream;
-    use tailfold_audit::fair_limit::Requester;
     use tailfold_protocol::memory::MemoryBudget;
 
     use super::*;
@@ -141,18 +104,16 @@ mod tests {
         let body = Body::from_stream(
             stream::iter([Ok::<_, std::io::Error>(vec![0; size_bytes])]).chain(end),
         );
-        let create_permit = || {
-            limits.bodies.create_permit(Requester { token: token.into(), ..Requester::default() })
-        };
+        let requester = Requester { token: token.into(), ..Requester::default() };
+        let permit = limits.request_memory.create_permit(requester);
         let started_at = Instant::now();
-        let result =
-            read_charged_body(Request::new(body), "the body", 16 << 20, create_permit).await;
+        let result = read_charged_body(Request::new(body), "the body", 16 << 20, permit).await;
         (result.map(drop).into_response().status().as_u16(), started_at.elapsed())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_body_delays_only_large_bodies_of_its_token_and_times_out() {
-        let limits = Limits::new(&MemoryBudget::new(100 << 20));
+        let limits = Limits::new(&MemoryBudget::new(80 << 20));
         let bodies = [
             (("a", 1, true), (408, BODY_TIMEOUT)),
             (("a", 4 << 20, true), (408, IDLE_TIMEOUT)),

@@ -6,17 +6,15 @@ use std::{
 };
 
 use futures_util::FutureExt;
+use tailfold_fair_limit::{FairLimit, Requester};
 use tailfold_kafka::{BrokerConfig, KafkaServer};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{
-    access::refresh_map, connection_activity::ConnectionActivity, node::Gateway,
-    request_limit::RequestLimit,
-};
+use crate::{access::refresh_map, connection_activity::ConnectionActivity, node::Gateway};
 
 pub(crate) struct KafkaService {
     server: KafkaServer,
-    requests: Arc<RequestLimit>,
+    requests: Arc<FairLimit>,
 }
 
 impl KafkaService {
@@ -26,7 +24,7 @@ impl KafkaService {
             node: gateway.node,
             cluster_id: map.origin_cluster_id.as_deref().unwrap_or(cluster_id).to_owned(),
             client: gateway.client.clone(),
-            memory: gateway.limits.kafka_memory.clone(),
+            limits: gateway.limits.kafka.clone(),
             refresh_map: Box::new(move || {
                 let gateway = gateway.clone();
                 async move { refresh_map(&gateway).await }.boxed()
@@ -43,8 +41,8 @@ impl KafkaService {
         activity: Weak<ConnectionActivity>,
         shutdown: impl Future<Output = ()>,
     ) {
-        let admit_token = |token: String| {
-            let permit = self.requests.admit_request(&token);
+        let admit_token = |requester: Requester| {
+            let permit = self.requests.create_permit(requester).try_acquire(1);
             ready(permit.map(|permit| (permit, ConnectionActivity::begin_request(&activity))))
         };
         self.server.serve_connection(stream, admit_token, shutdown).await;

@@ -20,7 +20,6 @@ mod limits;
 pub mod lines;
 mod node;
 mod record_search;
-mod request_limit;
 mod routes;
 mod server;
 pub mod tokens;

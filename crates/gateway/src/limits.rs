@@ -1,9 +1,10 @@
-//! Divides a gateway's memory and connections among tokens, and reports who is throttled.
+//! Divides a gateway's memory and connections among applications and tokens, and reports who is throttled.
 
 use std::{sync::Arc, time::Duration};
 
-use tailfold_audit::fair_limit::{FairLimit, FairLimitConfig, ThrottleSet};
 use tailfold_client::Client;
+use tailfold_fair_limit::{FairLimit, FairLimitConfig, ThrottleSet};
+use tailfold_kafka::KafkaLimits;
 use tailfold_protocol::{
     GroupId, NodeId,
     memory::MemoryBudget,
@@ -11,17 +12,15 @@ use tailfold_protocol::{
     throttle::{Throttle, ThrottledResource},
 };
 
-use crate::request_limit::RequestLimit;
-
-/// A body is copied up to three times on its way to the shards.
-const BODY_PERCENT: usize = 8;
+/// A request is copied up to three times on its way to the shards.
+const REQUEST_PERCENT: usize = 10;
 const SUBSCRIPTION_PERCENT: usize = 10;
 const REPLAY_PERCENT: usize = 40;
-const KAFKA_PERCENT: usize = 25;
+const KAFKA_PERCENT: usize = 20;
 /// Larger buffers would only lengthen the queues.
-const MAX_BODY_BYTES: usize = 512 << 20;
+const MAX_REQUEST_BYTES: usize = 512 << 20;
 const MAX_SUBSCRIPTION_BYTES: usize = 1 << 30;
-const MAX_WAITING_BODY_COUNT: usize = 1024;
+const MAX_WAITING_REQUEST_COUNT: usize = 1024;
 const MAX_CONNECTION_COUNT: usize = 32_768;
 /// The part of the budget that permits one connection.
 const BUDGET_BYTES_PER_CONNECTION: usize = 128 << 10;
@@ -29,12 +28,12 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Limits {
     pub max_connection_count: usize,
-    /// Authenticated requests in progress, including streams.
-    pub requests: Arc<RequestLimit>,
-    /// The bytes of request bodies.
-    pub bodies: Arc<FairLimit>,
+    /// Authenticated requests in progress, including streams and Kafka connections.
+    pub requests: Arc<FairLimit>,
+    /// The bytes of HTTP bodies and Kafka requests.
+    pub request_memory: Arc<FairLimit>,
     pub subscription_memory: MemoryBudget,
-    pub kafka_memory: MemoryBudget,
+    pub kafka: KafkaLimits,
     pub replay_memory: MemoryBudget,
     pub throttles: ThrottleSet,
 }
@@ -45,20 +44,37 @@ impl Limits {
         let get_share_bytes = |percent| budget.create_share(percent).get_limit_bytes();
         let max_connection_count =
             MAX_CONNECTION_COUNT.min(budget.get_limit_bytes() / BUDGET_BYTES_PER_CONNECTION);
+        let create_limit = |description, resource, capacity| {
+            let (max_waiter_count, throttles) = (MAX_WAITING_REQUEST_COUNT, throttles.clone());
+            FairLimit::new(FairLimitConfig {
+                description,
+                resource,
+                capacity,
+                max_waiter_count,
+                throttles,
+            })
+        };
+        let request_memory = create_limit(
+            "the bytes of the gateway's request buffers",
+            ThrottledResource::Uploads,
+            get_share_bytes(REQUEST_PERCENT).min(MAX_REQUEST_BYTES),
+        );
         Self {
             max_connection_count,
-            requests: RequestLimit::new(max_connection_count, throttles.clone()),
-            bodies: FairLimit::new(FairLimitConfig {
-                description: "the bytes of the gateway's request buffers",
-                resource: ThrottledResource::Uploads,
-                capacity: get_share_bytes(BODY_PERCENT).min(MAX_BODY_BYTES),
-                max_waiter_count: MAX_WAITING_BODY_COUNT,
-                throttles: throttles.clone(),
-            }),
+            requests: create_limit(
+                "the gateway's concurrent requests",
+                ThrottledResource::Requests,
+                max_connection_count,
+            ),
+            kafka: KafkaLimits::new(
+                request_memory.clone(),
+                get_share_bytes(KAFKA_PERCENT),
+                &throttles,
+            ),
+            request_memory,
             subscription_memory: MemoryBudget::new(
                 get_share_bytes(SUBSCRIPTION_PERCENT).min(MAX_SUBSCRIPTION_BYTES),
             ),
-            kafka_memory: budget.create_share(KAFKA_PERCENT),
             replay_memory: budget.create_share(REPLAY_PERCENT),
             throttles,
         }
@@ -72,7 +88,7 @@ pub(crate) async fn report_throttles(client: Client, node: NodeId, throttles: Th
         tokio::time::sleep(REPORT_INTERVAL).await;
         let used_bytes = tailfold_transport::read_private_memory_bytes(std::process::id());
         metrics::gauge!("tailfold_memory_used_bytes").set(used_bytes.unwrap_or(0) as f64);
-        let recent = std::mem::take(&mut *throttles.lock().expect("no panic holds the lock"));
+        let recent = std::mem::take(&mut *throttles.lock());
         let map = client.get_cluster_map();
         if !recent.is_empty() {
             let recent = recent.into_iter().map(|(resource, app, token)| Throttle {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
+use tailfold_fair_limit::Requester;
 use tailfold_protocol::{
     AppId, Digest, Error, GroupId,
     access::{Action, Grant, Scope},
     cluster::ClusterMap,
-    memory::MemoryBudget,
 };
 use tailfold_transport::Clock;
 
@@ -17,20 +17,22 @@ use crate::{OUTPUT_TOPIC_SUFFIX, broker::Broker, error::Refusal};
 pub(crate) struct Caller {
     pub broker: Arc<Broker>,
     pub grant: Grant,
-    pub memory: MemoryBudget,
     token_hash: Digest,
 }
 
 impl Caller {
     pub fn new(broker: Arc<Broker>, token_hash: Digest) -> Result<Self, Error> {
         let grant = broker.client.get_cluster_map().find_grant(&token_hash)?.clone();
-        let caller =
-            Self { memory: broker.get_token_budget(token_hash), broker, grant, token_hash };
+        let caller = Self { broker, grant, token_hash };
         caller.check_token().map(|()| caller)
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.broker.client.get_cluster_map()
+    }
+
+    pub fn create_requester(&self) -> Requester {
+        Requester::from_grant(&self.grant, &self.get_map())
     }
 
     /// Fails once the token is revoked or has expired.

@@ -1,6 +1,6 @@
 //! What the connections of one gateway share, and their requests to shards.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -11,18 +11,16 @@ use rand::{
 };
 use tailfold_client::Client;
 use tailfold_protocol::{
-    Digest, Error, GroupId, NodeId,
+    Error, GroupId, NodeId,
     cluster::ClusterMap,
     kafka::{KafkaCommand, KafkaQuery, KafkaResponse},
-    memory::MemoryBudget,
     shard::{ShardRequest, ShardResponse},
 };
 
-use crate::produce::FailedBatches;
+use crate::{limits::KafkaLimits, produce::FailedBatches};
 
 /// Below the clients' default request timeout of 30 s, so that they receive the cause.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
-const TOKEN_MEMORY_PERCENT: usize = 50;
 
 /// Returns a map with every token and application that was created before the call.
 pub type MapSource =
@@ -33,8 +31,7 @@ pub struct BrokerConfig {
     pub node: NodeId,
     pub cluster_id: String,
     pub client: Client,
-    /// Is charged for requests, decompressed batches, unfetched outputs and group members.
-    pub memory: MemoryBudget,
+    pub limits: KafkaLimits,
     pub refresh_map: MapSource,
     /// The only source of randomness, so that a seed reproduces a simulation.
     pub random: StdRng,
@@ -45,29 +42,19 @@ pub(crate) struct Broker {
     pub node: NodeId,
     pub cluster_id: String,
     pub client: Client,
-    pub memory: MemoryBudget,
+    pub limits: KafkaLimits,
     pub refresh_map: MapSource,
     pub failed_batches: FailedBatches,
     random: Mutex<StdRng>,
-    token_budgets: Mutex<BTreeMap<Digest, MemoryBudget>>,
 }
 
 impl Broker {
     pub fn new(config: BrokerConfig) -> Self {
-        let BrokerConfig { node, cluster_id, client, memory, refresh_map, random } = config;
+        let BrokerConfig { node, cluster_id, client, limits, refresh_map, random } = config;
         let client = client.with_timeout(SHARD_TIMEOUT);
-        let (random, token_budgets) = (random.into(), Mutex::default());
+        let random = random.into();
         let failed_batches = FailedBatches::default();
-        Self {
-            node,
-            cluster_id,
-            client,
-            memory,
-            refresh_map,
-            failed_batches,
-            random,
-            token_budgets,
-        }
+        Self { node, cluster_id, client, limits, refresh_map, failed_batches, random }
     }
 
     pub fn draw_random<T>(&self) -> T
@@ -75,14 +62,6 @@ impl Broker {
         StandardUniform: Distribution<T>,
     {
         self.random.lock().random()
-    }
-
-    /// Returns the share of the memory that all connections of a token use together.
-    pub fn get_token_budget(&self, token_hash: Digest) -> MemoryBudget {
-        let (map, mut budgets) = (self.client.get_cluster_map(), self.token_budgets.lock());
-        budgets.retain(|hash, _| map.tokens.contains_key(hash));
-        let create_share = || self.memory.create_share(TOKEN_MEMORY_PERCENT);
-        budgets.entry(token_hash).or_insert_with(create_share).clone()
     }
 
     /// Sends `command` at once, after the earlier ones for `shard`.

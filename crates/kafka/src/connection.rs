@@ -1,11 +1,15 @@
 //! Serves one connection. Requests start in order and responses leave in order. Only `Produce`
 //! requests overlap, because their clients depend on pipelining.
+//!
+//! Any other request of up to [`UNCHARGED_BYTES`] waits for no share, so a `Fetch`, a commit or a
+//! heartbeat is served however much memory its token holds.
 
 use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, future::BoxFuture};
 use kafka_protocol::messages::ApiKey;
+use tailfold_fair_limit::{FairPermit, Requester, UNCHARGED_BYTES};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{Semaphore, mpsc},
@@ -17,7 +21,7 @@ use crate::{
     broker::{Broker, BrokerConfig},
     error::ConnectionError,
     fetch::{Fetcher, list_offsets},
-    frames::{MAX_FRAME_BYTES, Request, read_frame, write_frame},
+    frames::{MAX_FRAME_BYTES, MEMORY_TIMEOUT, Request, read_frame, write_frame},
     groups::{Coordinators, GroupApi, decode_commit},
     metadata::describe_cluster,
     produce::{Appender, IdempotentProducers},
@@ -44,20 +48,20 @@ impl KafkaServer {
     }
 
     /// Serves `stream` until it closes or `shutdown` resolves, then answers the started appends.
-    /// `admit_token` receives the token's name, and its result is kept until the connection closes.
+    /// `admit_token` receives the token's requester, and its result is kept until the connection closes.
     pub async fn serve_connection<
         Permit,
         Admission: Future<Output = Result<Permit, tailfold_protocol::Error>>,
     >(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        admit_token: impl FnOnce(String) -> Admission,
+        admit_token: impl FnOnce(Requester) -> Admission,
         shutdown: impl Future<Output = ()>,
     ) {
         let serve = async {
             let authentication = authenticate_connection(&self.broker, &mut stream);
             let caller = timeout(AUTHENTICATION_TIMEOUT, authentication).await??;
-            let _permit = admit_token(caller.grant.name.clone()).await?;
+            let _permit = admit_token(caller.create_requester()).await?;
             let (appender, fetcher) = Default::default();
             let session = Session { caller, coordinators: &self.coordinators, appender, fetcher };
             session.serve_requests(stream, shutdown).await
@@ -91,10 +95,22 @@ impl Session<'_> {
         let (sender, mut responses) = mpsc::channel(MAX_PENDING_COUNT);
         let read_requests = async move {
             loop {
-                let (frame, mut charge) =
-                    read_frame(&mut reader, MAX_FRAME_BYTES, &self.caller.memory).await?;
-                let (response, size_bytes) = self.start_request(Request::parse(frame)?).await?;
-                charge.resize(size_bytes);
+                let requests = &self.caller.broker.limits.requests;
+                let charge = requests.create_permit(self.caller.create_requester());
+                let (frame, mut charge) = read_frame(&mut reader, MAX_FRAME_BYTES, charge).await?;
+                let request = Request::parse(frame)?;
+                self.caller.check_token()?;
+                let api = format!("{:?}", request.envelope.api_key);
+                metrics::counter!("tailfold_kafka_requests_total", "api" => api).increment(1);
+                let (response, size_bytes) = if request.envelope.api_key == ApiKey::Produce {
+                    let held_bytes = MAX_PENDING_BYTES - pending_bytes.available_permits();
+                    self.start_produce(request, &mut charge, held_bytes).await?
+                } else {
+                    // Only one large response exists at a time, also if the client reads none.
+                    let idle_bytes = (MAX_PENDING_BYTES - UNCHARGED_BYTES) as u32;
+                    drop(pending_bytes.acquire_many(idle_bytes).await);
+                    self.run_request(request, &mut charge).await?
+                };
                 let permit =
                     pending_bytes.acquire_many(size_bytes.min(MAX_PENDING_BYTES) as u32).await;
                 let _ = sender.send((response, charge, permit)).await;
@@ -116,23 +132,38 @@ impl Session<'_> {
         tokio::try_join!(read_until_shutdown, write_responses)?.0
     }
 
-    /// Also returns the memory in bytes that the request holds until its response is sent.
-    async fn start_request(
+    /// Also returns the memory in bytes that the request holds until its response is sent. The
+    /// connection's earlier requests hold `held_bytes`.
+    async fn start_produce(
         &mut self,
         request: Request,
+        charge: &mut FairPermit,
+        held_bytes: usize,
     ) -> Result<(PendingResponse, usize), ConnectionError> {
-        self.caller.check_token()?;
-        let envelope = request.envelope;
-        metrics::counter!("tailfold_kafka_requests_total", "api" => format!("{:?}", envelope.api_key)).increment(1);
-        if envelope.api_key == ApiKey::Produce {
-            let pending = self.appender.start_request(&self.caller, &request).await?;
-            let size_bytes = pending.size_bytes;
-            return Ok((pending.encode_response(envelope).boxed(), size_bytes));
+        if held_bytes + request.body.len() > UNCHARGED_BYTES {
+            charge.grow_to(request.body.len(), Some(MEMORY_TIMEOUT)).await?;
         }
+        let pending = self.appender.start_request(&self.caller, &request, charge).await?;
+        let size_bytes = pending.size_bytes;
+        charge.shrink_to(size_bytes);
+        Ok((pending.encode_response(request.envelope).boxed(), size_bytes))
+    }
+
+    /// Like [`Self::start_produce`] for a complete response, whose charge replaces `charge`.
+    async fn run_request(
+        &mut self,
+        request: Request,
+        charge: &mut FairPermit,
+    ) -> Result<(PendingResponse, usize), ConnectionError> {
         let response = self.answer_request(&request).await?;
         // A fetch can have waited for outputs beyond the token's lifetime.
         self.caller.check_token()?;
-        let size_bytes = response.len();
+        let (size_bytes, mut requester) = (response.len(), self.caller.create_requester());
+        requester.app = requester.app.or(self.fetcher.find_application());
+        *charge = self.caller.broker.limits.outputs.create_permit(requester);
+        if size_bytes > UNCHARGED_BYTES {
+            charge.set_amount(size_bytes);
+        }
         Ok((ready(Ok(response)).boxed(), size_bytes))
     }
 

@@ -53,6 +53,8 @@ pub(crate) enum ConnectionError {
     Io(#[from] std::io::Error),
     #[error("the peer did not send or receive a frame in time")]
     Timeout(#[from] tokio::time::error::Elapsed),
+    #[error("the rest of a request did not arrive in time: received_bytes={received_bytes}")]
+    Stalled { received_bytes: usize },
     #[error("malformed frame: {0}")]
     Malformed(#[from] anyhow::Error),
     #[error("{api_key:?} version {version} is not supported at this point of a connection")]

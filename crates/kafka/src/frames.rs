@@ -9,13 +9,11 @@ use kafka_protocol::{
     messages::{ApiKey, ApiVersionsResponse, ResponseHeader, api_versions_response::ApiVersion},
     protocol::{Decodable, Encodable, StrBytes, decode_request_header_from_buffer},
 };
-use tailfold_protocol::{
-    Error,
-    memory::{MemoryBudget, MemoryCharge},
-};
+use tailfold_fair_limit::{FairPermit, IDLE_TIMEOUT, ReceiveBuffer, UNCHARGED_BYTES};
+use tailfold_protocol::Error;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 use crate::error::ConnectionError;
@@ -24,11 +22,9 @@ use crate::error::ConnectionError;
 pub(crate) const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The limit of other requests, whose decoded form is many times larger than their encoding.
 const MAX_CONTROL_FRAME_BYTES: usize = 1 << 20;
-/// A frame is charged in steps, so that a declared length reserves little memory.
-const READ_STEP_BYTES: usize = 1 << 20;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
-const MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(5);
-const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest wait for a share of the memory for requests.
+pub(crate) const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// librdkafka compresses only if `Produce` is advertised from version 0. Its oldest decodable version is 3.
 const SUPPORTED_VERSIONS: [(ApiKey, i16, i16); 18] = [
@@ -52,28 +48,28 @@ const SUPPORTED_VERSIONS: [(ApiKey, i16, i16); 18] = [
     (ApiKey::DeleteGroups, 0, 1),
 ];
 
-/// Returns the next frame without its length, and the charge for its memory.
+/// Returns the next frame without its length, and `permit` with the charge for its memory.
 pub(crate) async fn read_frame(
     stream: &mut (impl AsyncRead + Unpin),
     limit_bytes: usize,
-    memory: &MemoryBudget,
-) -> Result<(Bytes, MemoryCharge), ConnectionError> {
+    permit: FairPermit,
+) -> Result<(Bytes, FairPermit), ConnectionError> {
     let size_bytes = timeout(TRANSFER_TIMEOUT, stream.read_u32()).await?? as usize;
     Error::check_size("the frame", size_bytes, limit_bytes)?;
-    let (mut frame, mut charge) = (Vec::new(), memory.charge(0));
-    while frame.len() < size_bytes {
-        let end = size_bytes.min(frame.len() + READ_STEP_BYTES);
-        let wait_for_memory = async {
-            while !charge.try_resize(end) {
-                sleep(MEMORY_RETRY_INTERVAL).await;
-            }
-        };
-        timeout(MEMORY_TIMEOUT, wait_for_memory).await?;
-        let start = frame.len();
-        frame.resize(end, 0);
-        timeout(TRANSFER_TIMEOUT, stream.read_exact(&mut frame[start..])).await??;
+    let mut frame = ReceiveBuffer::new(permit, MEMORY_TIMEOUT);
+    while let received_bytes = frame.bytes.len()
+        && received_bytes < size_bytes
+    {
+        let needed_bytes = size_bytes.min(UNCHARGED_BYTES).max(received_bytes + 1);
+        frame.reserve_bytes(needed_bytes, size_bytes).await?;
+        let max_pause = if frame.is_charged() { IDLE_TIMEOUT } else { TRANSFER_TIMEOUT };
+        let mut remainder = stream.take((size_bytes - received_bytes) as u64);
+        let result = timeout(max_pause, remainder.read_buf(&mut frame.bytes)).await;
+        if result.map_err(|_| ConnectionError::Stalled { received_bytes })?? == 0 {
+            return Err(std::io::Error::from(std::io::ErrorKind::UnexpectedEof).into());
+        }
     }
-    Ok((frame.into(), charge))
+    Ok((frame.bytes.into(), frame.permit))
 }
 
 pub(crate) async fn write_frame(

@@ -14,6 +14,7 @@ mod error;
 mod fetch;
 mod frames;
 mod groups;
+mod limits;
 mod metadata;
 mod produce;
 pub mod records;
@@ -22,6 +23,7 @@ mod sasl;
 pub use broker::{BrokerConfig, MapSource};
 pub use connection::KafkaServer;
 pub use error::Refusal;
+pub use limits::KafkaLimits;
 
 /// Appended to an application's name, it names the topic of its outputs.
 pub const OUTPUT_TOPIC_SUFFIX: &str = ".outputs";

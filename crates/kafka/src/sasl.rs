@@ -30,8 +30,8 @@ pub(crate) async fn authenticate_connection(
 ) -> Result<Caller, ConnectionError> {
     let mut handshake_version = None;
     loop {
-        let (frame, _charge) =
-            read_frame(stream, MAX_UNAUTHENTICATED_FRAME_BYTES, &broker.memory).await?;
+        let permit = broker.limits.requests.create_permit(Default::default());
+        let (frame, _) = read_frame(stream, MAX_UNAUTHENTICATED_FRAME_BYTES, permit).await?;
         // After version 0 of the handshake, the credentials have no request header.
         if handshake_version == Some(0) {
             let caller = check_credentials(broker, &frame).await??;

@@ -15,7 +15,6 @@ use tailfold_kafka::{
     Refusal,
     records::{Batch, BatchWriter},
 };
-use tailfold_protocol::memory::MemoryBudget;
 
 const CODECS: [Compression; 5] = [
     Compression::None,
@@ -47,7 +46,7 @@ fn encode_records(records: &Records, compression: Compression) -> Vec<u8> {
 fn decode_records(mut encoded: &[u8], budget_bytes: usize) -> Result<Records, Refusal> {
     let mut records = Records::new();
     while !encoded.is_empty() {
-        let batch = Batch::decode(&mut encoded, &mut MemoryBudget::new(budget_bytes).charge(0))?;
+        let batch = Batch::decode(&mut encoded, &mut |size_bytes| size_bytes <= budget_bytes)?;
         batch.visit_records(|_, record| {
             let key = record.find_header("key").filter(|key| Some(*key) == record.key);
             records.push((key.unwrap_or_default().into(), record.value.map(Vec::from)));

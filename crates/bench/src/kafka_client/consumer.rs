@@ -14,7 +14,6 @@ use tailfold_kafka::{
 };
 use tailfold_protocol::{
     InputOffset, OutputOffset, OutputSequence,
-    memory::MemoryBudget,
     records::{KeyedOutput, KeyedOutputBatch, OutputBody},
 };
 
@@ -93,7 +92,7 @@ impl KafkaConsumer {
             let next_offset = offsets.entry(partition.partition_index).or_default();
             let mut encoded = partition.records.as_deref().unwrap_or_default();
             while !encoded.is_empty() {
-                let batch = Batch::decode(&mut encoded, &mut MemoryBudget::new(0).charge(0))?;
+                let batch = Batch::decode(&mut encoded, &mut |_| false)?;
                 batch.visit_records(|_, record| {
                     let offset = batch.base_offset + record.offset_delta;
                     if offset >= *next_offset && !batch.is_transactional() {

@@ -7,11 +7,12 @@
 use std::collections::VecDeque;
 
 use tailfold_client::OutputChunk;
+use tailfold_fair_limit::FairPermit;
 use tailfold_protocol::{
     Error,
-    memory::{MemoryBudget, MemoryCharge},
     records::{KeyedOutput, OutputBody},
 };
+use tokio::time::Instant;
 
 use crate::{
     error::Refusal,
@@ -27,6 +28,12 @@ const FULL_BUFFER_BYTES: usize = 2 << 20;
 pub(super) struct EncodedBatch {
     end_offset: i64,
     bytes: Vec<u8>,
+    /// The last batch of a chunk holds the charge for all.
+    charge: Option<FairPermit>,
+}
+
+pub(super) fn measure_batches(batches: &[EncodedBatch]) -> usize {
+    batches.iter().map(|batch| batch.bytes.capacity()).sum()
 }
 
 pub(super) fn encode_chunk(chunk: &OutputChunk) -> Result<Vec<EncodedBatch>, Error> {
@@ -45,6 +52,7 @@ pub(super) fn encode_chunk(chunk: &OutputChunk) -> Result<Vec<EncodedBatch>, Err
     let finish_batch = |writer: BatchWriter| EncodedBatch {
         end_offset: writer.get_end_offset(),
         bytes: writer.finish_batch(None),
+        charge: None,
     };
     Ok(writers.into_iter().map(finish_batch).collect())
 }
@@ -77,8 +85,8 @@ pub(super) struct OutputBuffer {
     scanned_end: i64,
     batches: VecDeque<EncodedBatch>,
     /// The size of `batches`.
-    charge: MemoryCharge,
-    memory: MemoryBudget,
+    size_bytes: usize,
+    pub last_fetched_at: Instant,
     /// `None` until the shard has answered.
     pub log_start_offset: Option<i64>,
     pub high_watermark: Option<i64>,
@@ -86,33 +94,48 @@ pub(super) struct OutputBuffer {
 }
 
 impl OutputBuffer {
-    pub fn new(fetch_offset: i64, memory: MemoryBudget) -> Self {
+    pub fn new(fetch_offset: i64) -> Self {
         let (batches, log_start_offset, high_watermark, failure) = Default::default();
-        let (scanned_end, charge) = (fetch_offset, memory.charge(0));
+        let (scanned_end, last_fetched_at) = (fetch_offset, Instant::now());
         Self {
             fetch_offset,
             scanned_end,
             batches,
-            charge,
-            memory,
+            size_bytes: 0,
+            last_fetched_at,
             log_start_offset,
             high_watermark,
             failure,
         }
     }
 
-    pub fn push_batches(&mut self, batches: Vec<EncodedBatch>, scanned_end: i64) {
-        let size_bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
-        self.charge.resize(self.charge.get_size_bytes() + size_bytes);
+    pub fn push_batches(
+        &mut self,
+        mut batches: Vec<EncodedBatch>,
+        charge: FairPermit,
+        scanned_end: i64,
+    ) {
+        self.size_bytes += batches.iter().map(|batch| batch.bytes.len()).sum::<usize>();
+        if let Some(last) = batches.last_mut() {
+            last.charge = Some(charge);
+        }
         self.high_watermark = self.high_watermark.max(batches.last().map(|batch| batch.end_offset));
         self.batches.extend(batches);
         self.scanned_end = self.scanned_end.max(scanned_end);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     pub fn is_full(&self) -> bool {
-        !self.batches.is_empty()
-            && (self.charge.get_size_bytes() >= FULL_BUFFER_BYTES
-                || self.memory.get_available_bytes() < self.memory.get_limit_bytes() / 2)
+        self.size_bytes >= FULL_BUFFER_BYTES
+    }
+
+    /// Frees the outputs, which the consumer then fetches from another reader.
+    pub fn record_failure(&mut self, refusal: Refusal) {
+        self.batches.clear();
+        (self.size_bytes, self.scanned_end, self.failure) = (0, self.fetch_offset, Some(refusal));
     }
 
     /// Discards the outputs before `fetch_offset`. Returns false if the buffer does not cover it.
@@ -120,10 +143,10 @@ impl OutputBuffer {
         if !(self.fetch_offset..=self.scanned_end).contains(&fetch_offset) {
             return false;
         }
-        self.fetch_offset = fetch_offset;
+        (self.fetch_offset, self.last_fetched_at) = (fetch_offset, Instant::now());
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.end_offset <= fetch_offset)
         {
-            self.charge.resize(self.charge.get_size_bytes() - batch.bytes.len());
+            self.size_bytes -= batch.bytes.len();
         }
         true
     }
@@ -136,7 +159,7 @@ impl OutputBuffer {
     }
 
     pub fn get_ready_bytes(&self) -> usize {
-        self.charge.get_size_bytes() + usize::from(self.find_marker_offset().is_some())
+        self.size_bytes + usize::from(self.find_marker_offset().is_some())
     }
 
     /// Returns whether the shard has yet to send outputs that may already exist.
@@ -151,7 +174,7 @@ impl OutputBuffer {
         if let Some(offset) = self.find_marker_offset() {
             return BatchWriter::encode_marker(offset);
         }
-        let mut records = Vec::with_capacity(limit_bytes.min(self.charge.get_size_bytes()));
+        let mut records = Vec::with_capacity(limit_bytes.min(self.size_bytes));
         for batch in &self.batches {
             if records.len() + batch.bytes.len() > limit_bytes && !(is_first && records.is_empty())
             {

@@ -66,7 +66,9 @@ impl Fetcher {
                 ));
             }
         }
-        self.readers.retain(|_, reader| started_at < reader.last_fetched_at + READER_IDLE_TIMEOUT);
+        self.readers.retain(|_, reader| {
+            started_at < reader.lock_buffer().last_fetched_at + READER_IDLE_TIMEOUT
+        });
         let list_buffers =
             || selected.iter().map(|partition| self.readers[partition].lock_buffer());
         if has_new_reader {
@@ -86,6 +88,10 @@ impl Fetcher {
         // Equal shares, because clients that keep their partition order would starve the last ones.
         let ready_count = list_buffers().filter(|buffer| buffer.get_ready_bytes() > 0).count();
         self.build_response(request, results, MAX_RESPONSE_BYTES / ready_count.max(1))
+    }
+
+    pub fn find_application(&self) -> Option<AppId> {
+        self.readers.keys().next().map(|(app, _)| *app)
     }
 
     /// Returns whether it started a reader.

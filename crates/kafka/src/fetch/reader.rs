@@ -5,34 +5,35 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use kafka_protocol::ResponseError;
 use parking_lot::{Mutex, MutexGuard};
 use tailfold_client::{SubscribeOptions, Subscription};
+use tailfold_fair_limit::{FairPermit, Requester};
 use tailfold_protocol::{
     AppId, Error, GroupId, OutputSequence,
     kafka::{OutputLocation, OutputTarget},
 };
-use tokio::{
-    sync::Notify,
-    task::JoinHandle,
-    time::{Instant, sleep},
-};
+use tokio::{sync::Notify, task::JoinHandle, time::sleep};
 
 use super::{
-    buffer::{OutputBuffer, encode_chunk},
+    buffer::{OutputBuffer, encode_chunk, measure_batches},
     offsets::{locate_outputs, subscribe_partition},
 };
 use crate::{access::Caller, broker::Broker, error::Refusal};
 
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
+/// A buffer that is not fetched for this long is freed if another reader waits for memory.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Gives the chunks that no fetch needs yet a smaller share, which leaves room for the others.
+const READ_AHEAD_KEY: &str = "read-ahead";
 
 /// Dropping it ends the subscription.
 pub(super) struct PartitionReader {
     shared: Arc<SharedState>,
     task: JoinHandle<()>,
-    pub last_fetched_at: Instant,
 }
 
 struct SharedState {
     broker: Arc<Broker>,
     partition: (AppId, GroupId),
+    requester: Requester,
     buffer: Mutex<OutputBuffer>,
     buffer_changed: Arc<Notify>,
     offset_advanced: Notify,
@@ -49,7 +50,8 @@ impl PartitionReader {
         let shared = Arc::new(SharedState {
             broker: caller.broker.clone(),
             partition,
-            buffer: OutputBuffer::new(offset, caller.memory.clone()).into(),
+            requester: Requester { app: Some(partition.0), ..caller.create_requester() },
+            buffer: OutputBuffer::new(offset).into(),
             buffer_changed,
             offset_advanced: Notify::new(),
             chunk_received: Notify::new(),
@@ -57,15 +59,14 @@ impl PartitionReader {
         let (state, key_prefix) = (shared.clone(), caller.grant.key_prefix.clone());
         let task = tokio::spawn(async move {
             let Err(refusal) = state.read_outputs(offset, key_prefix).await;
-            state.buffer.lock().failure = Some(refusal);
+            state.buffer.lock().record_failure(refusal);
             state.buffer_changed.notify_one();
         });
-        Self { shared, task, last_fetched_at: Instant::now() }
+        Self { shared, task }
     }
 
     /// Returns false if a fetch from `offset` needs another reader.
     pub fn advance_offset(&mut self, offset: i64) -> bool {
-        self.last_fetched_at = Instant::now();
         let is_covered = self.lock_buffer().advance_offset(offset);
         self.shared.offset_advanced.notify_one();
         is_covered
@@ -102,6 +103,7 @@ impl SharedState {
         let Err(error) = tokio::select! {
             biased;
             result = self.follow_watermark() => result,
+            error = self.wait_for_stall() => Err(error),
             result = self.fill_buffer(subscription) => result,
         };
         Err(convert_error(error))
@@ -125,10 +127,44 @@ impl SharedState {
                 self.offset_advanced.notified().await;
             }
             let chunk = subscription.next_batch().await?;
-            let batches = encode_chunk(&chunk)?;
-            self.buffer.lock().push_batches(batches, chunk.next_sequence.0 as i64);
+            let (batches, scanned_end) = (encode_chunk(&chunk)?, chunk.next_sequence.0 as i64);
+            drop(chunk);
+            let charge = self.charge_chunk(measure_batches(&batches)).await?;
+            self.buffer.lock().push_batches(batches, charge, scanned_end);
             self.buffer_changed.notify_one();
             self.chunk_received.notify_one();
+        }
+    }
+
+    /// The subscription's window bounds the chunk that waits here.
+    async fn charge_chunk(&self, size_bytes: usize) -> Result<FairPermit, Error> {
+        let create_permit = |key: Option<&str>| {
+            let requester = Requester { key: key.map(Into::into), ..self.requester.clone() };
+            self.broker.limits.outputs.create_permit(requester)
+        };
+        while !self.buffer.lock().is_empty() {
+            let mut permit = create_permit(Some(READ_AHEAD_KEY));
+            if permit.try_grow_to(size_bytes) {
+                return Ok(permit);
+            }
+            self.offset_advanced.notified().await;
+        }
+        let mut permit = create_permit(None);
+        permit.grow_to(size_bytes, None).await.map(|()| permit)
+    }
+
+    async fn wait_for_stall(&self) -> Error {
+        loop {
+            sleep(STALL_TIMEOUT).await;
+            let buffer = self.buffer.lock();
+            if !buffer.is_empty()
+                && buffer.last_fetched_at.elapsed() >= STALL_TIMEOUT
+                && self.broker.limits.outputs.has_waiters()
+            {
+                return Error::Overloaded(format!(
+                    "the outputs were not fetched for {STALL_TIMEOUT:?}"
+                ));
+            }
         }
     }
 

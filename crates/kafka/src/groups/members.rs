@@ -10,13 +10,13 @@ use kafka_protocol::{
         LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
     },
 };
-use tailfold_protocol::memory::{MemoryBudget, MemoryCharge};
+use tailfold_fair_limit::FairPermit;
 
 use super::{
     api::{GroupApi, report_result},
     membership::{MemberSettings, PROTOCOL_TYPE},
 };
-use crate::error::Refusal;
+use crate::{access::Caller, error::Refusal};
 
 const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 1000..=30 * 60 * 1000;
 const MAX_PROTOCOL_COUNT: usize = 16;
@@ -29,7 +29,7 @@ const MEMBER_ID_REQUIRED_VERSION: i16 = 4;
 /// Bytes that a group retains, charged to the token that sent them.
 struct ChargedBytes {
     bytes: Vec<u8>,
-    _charge: MemoryCharge,
+    _charge: FairPermit,
 }
 
 impl AsRef<[u8]> for ChargedBytes {
@@ -38,15 +38,15 @@ impl AsRef<[u8]> for ChargedBytes {
     }
 }
 
-fn retain_bytes(memory: &MemoryBudget, bytes: &[u8]) -> Bytes {
-    Bytes::from_owner(ChargedBytes {
-        bytes: bytes.into(),
-        _charge: memory.charge(OVERHEAD_BYTES + bytes.len()),
-    })
+fn retain_bytes(caller: &Caller, bytes: &[u8]) -> Result<Bytes, Refusal> {
+    let permit = caller.broker.limits.members.create_permit(caller.create_requester());
+    let charge = (permit.try_acquire(OVERHEAD_BYTES + bytes.len()))
+        .map_err(Refusal::map_transient(ResponseError::CoordinatorNotAvailable))?;
+    Ok(Bytes::from_owner(ChargedBytes { bytes: bytes.into(), _charge: charge }))
 }
 
 fn parse_settings(
-    memory: &MemoryBudget,
+    caller: &Caller,
     client_id: &str,
     request: &JoinGroupRequest,
 ) -> Result<MemberSettings, Refusal> {
@@ -64,13 +64,13 @@ fn parse_settings(
     }
     let session_timeout = Duration::from_millis(timeout_ms as u64);
     let protocols = (request.protocols.iter())
-        .map(|protocol| (protocol.name.to_string(), retain_bytes(memory, &protocol.metadata)));
+        .map(|protocol| Ok((protocol.name.to_string(), retain_bytes(caller, &protocol.metadata)?)));
     Ok(MemberSettings {
         client_id: client_id[..client_id.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
         session_timeout,
         rebalance_timeout: u64::try_from(request.rebalance_timeout_ms)
             .map_or(session_timeout, Duration::from_millis),
-        protocols: protocols.collect(),
+        protocols: protocols.collect::<Result<_, Refusal>>()?,
     })
 }
 
@@ -83,7 +83,7 @@ impl GroupApi<'_> {
     ) -> JoinGroupResponse {
         let mut reported_id = request.member_id.clone();
         let join = async {
-            let settings = parse_settings(&self.caller.memory, client_id, &request)?;
+            let settings = parse_settings(self.caller, client_id, &request)?;
             let mut id = request.member_id.to_string();
             if id.is_empty() {
                 id = format!("{:032x}", self.caller.broker.draw_random::<u128>());
@@ -115,17 +115,20 @@ impl GroupApi<'_> {
 
     pub async fn sync_group(self, request: SyncGroupRequest) -> SyncGroupResponse {
         let SyncGroupRequest { group_id, generation_id, member_id, assignments, .. } = request;
-        let assignments = (assignments.iter())
-            .map(|member| {
-                (
-                    member.member_id.to_string(),
-                    retain_bytes(&self.caller.memory, &member.assignment),
-                )
+        let sync = async {
+            let assignments = (assignments.iter())
+                .map(|member| {
+                    Ok((
+                        member.member_id.to_string(),
+                        retain_bytes(self.caller, &member.assignment)?,
+                    ))
+                })
+                .collect::<Result<_, Refusal>>()?;
+            self.wait_for_operation(&group_id, move |group, now, waiter| {
+                group.membership.sync_member(now, (&member_id, generation_id), assignments, waiter);
             })
-            .collect();
-        let sync = self.wait_for_operation(&group_id, move |group, now, waiter| {
-            group.membership.sync_member(now, (&member_id, generation_id), assignments, waiter);
-        });
+            .await
+        };
         let result = sync.await;
         SyncGroupResponse::default()
             .with_error_code(report_result(&result))

@@ -19,6 +19,7 @@ use kafka_protocol::{
         },
     },
 };
+use tailfold_fair_limit::FairPermit;
 
 pub(crate) use self::{idempotent::IdempotentProducers, retries::FailedBatches};
 use self::{
@@ -55,6 +56,7 @@ impl Appender {
         &mut self,
         caller: &Caller,
         request: &Request,
+        charge: &mut FairPermit,
     ) -> Result<PendingProduce, ConnectionError> {
         check_partition_count(&request.body)?;
         let ProduceRequest { transactional_id, acks, topic_data, .. } = request.decode_body()?;
@@ -74,7 +76,8 @@ impl Appender {
                         format!("the request's earlier batches exceed {MAX_FRAME_BYTES} bytes");
                     Err(Refusal::new(ResponseError::RequestTimedOut, message))
                 } else {
-                    self.start_append(caller, &topic.name, partition, &mut size_bytes).await
+                    let charge = (&mut *charge, request.body.len());
+                    self.start_append(caller, &topic.name, partition, charge, &mut size_bytes).await
                 };
                 partitions.push((partition.index, result));
             }
@@ -89,14 +92,19 @@ impl Appender {
         caller: &Caller,
         topic: &str,
         partition: &PartitionProduceData,
+        (charge, frame_bytes): (&mut FairPermit, usize),
         size_bytes: &mut usize,
     ) -> Result<PendingAppend, Refusal> {
-        let mut charge = caller.memory.charge(0);
         let encoded = partition.records.as_deref().unwrap_or_default();
-        let batch = (caller.resolve_input(topic, partition.index))
-            .and_then(|app| InputBatch::decode(caller, app, encoded, &mut charge));
+        let (batch, decompressed_bytes) = match caller.resolve_input(topic, partition.index) {
+            Ok(app) => {
+                let charge = (charge, frame_bytes + *size_bytes);
+                InputBatch::decode_with_charge(caller, (app, encoded), charge).await
+            }
+            Err(refusal) => (Err(refusal), 0),
+        };
         // A refused batch counts too, which bounds the time that one request spends decompressing.
-        *size_bytes += charge.get_size_bytes().max(encoded.len());
+        *size_bytes += decompressed_bytes.max(encoded.len());
         // The sequence of an invalid batch decides when its producer can receive the error.
         match BatchHeader::peek(encoded) {
             Some(header @ BatchHeader { sequence: Some(sequence), .. }) => {

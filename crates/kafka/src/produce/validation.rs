@@ -4,11 +4,11 @@ use std::borrow::Cow;
 
 use anyhow::Context;
 use kafka_protocol::ResponseError;
+use tailfold_fair_limit::{FairPermit, UNCHARGED_BYTES};
 use tailfold_protocol::{
     AppId, Error, Timestamp,
     access::{Grant, has_prefix},
     limits::MAX_RECORD_BYTES,
-    memory::MemoryCharge,
     quoted_string::remove_quotes,
     records::AppendRecord,
     version::FormatVersion,
@@ -17,6 +17,7 @@ use tailfold_protocol::{
 use crate::{
     access::Caller,
     error::{ConnectionError, Refusal},
+    frames::MEMORY_TIMEOUT,
     records::{Batch, FieldReader, IDEMPOTENCY_KEY_HEADER, Record},
 };
 
@@ -58,11 +59,33 @@ pub(super) struct InputBatch<'a> {
 }
 
 impl<'a> InputBatch<'a> {
-    pub fn decode(
+    /// Also returns the decompressed size. `charge` grows to `held_bytes` plus that size; if it
+    /// must wait, the decompression starts again, so that a waiting request holds no more.
+    pub async fn decode_with_charge(
+        caller: &'a Caller,
+        (app, encoded): (AppId, &'a [u8]),
+        (charge, held_bytes): (&mut FairPermit, usize),
+    ) -> (Result<Self, Refusal>, usize) {
+        loop {
+            let (mut size_bytes, mut is_charged) = (0, true);
+            let result = Self::decode(caller, app, encoded, &mut |reached_bytes| {
+                size_bytes = reached_bytes;
+                let total_bytes = held_bytes + size_bytes;
+                is_charged = total_bytes <= UNCHARGED_BYTES || charge.try_grow_to(total_bytes);
+                is_charged
+            });
+            let next_bytes = held_bytes + 2 * size_bytes;
+            if is_charged || charge.grow_to(next_bytes, Some(MEMORY_TIMEOUT)).await.is_err() {
+                return (result, size_bytes);
+            }
+        }
+    }
+
+    fn decode(
         caller: &'a Caller,
         app: AppId,
         mut encoded: &'a [u8],
-        charge: &mut MemoryCharge,
+        charge: &mut dyn FnMut(usize) -> bool,
     ) -> Result<Self, Refusal> {
         let batch = Batch::decode(&mut encoded, charge)?;
         let defect = if batch.is_transactional() {

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 
 use kafka_protocol::ResponseError;
-use tailfold_protocol::{Error, memory::MemoryCharge};
+use tailfold_protocol::Error;
 
 use crate::error::Refusal;
 
@@ -19,11 +19,13 @@ pub(super) fn check_batch_size(size_bytes: usize) -> Result<(), Refusal> {
         .map_err(|error| Refusal::new(ResponseError::MessageTooLarge, error))
 }
 
-/// Sets `charge` to the size of the result.
+/// Receives each size that a decompressed batch reaches, and returns whether that is permitted.
+pub type ChargeFunction<'a> = &'a mut dyn FnMut(usize) -> bool;
+
 pub(super) fn decompress_records(
     codec: i16,
     input: &[u8],
-    charge: &mut MemoryCharge,
+    charge: ChargeFunction<'_>,
 ) -> Result<Vec<u8>, Refusal> {
     let mut output = BoundedOutput { bytes: Vec::new(), charge };
     match codec {
@@ -49,13 +51,13 @@ fn describe_failure(error: impl Into<io::Error>) -> Refusal {
 
 struct BoundedOutput<'a> {
     bytes: Vec<u8>,
-    charge: &'a mut MemoryCharge,
+    charge: ChargeFunction<'a>,
 }
 
 impl BoundedOutput<'_> {
     fn charge_size(&mut self, size_bytes: usize) -> Result<(), Refusal> {
         check_batch_size(size_bytes)?;
-        self.charge.try_resize(size_bytes).then_some(()).ok_or_else(|| {
+        (self.charge)(size_bytes).then_some(()).ok_or_else(|| {
             Refusal::new(
                 ResponseError::RequestTimedOut,
                 "the token's share of the gateway's memory is in use",

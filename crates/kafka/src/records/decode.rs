@@ -4,11 +4,10 @@ use std::borrow::Cow;
 
 use integer_encoding::VarInt;
 use kafka_protocol::ResponseError;
-use tailfold_protocol::memory::MemoryCharge;
 
 use super::{
     MAGIC, ProducerSequence,
-    compression::{check_batch_size, decompress_records},
+    compression::{ChargeFunction, check_batch_size, decompress_records},
 };
 use crate::error::Refusal;
 
@@ -148,8 +147,8 @@ pub struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    /// Consumes the first batch of `input`. Sets `charge` to the size of its decompressed records.
-    pub fn decode(input: &mut &'a [u8], charge: &mut MemoryCharge) -> Result<Self, Refusal> {
+    /// Consumes the first batch of `input`.
+    pub fn decode(input: &mut &'a [u8], charge: ChargeFunction<'_>) -> Result<Self, Refusal> {
         let mut fields = FieldReader(input);
         let mut batch = Self::read_header(&mut fields).ok_or_else(|| {
             Refusal::new(ResponseError::CorruptMessage, "the record batch is truncated")

@@ -13,8 +13,6 @@ use tokio::{
     time::timeout,
 };
 
-use super::TOKEN;
-
 /// The default `request.timeout.ms` of the Java client.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The default `socket.connection.setup.timeout.ms` of the Java client.
@@ -30,12 +28,12 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) async fn authenticate(stream: DuplexStream) -> anyhow::Result<Self> {
+    pub(super) async fn authenticate(stream: DuplexStream, token: &str) -> anyhow::Result<Self> {
         let mut connection = Self { stream, buffer: Vec::new(), sent_count: 0, received_count: 0 };
         let handshake = SaslHandshakeRequest::default().with_mechanism("PLAIN".into());
         connection.exchange_request(1, &handshake, SETUP_TIMEOUT).await?;
         let request =
-            SaslAuthenticateRequest::default().with_auth_bytes(format!("\0any\0{TOKEN}").into());
+            SaslAuthenticateRequest::default().with_auth_bytes(format!("\0any\0{token}").into());
         let response = connection.exchange_request(1, &request, SETUP_TIMEOUT).await?;
         assert_eq!(response.error_code, 0, "{response:?}");
         Ok(connection)
@@ -57,6 +55,13 @@ impl Connection {
         request.encode(&mut frame, version).expect("the request is valid in its version");
         self.stream.write_u32(frame.len() as u32).await?;
         Ok(self.stream.write_all(&frame).await?)
+    }
+
+    /// Sends the first `sent_bytes` of a request of `size_bytes`, and waits until the connection closes.
+    pub async fn stall_request(mut self, size_bytes: usize, sent_bytes: usize) {
+        let _ = self.stream.write_u32(size_bytes as u32).await;
+        let _ = self.stream.write_all(&vec![0; sent_bytes]).await;
+        let _ = self.stream.read_u8().await;
     }
 
     /// Waits for the response to the oldest unanswered request. A cancelled call loses nothing.

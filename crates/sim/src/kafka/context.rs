@@ -9,8 +9,8 @@ use tailfold_protocol::{NodeId, Timestamp};
 use tokio::{runtime::Handle, task::AbortHandle, time::sleep};
 
 use super::{
-    connection::Connection, outputs::OutputLog, process::KafkaProcess, runtime::POLL_INTERVAL,
-    sockets::Connector,
+    TOKEN, connection::Connection, outputs::OutputLog, process::KafkaProcess,
+    runtime::POLL_INTERVAL, sockets::Connector,
 };
 use crate::{check::Violation, world::Scheduler};
 
@@ -85,7 +85,15 @@ impl ClientContext {
 
     /// Returns an authenticated connection whose token has every right.
     pub async fn connect(&self, gateway: NodeId) -> anyhow::Result<Connection> {
-        Connection::authenticate(self.connector.connect(gateway)).await
+        self.connect_with_token(gateway, TOKEN).await
+    }
+
+    pub async fn connect_with_token(
+        &self,
+        gateway: NodeId,
+        token: &str,
+    ) -> anyhow::Result<Connection> {
+        Connection::authenticate(self.connector.connect(gateway), token).await
     }
 
     pub fn is_active(&self) -> bool {

@@ -8,6 +8,7 @@
 mod connection;
 mod consumers;
 mod context;
+mod neighbors;
 mod outputs;
 mod process;
 mod producers;
@@ -53,7 +54,10 @@ const TOKEN: &str = "tf_simulation";
 const PRODUCER_APPS: [(AppId, &str); 2] = [(AppId(1), "payments"), (AppId(2), "refunds")];
 /// The application that the consumers read, and that no Kafka producer appends to.
 const CONSUMER_APP: (AppId, &str) = (AppId(3), "statements");
-const APPS: [(AppId, &str); 3] = [PRODUCER_APPS[0], PRODUCER_APPS[1], CONSUMER_APP];
+/// The application whose clients use up their share of a gateway, and its tokens.
+const NEIGHBOR_APP: (AppId, &str) = (AppId(4), "imports");
+const NEIGHBOR_TOKENS: [&str; 2] = ["tf_imports_0", "tf_imports_1"];
+const APPS: [(AppId, &str); 4] = [PRODUCER_APPS[0], PRODUCER_APPS[1], CONSUMER_APP, NEIGHBOR_APP];
 /// The most workloads that a client other than the Kafka producers creates in one application.
 const MIN_SHARD_QUOTA: u64 = 6;
 
@@ -105,12 +109,17 @@ pub fn adapt_profile(profile: &mut Profile, scheduler: &mut Scheduler) {
     profile.round_count = 3;
 }
 
-/// Registers the gateways and their token, and draws limits that the producers can reach.
+/// Registers the gateways and their tokens, and draws limits that the producers can reach.
 pub fn adapt_config(config: &mut ProcessConfig, scheduler: &mut Scheduler) {
     let map = Arc::make_mut(&mut config.initial_map);
     map.nodes.extend(GATEWAYS.map(|node| (node, describe_node(node))));
     let grant = Grant::new_admin("kafka").apply_defaults(map.active_version);
     map.tokens.insert(Token(TOKEN.into()).compute_hash(), grant);
+    for token in NEIGHBOR_TOKENS {
+        let grant = Grant { app: Some(NEIGHBOR_APP.1.into()), ..Grant::new_admin(token) };
+        map.tokens
+            .insert(Token(token.into()).compute_hash(), grant.apply_defaults(map.active_version));
+    }
     if scheduler.random.random_bool(0.4) {
         config.isolation.max_workloads_per_application = MIN_SHARD_QUOTA * map.shards.len() as u64;
     }
@@ -145,10 +154,13 @@ impl Simulation {
         let can_fill_producer_table =
             self.world.config.isolation.max_kafka_producers_per_application
                 < IsolationConfig::default().max_kafka_producers_per_application;
-        let models: Vec<Box<dyn ClientModel>> = vec![
+        let mut models: Vec<Box<dyn ClientModel>> = vec![
             Box::new(consumers::Consumers::start(&context)),
             Box::new(producers::Producers::start(&context, can_fill_producer_table)),
         ];
+        if context.draw_bool(0.25) {
+            models.push(Box::new(neighbors::Neighbors::start(&context)));
+        }
         self.kafka = Some(KafkaClients { context, models });
         Ok(())
     }

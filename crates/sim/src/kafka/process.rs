@@ -5,11 +5,13 @@ use std::{future::ready, sync::Arc, time::Duration};
 use futures_util::{FutureExt, future::Shared};
 use rand::{SeedableRng, rngs::StdRng};
 use tailfold_client::{Client, DrivenCore};
-use tailfold_kafka::{BrokerConfig, KafkaServer};
+use tailfold_fair_limit::{FairLimit, FairLimitConfig, ThrottleSet};
+use tailfold_kafka::{BrokerConfig, KafkaLimits, KafkaServer};
 use tailfold_protocol::{
     MonotonicTime, NodeId, Now,
     machine::{Event, Network, StateMachine},
     memory::MemoryBudget,
+    throttle::ThrottledResource,
     time::select_earliest,
 };
 use tokio::{runtime::Handle, sync::oneshot};
@@ -23,6 +25,9 @@ use crate::world::ProcessConfig;
 
 pub const CLUSTER_ID: &str = "simulation";
 const MEMORY_BYTES: usize = 256 << 20;
+/// So small that a few clients can use them up.
+pub const REQUEST_MEMORY_BYTES: usize = 512 << 10;
+pub const CONSUMER_MEMORY_BYTES: usize = 512 << 10;
 const MAP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct KafkaProcess {
@@ -39,11 +44,19 @@ pub struct KafkaProcess {
 
 fn create_server(node: NodeId, client: &Client, seed: u64) -> Arc<KafkaServer> {
     let map_client = client.with_timeout(MAP_REFRESH_TIMEOUT);
+    let throttles = ThrottleSet::default();
+    let requests = FairLimit::new(FairLimitConfig {
+        description: "the bytes of the gateway's request buffers",
+        resource: ThrottledResource::Uploads,
+        capacity: REQUEST_MEMORY_BYTES,
+        max_waiter_count: usize::MAX,
+        throttles: throttles.clone(),
+    });
     Arc::new(KafkaServer::new(BrokerConfig {
         node,
         cluster_id: CLUSTER_ID.into(),
         client: client.clone(),
-        memory: MemoryBudget::new(MEMORY_BYTES),
+        limits: KafkaLimits::new(requests, CONSUMER_MEMORY_BYTES, &throttles),
         refresh_map: Box::new(move || {
             let client = map_client.clone();
             async move { client.fetch_cluster_map().await }.boxed()

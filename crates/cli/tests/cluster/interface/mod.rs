@@ -15,6 +15,7 @@ mod horizon;
 mod https;
 mod kafka;
 mod live_queries;
+mod memory_budgets;
 mod operations;
 mod partitions;
 mod pauses;

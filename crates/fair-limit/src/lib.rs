@@ -6,17 +6,26 @@
 //! # Invariants
 //!
 //! - The oldest permit of a scope can grow past that scope's limit, so growing permits cannot
-//!   deadlock. The total therefore exceeds the capacity by at most one permit.
+//!   deadlock. The total therefore exceeds the capacity by at most one permit, and by what
+//!   [`FairPermit::set_amount`] adds.
+
+mod receive_buffer;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    hash::{BuildHasher, RandomState},
-    sync::{Arc, Mutex, MutexGuard},
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+    sync::Arc,
     time::Duration,
 };
 
-use tailfold_protocol::{AppId, Error, throttle::ThrottledResource};
+use foldhash::{HashMap, quality::RandomState};
+use parking_lot::Mutex;
+use tailfold_protocol::{
+    AppId, Error, access::Grant, cluster::ClusterMap, throttle::ThrottledResource,
+};
 use tokio::{sync::oneshot, time::timeout};
+
+pub use self::receive_buffer::{IDLE_TIMEOUT, ReceiveBuffer, UNCHARGED_BYTES};
 
 /// For an application, a token and a workload: the limit in eighths of the free capacity. Alone,
 /// they get 3/4, 1/2 and 1/5 of the capacity.
@@ -27,11 +36,20 @@ const THROTTLE_DELAY: Duration = Duration::from_millis(250);
 /// On whose behalf capacity is held.
 #[derive(Clone, Debug, Default)]
 pub struct Requester {
+    /// Without one, only the token's limit applies.
     pub app: Option<AppId>,
     /// The token's name.
     pub token: String,
     /// The workload key, if the workload has a limit of its own.
     pub key: Option<String>,
+}
+
+impl Requester {
+    /// Returns the requester of work whose application is known only if `grant` covers just one.
+    pub fn from_grant(grant: &Grant, map: &ClusterMap) -> Self {
+        let app = grant.app.as_deref().and_then(|name| map.find_application(name).ok());
+        Self { app, token: grant.name.clone(), key: None }
+    }
 }
 
 /// The resources, applications and tokens of the requesters that have waited or were refused.
@@ -109,6 +127,33 @@ impl State {
         }
     }
 
+    fn assign_id(&mut self, id: &mut Option<u64>) -> u64 {
+        *id.get_or_insert_with(|| {
+            self.last_id += 1;
+            self.last_id
+        })
+    }
+
+    /// Grows a permit to `amount`, or to half of `capacity` if that is less. Returns the request
+    /// that must wait otherwise.
+    fn try_grant(
+        &mut self,
+        capacity: usize,
+        (id, scopes): (&mut Option<u64>, Scopes),
+        amount: usize,
+    ) -> Result<(), Request> {
+        let id = self.assign_id(id);
+        self.waiters.remove(&id);
+        let held_amount = self.amounts.get(&id).copied().unwrap_or(0);
+        let added_amount = amount.min(capacity.div_ceil(2)).saturating_sub(held_amount);
+        let request = Request { id, scopes, added_amount };
+        if added_amount > 0 && !self.can_grant(capacity, &request) {
+            return Err(request);
+        }
+        self.grant(request);
+        Ok(())
+    }
+
     fn grant(&mut self, request: Request) {
         self.update_amount(request.id, request.scopes, |amount| amount + request.added_amount);
     }
@@ -134,15 +179,15 @@ pub struct FairLimit {
 
 impl FairLimit {
     pub fn new(config: FairLimitConfig) -> Arc<Self> {
-        Arc::new(Self { config, hasher: RandomState::new(), state: Mutex::default() })
+        Arc::new(Self { config, hasher: RandomState::default(), state: Mutex::default() })
     }
 
     pub fn get_capacity(&self) -> usize {
         self.config.capacity
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no panic holds the lock")
+    pub fn has_waiters(&self) -> bool {
+        !self.state.lock().waiters.is_empty()
     }
 
     /// Returns a permit that holds nothing yet.
@@ -150,18 +195,21 @@ impl FairLimit {
         let Requester { app, token, key } = &requester;
         let hash_scope = |level: u8, name: &str| self.hasher.hash_one((level, app, name));
         let key_scope = key.as_ref().map(|key| hash_scope(2, key));
-        let scopes =
-            [Some(hash_scope(0, "")), Some(hash_scope(1, token)), key_scope, Some(TOTAL_SCOPE)];
-        let mut state = self.lock_state();
-        state.last_id += 1;
-        FairPermit { limit: self.clone(), id: state.last_id, scopes, requester }
+        let scopes = [
+            app.map(|_| hash_scope(0, "")),
+            Some(hash_scope(1, token)),
+            key_scope,
+            Some(TOTAL_SCOPE),
+        ];
+        FairPermit { limit: self.clone(), id: None, scopes, requester }
     }
 }
 
 /// Capacity of a [`FairLimit`], which is released when this value is dropped.
 pub struct FairPermit {
     limit: Arc<FairLimit>,
-    id: u64,
+    /// Assigned at the first request, so that an unused permit takes no lock.
+    id: Option<u64>,
     scopes: Scopes,
     requester: Requester,
 }
@@ -176,22 +224,18 @@ impl FairPermit {
     ) -> Result<(), Error> {
         let FairLimitConfig { capacity, max_waiter_count, .. } = self.limit.config;
         let mut granted = {
-            let mut state = self.limit.lock_state();
-            state.waiters.remove(&self.id);
-            let held_amount = state.amounts.get(&self.id).copied().unwrap_or(0);
-            let added_amount = amount.min(capacity.div_ceil(2)).saturating_sub(held_amount);
-            let request = Request { id: self.id, scopes: self.scopes, added_amount };
-            if added_amount == 0 || state.can_grant(capacity, &request) {
-                state.grant(request);
+            let mut state = self.limit.state.lock();
+            let Err(request) = state.try_grant(capacity, (&mut self.id, self.scopes), amount)
+            else {
                 return Ok(());
-            }
+            };
             let peers =
                 state.waiters.values().filter(|(other, _)| other.scopes[1] == self.scopes[1]);
             if max_wait.is_some() && peers.count() >= max_waiter_count {
                 return Err(self.record_refusal());
             }
             let (sender, receiver) = oneshot::channel();
-            state.waiters.insert(self.id, (request, sender));
+            state.waiters.insert(request.id, (request, sender));
             receiver
         };
         let wait_for_grant = async {
@@ -200,23 +244,48 @@ impl FairPermit {
             }
         };
         timeout(max_wait.unwrap_or(Duration::MAX), wait_for_grant).await.map_err(|_| {
-            self.limit.lock_state().waiters.remove(&self.id);
+            self.shrink_to(usize::MAX);
             self.record_refusal()
         })
     }
 
+    /// Like [`Self::grow_to`], but returns false instead of waiting, and reports no throttle.
+    #[must_use]
+    pub fn try_grow_to(&mut self, amount: usize) -> bool {
+        let (mut state, capacity) = (self.limit.state.lock(), self.limit.config.capacity);
+        state.try_grant(capacity, (&mut self.id, self.scopes), amount).is_ok()
+    }
+
+    /// Returns the permit with `amount`, or `Overloaded` at once.
+    pub fn try_acquire(mut self, amount: usize) -> Result<Self, Error> {
+        if self.try_grow_to(amount) { Ok(self) } else { Err(self.record_refusal()) }
+    }
+
+    /// Records memory that exists already, even above the shares, which then holds back other work.
+    pub fn set_amount(&mut self, amount: usize) {
+        self.update_amount(|_| amount);
+    }
+
     /// Releases what the permit holds above `amount`.
     pub fn shrink_to(&mut self, amount: usize) {
-        let mut state = self.limit.lock_state();
-        state.waiters.remove(&self.id);
-        state.update_amount(self.id, self.scopes, |held_amount| held_amount.min(amount));
+        if self.id.is_some() {
+            self.update_amount(|held_amount| held_amount.min(amount));
+        }
+    }
+
+    /// Also ends the permit's wait.
+    fn update_amount(&mut self, update: impl FnOnce(usize) -> usize) {
+        let mut state = self.limit.state.lock();
+        let id = state.assign_id(&mut self.id);
+        state.waiters.remove(&id);
+        state.update_amount(id, self.scopes, update);
         state.grant_waiters(self.limit.config.capacity);
     }
 
     fn record_throttle(&self) {
         let FairLimitConfig { resource, throttles, .. } = &self.limit.config;
         let throttle = (*resource, self.requester.app, self.requester.token.clone());
-        throttles.lock().expect("no panic holds the lock").insert(throttle);
+        throttles.lock().insert(throttle);
     }
 
     fn record_refusal(&self) -> Error {
@@ -286,9 +355,21 @@ mod tests {
         assert_eq!(counts, [20, 30, 25, 0, 12]);
         let refusal = create_permit(&limit, 0, "b", None).grow_to(1, Some(Duration::MAX)).await;
         assert!(matches!(refusal, Err(Error::Overloaded(text)) if text.contains("token \"b\"")));
-        assert_eq!(limit.config.throttles.lock().unwrap().len(), 1);
+        assert_eq!(limit.config.throttles.lock().len(), 1);
         drop(permits);
-        assert!(limit.lock_state().usage_by_scope.is_empty());
+        assert!(limit.state.lock().usage_by_scope.is_empty());
+    }
+
+    #[test]
+    fn tokens_of_all_applications_each_get_half_of_the_rest() {
+        let limit = create_limit(0);
+        let permits = ["a", "b", "c"].map(|token| {
+            let requester = Requester { token: token.into(), ..Requester::default() };
+            let acquire = || limit.create_permit(requester.clone()).try_acquire(1).ok();
+            std::iter::from_fn(acquire).collect::<Vec<_>>()
+        });
+        assert_eq!(permits.each_ref().map(Vec::len), [50, 25, 12]);
+        assert_eq!(limit.config.throttles.lock().len(), 3);
     }
 
     #[tokio::test]
