@@ -9,7 +9,8 @@
 //!
 //! - A change adds, replaces or removes one voter at most, and a node has one voter at most.
 //! - A voter is removed only if a majority of the remaining voters is caught up.
-//! - A voter stays while every remaining one has damaged files, unless an operator removed its node.
+//! - A voter stays while every remaining one lags or has damaged files, unless an operator removed its
+//!   node.
 //! - A leader never removes itself. It transfers its leadership first.
 
 use tailfold_consensus::{FollowerView, RaftNode};
@@ -28,6 +29,11 @@ const LEARNER_TIMEOUT_TICKS: u32 = 10 * TICKS_PER_SECOND as u32;
 /// removal. Until they do, they may need its vote.
 const REMOVAL_DELAY_TICKS: u64 = TICKS_PER_SECOND;
 
+/// The only member that is not a follower is the leader.
+fn is_caught_up(followers: &[FollowerView], member: ReplicaId) -> bool {
+    followers.iter().all(|follower| follower.replica != member || follower.is_caught_up)
+}
+
 /// Returns the next membership on the way to `placement`, apart from new learners.
 fn plan_membership(
     current: &Membership,
@@ -37,9 +43,6 @@ fn plan_membership(
     let is_placed = |replica: ReplicaId| placement.contains(&replica.get_node());
     let find_follower =
         |replica: ReplicaId| followers.iter().find(|follower| follower.replica == replica);
-    // The only member that is not a follower is the leader.
-    let is_caught_up =
-        |replica: ReplicaId| find_follower(replica).is_none_or(|follower| follower.is_caught_up);
     let remove_member = |replica: ReplicaId| {
         let mut next = current.clone();
         next.voters.retain(|voter| *voter != replica);
@@ -48,7 +51,8 @@ fn plan_membership(
     };
     let remove_voter = |replica: ReplicaId| {
         let next = remove_member(replica);
-        let caught_up_count = next.voters.iter().filter(|voter| is_caught_up(**voter)).count();
+        let caught_up_count =
+            next.voters.iter().filter(|voter| is_caught_up(followers, **voter)).count();
         (find_follower(replica).is_some() && caught_up_count >= next.get_majority_count())
             .then_some(next)
     };
@@ -79,7 +83,7 @@ fn plan_membership(
     }
     let mut surplus: Vec<_> =
         current.voters.iter().copied().filter(|voter| !is_placed(*voter)).collect();
-    surplus.sort_by_key(|voter| is_caught_up(*voter));
+    surplus.sort_by_key(|voter| is_caught_up(followers, *voter));
     surplus.into_iter().filter(|_| current.voters.len() > placement.len()).find_map(remove_voter)
 }
 
@@ -109,8 +113,10 @@ impl MembershipPolicy {
         if raft.can_change_membership() {
             let (current, placement) = (raft.get_membership(), lane.get_placement(self.group));
             let followers: Vec<_> = raft.list_followers().collect();
+            // A voter that lags or has just died can lack the file that the others need.
             let is_intact = |voter: &ReplicaId| {
-                peers.get_health(voter.get_node()).is_some_and(|health| !health.has_damage)
+                is_caught_up(&followers, *voter)
+                    && peers.get_health(voter.get_node()).is_some_and(|health| !health.has_damage)
             };
             let deletes_last_intact_copy = |next: &Membership| {
                 let is_removed = |voter: &ReplicaId| {

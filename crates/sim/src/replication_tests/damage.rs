@@ -15,14 +15,19 @@ impl Simulation {
         paths.filter(is_match).collect()
     }
 
-    /// Leaves `nodes[1]` cut off behind the start of the leader's log, and `nodes[2]` dead.
-    fn create_lagging_majority(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
+    /// Restarts `nodes` so that they keep no entry before their checkpoints, and writes some of those.
+    fn disable_log_tails(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
         let config = &mut self.world.config.replication;
         (config.min_log_tail_bytes, config.max_log_tail_bytes) = (0, Some(0));
         config.seal_interval = SECOND;
         nodes.iter().for_each(|node| self.world.kill_process(*node));
         nodes.iter().try_for_each(|node| self.start_node(*node))?;
-        self.measure_append_latency(15 * SECOND)?;
+        self.measure_append_latency(15 * SECOND).map(drop)
+    }
+
+    /// Leaves `nodes[1]` cut off behind the start of the leader's log, and `nodes[2]` dead.
+    fn create_lagging_majority(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
+        self.disable_log_tails(nodes)?;
         for peer in [nodes[0], nodes[2]] {
             self.world.network.block_path(peer, nodes[1]);
         }
@@ -97,5 +102,26 @@ fn the_node_with_the_only_intact_copy_stays_a_voter_until_the_others_are_repaire
         assert!(voters.len() == 4 && voters.contains(&nodes[2]), "{voters:?}");
         simulation.start_node(nodes[2])?;
         simulation.require_convergence()
+    });
+}
+
+#[test]
+fn a_voter_that_has_just_died_does_not_count_as_an_intact_copy() {
+    run_scenario(4, 3, |simulation, nodes| {
+        simulation.world.config.replication.dead_node_timeout = 60 * SECOND;
+        simulation.disable_log_tails(&simulation.list_log_nodes())?;
+        let spare =
+            simulation.list_log_nodes().into_iter().find(|node| !nodes.contains(node)).unwrap();
+        simulation.world.cut_power(nodes[1]);
+        let path = simulation.list_shard_files(nodes[0], "segment").into_iter().max().unwrap();
+        simulation.world.get_host(nodes[0]).disk.flip_bit(&path, 8);
+        simulation.apply_change(Change::SetDraining { node: nodes[2], is_draining: true })?;
+        simulation.run_for(20 * SECOND)?;
+        // Only `nodes[2]` can have supplied the segment.
+        for node in [nodes[0], spare] {
+            let corruption = simulation.fetch_status(node)?.map(|status| status.corruption);
+            assert_eq!(corruption, Some(None), "{node}");
+        }
+        Ok(())
     });
 }
