@@ -1,5 +1,5 @@
 //! Keeps the page faults of a growing heap off the event loops. The first access to a huge page takes
-//! 2 to 12 ms on a virtual machine; see journal/heap-reserve.md.
+//! 2 to 12 ms on a virtual machine; see journal/heap-reserve.md. An agent has no huge pages.
 
 use std::{
     ffi::c_long,
@@ -8,7 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set};
+use libmimalloc_sys::{mi_collect, mi_option_allow_thp, mi_option_purge_delay, mi_option_set};
+use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 use tailfold_transport::read_private_memory_bytes;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -27,6 +28,33 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const PURGE_INTERVAL: Duration = Duration::from_secs(30);
 /// Keeps the allocator from purging on the event loops.
 const AUTOMATIC_PURGE_DELAY_MS: c_long = 3_600_000;
+
+/// Keeps huge pages from the process until it knows whether it is an agent. An agent's heap is small
+/// and sparse, so they would multiply its size, and those of the first allocations would stay.
+pub struct SuspendedHugePages {
+    were_enabled: bool,
+}
+
+impl SuspendedHugePages {
+    /// Must precede the first allocation. A kernel that refuses the request changes nothing.
+    pub fn suspend() -> Self {
+        let were_enabled = transparent_huge_pages_are_disabled() == Ok(false)
+            && disable_transparent_huge_pages(true).is_ok();
+        Self { were_enabled }
+    }
+
+    pub fn resume(self) {
+        if self.were_enabled {
+            disable_transparent_huge_pages(false).expect("the same call has succeeded before");
+        }
+    }
+
+    /// Also lets the allocator purge ranges that are smaller than a huge page.
+    pub fn keep_disabled(self) {
+        // SAFETY: the option exists, and no other thread has started.
+        unsafe { mi_option_set(mi_option_allow_thp, 0) };
+    }
+}
 
 /// Starts a thread that populates the memory that the allocator will use next while the heap grows,
 /// and purges free memory otherwise.

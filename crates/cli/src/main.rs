@@ -36,8 +36,13 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    let huge_pages = heap::SuspendedHugePages::suspend();
     tailfold_transport::reserve_descriptor_table();
     let command_line = CommandLine::parse_from(commands::join_wait_value(std::env::args_os()));
+    match command_line.command {
+        commands::Command::Agent(_) => huge_pages.keep_disabled(),
+        _ => huge_pages.resume(),
+    }
     command_line.logging.install_subscriber(command_line.command.is_node());
     match command_line.command.run_command() {
         Ok(()) => ExitCode::SUCCESS,
