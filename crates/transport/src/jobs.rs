@@ -12,6 +12,8 @@ use std::{
 
 use tailfold_protocol::machine::{Executor, Job, JobClass};
 
+use crate::commit_batcher::CommitBatcher;
+
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Creating an instance interrupts every running thread of the process for a TLB flush, so the restore
 /// pool grows by one thread in this interval at most. See journal/takeover-policy.md.
@@ -73,7 +75,11 @@ impl JobPools {
     }
 
     pub(crate) fn submit_job(&self, class: JobClass, job: Job, waker: Option<Waker>) {
-        let pool = match class {
+        self.select_pool(class).submit_job(job, waker);
+    }
+
+    fn select_pool(&self, class: JobClass) -> &Arc<Pool> {
+        match class {
             JobClass::Commit => &self.commit,
             JobClass::Foreground => &self.foreground,
             JobClass::Restore => &self.restore,
@@ -85,8 +91,7 @@ impl JobPools {
             JobClass::Guest => &self.guest,
             JobClass::LongGuest => &self.long_guest,
             JobClass::IdleGuest => &self.idle_guest,
-        };
-        pool.submit_job(job, waker);
+        }
     }
 }
 
@@ -113,7 +118,9 @@ struct LoopExecutor {
 
 impl Executor for LoopExecutor {
     fn spawn(&self, class: JobClass, job: Job) {
-        self.pools.submit_job(class, job, Some(self.waker.clone()));
+        let (pool, waker) = (self.pools.select_pool(class).clone(), self.waker.clone());
+        let submit = move || pool.submit_job(job, Some(waker));
+        if class == JobClass::Commit { CommitBatcher::defer_submission(submit) } else { submit() }
     }
 
     fn get_waker(&self) -> Waker {

@@ -3,6 +3,7 @@
 
 pub mod authority;
 mod clock;
+mod commit_batcher;
 pub mod config;
 mod connection;
 mod connections;

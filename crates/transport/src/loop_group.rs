@@ -1,7 +1,8 @@
 //! Runs several event loops on as few threads as their load needs.
 //!
 //! A thread that wakes for one small frame spends most of its time on the wake-up and on cold caches.
-//! Loops that share a thread share both costs. journal/elastic-threads.md has the measurements.
+//! Loops that share a thread share both costs, and their WAL writes.
+//! journal/elastic-threads.md has the measurements.
 //!
 //! # Invariants
 //!
@@ -19,7 +20,10 @@ use std::{
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tailfold_protocol::{MonotonicTime, machine::StateMachine};
 
-use crate::{Clock, EventLoop, LoopHandle, TransportError, event_loop::wait_for_events};
+use crate::{
+    Clock, EventLoop, LoopHandle, TransportError, commit_batcher::CommitBatcher,
+    event_loop::wait_for_events,
+};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The loops of a busier thread would wait noticeably for each other.
@@ -173,13 +177,20 @@ fn run_members(
         .map_err(TransportError::map_system("epoll_ctl"))?;
     }
     let mut buffer = vec![MaybeUninit::uninit(); members.len()];
+    let mut commit_batcher = CommitBatcher::start(members.len());
     let mut idle_since = Clock::read_monotonic_time();
     while !must_end.load(Ordering::Acquire)
         && let Some(deadline) = members.iter().flatten().map(|member| member.deadline).min()
     {
-        let ready_events =
-            wait_for_events(&epoll, &mut buffer, deadline.duration_since(idle_since))?;
+        let timeout = match commit_batcher.has_deferred_jobs() {
+            true => Duration::ZERO,
+            false => deadline.duration_since(idle_since),
+        };
+        let ready_events = wait_for_events(&epoll, &mut buffer, timeout)?;
         let busy_since = Clock::read_monotonic_time();
+        if ready_events.is_empty() && deadline > busy_since {
+            commit_batcher.submit_jobs();
+        }
         for (token, entry) in (0..).zip(members.iter_mut()) {
             let is_ready = ready_events.iter().any(|event| event.data.u64() == token);
             let Some(member) =
@@ -195,6 +206,7 @@ fn run_members(
                 *entry = None;
                 handles.iter().for_each(LoopHandle::request_shutdown);
             }
+            commit_batcher.submit_overdue_jobs(Clock::read_monotonic_time());
         }
         idle_since = Clock::read_monotonic_time();
         busy_time_us.fetch_add(idle_since.0 - busy_since.0, Ordering::Relaxed);
