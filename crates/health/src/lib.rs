@@ -21,7 +21,7 @@ pub use self::{
     group_view::{GroupView, PeerView},
     leadership::{LeaderCondition, LeadershipPolicy},
     monitor::Monitor,
-    proposal_interval::ProposalInterval,
+    proposal_interval::{NodeInputRate, ProposalInterval},
     succession::{Succession, compute_timeouts},
 };
 

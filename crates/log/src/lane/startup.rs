@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_health::ProposalInterval;
 use tailfold_protocol::{GroupId, LaneId, Now, machine::Executor};
 use tailfold_storage::wal::{Entry, Record};
 
@@ -37,7 +38,7 @@ impl Lane {
             peers: Peers::new(node.config.node, id, node.config.replication.get_election_policy()),
             sessions: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
-            proposal_interval: Default::default(),
+            proposal_interval: ProposalInterval::new(node.input_rate.clone()),
             replication_delay: Default::default(),
             info: LaneInfo {
                 id,
