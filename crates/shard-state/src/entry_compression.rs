@@ -35,15 +35,15 @@ fn with_buffer<T>(size_bytes: usize, function: impl FnOnce(&mut [u8]) -> T) -> T
 }
 
 /// Requires format version 2.
-pub fn compress_entry(entry: Vec<u8>) -> Bytes {
+pub fn compress_entry(entry: &Bytes) -> Bytes {
     if entry.len() < MIN_COMPRESSED_BYTES {
-        return entry.into();
+        return entry.clone();
     }
     with_buffer(compress_bound(entry.len()).expect("an entry fits in a frame"), |buffer| {
-        let block_bytes = compress_to_buffer(&entry, None, false, buffer);
+        let block_bytes = compress_to_buffer(entry, None, false, buffer);
         let block = &buffer[..block_bytes.expect("the buffer has the size of the bound")];
         if block.len() > entry.len() - entry.len() / MIN_SAVING_DIVISOR {
-            return entry.into();
+            return entry.clone();
         }
         [&MARKER[..], &(entry.len() as u32).to_le_bytes(), block].concat().into()
     })
@@ -92,7 +92,7 @@ mod tests {
             (vec![1; MIN_COMPRESSED_BYTES - 1], false),
         ];
         for (entry, is_compressed) in cases {
-            let logged = compress_entry(entry.clone());
+            let logged = compress_entry(&entry.clone().into());
             assert_eq!(logged != entry, is_compressed, "size_bytes={}", entry.len());
             assert_eq!(measure_entry(&logged), entry.len());
             assert_eq!(with_decompressed_entry(&logged, |restored| restored == entry), Ok(true));
@@ -101,7 +101,7 @@ mod tests {
 
     #[test]
     fn refuses_a_truncated_block_and_a_wrong_size() {
-        let logged = compress_entry(vec![1; 1000]);
+        let logged = compress_entry(&vec![1; 1000].into());
         let (_, block) = split_header(&logged).unwrap();
         let truncated = &block[..block.len() - 1];
         for (size, block) in [(1000, truncated), (999, block), (1001, block), (u32::MAX, block)] {

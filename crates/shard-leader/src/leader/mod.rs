@@ -152,8 +152,9 @@ impl Leader {
         entry: &[u8],
     ) -> Result<(), StorageError> {
         let applied_at = context.consensus.get_majority_time(context.now).unwrap_or(state.time);
+        let uncompressed = self.proposals.find_uncompressed_entry(entry);
         state.apply_entry(
-            entry,
+            uncompressed.as_deref().unwrap_or(entry),
             store,
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;

@@ -19,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use tailfold_flow_control::{Isolation, Tenant, WorkClass};
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, Timestamp,
@@ -63,7 +64,9 @@ impl Waiter {
 }
 
 struct UnappliedEntry {
-    size_bytes: usize,
+    /// Shares its buffer with the log.
+    logged: Bytes,
+    uncompressed: Bytes,
     input_counts: Vec<(AppId, u64)>,
 }
 
@@ -202,6 +205,12 @@ impl Proposals {
         self.proposed_waiters.pop_front().expect("each proposed command with a result has a waiter")
     }
 
+    /// Returns `logged` as it was before its compression, if it is the oldest unapplied proposal.
+    pub(super) fn find_uncompressed_entry(&self, logged: &[u8]) -> Option<Bytes> {
+        let entry = self.unapplied_entries.front()?;
+        std::ptr::eq(&*entry.logged, logged).then(|| entry.uncompressed.clone())
+    }
+
     pub(super) fn record_applied_entry(&mut self) {
         if let Some(entry) = self.unapplied_entries.pop_front() {
             for (app, count) in entry.input_counts {
@@ -213,7 +222,7 @@ impl Proposals {
 
     /// Returns whether commands wait because too much is proposed and not yet applied.
     pub(super) fn is_pipeline_full(&self) -> bool {
-        let sizes = self.unapplied_entries.iter().map(|entry| entry.size_bytes);
+        let sizes = self.unapplied_entries.iter().map(|entry| entry.uncompressed.len());
         sizes.len() >= MAX_UNAPPLIED_ENTRIES || sizes.sum::<usize>() >= MAX_UNAPPLIED_BYTES
     }
 
@@ -255,10 +264,15 @@ impl Proposals {
             self.inputs.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {
                 let entry = self.encode_entry(credit.state, time, content.commands);
-                let (size_bytes, input_counts) = (entry.len(), content.input_counts);
-                self.unapplied_entries.push_back(UnappliedEntry { size_bytes, input_counts });
+                let (uncompressed, input_counts) = (Bytes::from(entry), content.input_counts);
+                let logged = compress_entry(&uncompressed);
+                context.consensus.propose_entry(logged.clone());
+                self.unapplied_entries.push_back(UnappliedEntry {
+                    logged,
+                    uncompressed,
+                    input_counts,
+                });
                 self.inputs.record_proposed_entry();
-                context.consensus.propose_entry(compress_entry(entry));
             }
             if content.is_full {
                 self.due_at = now;
