@@ -26,8 +26,9 @@ const LIGHT_LOAD_INTERVALS: [(u64, u64); 2] = [(1_800, 1024), (1_200, 512)];
 const LOADED_LANE_RATE: u64 = 2_500;
 /// Like `LIGHT_LOAD_INTERVALS`, by the rate of the whole node.
 const NODE_INTERVALS: [(u64, u64); 2] = [(100_000, 4096), (0, 3072)];
-/// The rate of a nearly saturated lane, and the interval that makes its steps larger.
-const SATURATED_LANE_INTERVAL: (u64, u64) = (300_000, 8192);
+/// The rate of a lane that is nearly saturated although its leaderships are divided, and the interval
+/// that makes its steps larger.
+const SATURATED_LANE_INTERVAL: (u64, u64) = (380_000, 8192);
 const RATE_SMOOTHING_TICKS: u64 = 4;
 /// The rate at which a frame waits about 1 ms for a leader's event loop. The wait grows with its square.
 const INPUTS_PER_SECOND_AT_1_MS: u64 = 60_000;
@@ -100,6 +101,11 @@ impl ProposalInterval {
     pub fn estimate_queueing_delay(&self) -> Duration {
         let delay_us = self.inputs_per_second.pow(2) / (INPUTS_PER_SECOND_AT_1_MS.pow(2) / 1000);
         Duration::from_micros(delay_us).min(MAX_QUEUEING_DELAY)
+    }
+
+    /// Returns the smoothed inputs per second that the lane applies.
+    pub fn get_input_rate(&self) -> u64 {
+        self.inputs_per_second
     }
 
     /// Returns zero at low load.

@@ -36,6 +36,7 @@ pub struct Profile {
     pub replica_count: u8,
     pub shard_count: u32,
     pub lane_count: u16,
+    pub max_single_leader_input_rate: u64,
     pub agent_count: u32,
     pub workload_count: usize,
     /// Set if the run is long enough for trimming.
@@ -71,6 +72,7 @@ impl Profile {
             replica_count,
             shard_count,
             lane_count: scheduler.random.random_range(1..=shard_count.min(2)) as u16,
+            max_single_leader_input_rate: u64::MAX,
             agent_count: scheduler.random.random_range(1..=4),
             workload_count: scheduler.random.random_range(1..=6),
             short_audit_horizon: scheduler
@@ -178,6 +180,7 @@ impl Profile {
                 min_proposal_interval: Duration::from_micros(
                     scheduler.draw_item(&[0, 0, 2048, 8192]),
                 ),
+                max_single_leader_input_rate: self.max_single_leader_input_rate,
                 ..ReplicationConfig::default()
             },
             store: StoreConfig {

@@ -188,6 +188,8 @@ impl Lane {
         lane.writes.tick();
         let config = &lane.info.node.config.replication;
         lane.proposal_interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
+        let input_rate = lane.proposal_interval.get_input_rate();
+        lane.info.leader_orders.tick(lane.info.now.monotonic, input_rate, &lane.info.map);
         let disconnected_peers = lane.peers.tick(network);
         for replica in self.replicas.values_mut() {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));

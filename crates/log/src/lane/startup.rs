@@ -9,7 +9,7 @@ use tailfold_storage::wal::{Entry, Record};
 
 use super::{Lane, LaneState, MarkFile, time_references::open_time_references};
 use crate::{
-    lane_io::{LaneInfo, Peers, WriteQueue},
+    lane_io::{LaneInfo, LeaderOrders, Peers, WriteQueue},
     node::{NodeError, NodeState},
     replica::{Replica, StoredGroup, StoredReplica, open_store},
 };
@@ -45,6 +45,11 @@ impl Lane {
                 now: Now::default(),
                 map: node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone()),
                 executor,
+                leader_orders: LeaderOrders::new(
+                    node.config.node,
+                    id,
+                    node.config.replication.max_single_leader_input_rate,
+                ),
                 is_stopping: false,
                 has_election: false,
                 node,

@@ -1,5 +1,6 @@
 //! What a lane lends to its replicas: its links, its client connections and its WAL writes.
 
+mod leader_orders;
 mod peers;
 mod replication_delay;
 mod sessions;
@@ -15,7 +16,8 @@ use tailfold_protocol::{
 };
 
 pub use self::{
-    peers::Peers, replication_delay::ReplicationDelay, sessions::Sessions, write_queue::WriteQueue,
+    leader_orders::LeaderOrders, peers::Peers, replication_delay::ReplicationDelay,
+    sessions::Sessions, write_queue::WriteQueue,
 };
 use crate::node::{NodeState, ReplicationConfig};
 
@@ -27,6 +29,7 @@ pub struct LaneInfo {
     pub now: Now,
     pub map: Arc<ClusterMap>,
     pub executor: Arc<dyn Executor>,
+    pub leader_orders: LeaderOrders,
     /// Set during a graceful stop.
     pub is_stopping: bool,
     /// Whether a replica of this lane has just started, and its group can be waiting for it.
@@ -67,7 +70,7 @@ impl LaneInfo {
             group,
             node: self.get_node_id(),
             now: self.now.monotonic,
-            placement: self.get_placement(group),
+            placement: self.leader_orders.get_order(group, self.get_placement(group)),
             rotation: self.get_rotation(group),
             peers,
         }

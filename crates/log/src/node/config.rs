@@ -53,6 +53,8 @@ pub struct ReplicationConfig {
     /// The longest time for which a loaded lane collects commands before it proposes them.
     #[serde(deserialize_with = "deserialize_duration")]
     pub max_proposal_interval: Duration,
+    /// The inputs per second of a lane above which its replicas divide the leaderships of its shards.
+    pub max_single_leader_input_rate: u64,
     /// The silence after which a log node's replicas move to other nodes.
     #[serde(deserialize_with = "deserialize_duration")]
     pub dead_node_timeout: Duration,
@@ -74,6 +76,7 @@ impl Default for ReplicationConfig {
             seal_interval: Duration::from_secs(60),
             min_proposal_interval: Duration::ZERO,
             max_proposal_interval: Duration::from_micros(8192),
+            max_single_leader_input_rate: 150_000,
             dead_node_timeout: Duration::from_secs(60),
             election_timeout_ms: 0,
             vmclock_path: "/dev/vmclock0".into(),

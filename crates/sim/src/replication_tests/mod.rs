@@ -6,6 +6,7 @@ mod configuration;
 mod damage;
 mod degradation;
 mod failover;
+mod leader_orders;
 mod membership;
 mod reboots;
 mod restart;
