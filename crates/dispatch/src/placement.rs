@@ -24,6 +24,9 @@ const NARROWING_DELAY: Duration = Duration::from_secs(120);
 pub(crate) const BUSY_LOAD: u32 = 300_000;
 const MIN_MOVED_LOAD: u32 = 30_000;
 const MAX_OVERRIDES: usize = 256;
+/// An application with more workloads in a shard uses all of its agents in the zone. It spreads before
+/// it fills one, because each move costs a restore and leaves memory behind on the old owner.
+const MAX_SINGLE_OWNER_WORKLOAD_COUNT: u64 = 3_000;
 
 /// Returns the thousandths of an agent's fold time and memory at which an application leaves `spread`.
 /// Fold time is estimated from gas, and an agent with cheap inputs uses several times as much.
@@ -67,10 +70,16 @@ impl PlacementPolicy {
     }
 
     /// Applies the changes whose reasons have held for their delays, once the last ones have settled.
-    pub fn tick(&mut self, now: MonotonicTime, app_count: usize, agent_table: &mut AgentTable) {
+    /// `workload_counts` is by application id.
+    pub fn tick(
+        &mut self,
+        now: MonotonicTime,
+        workload_counts: &[u64],
+        agent_table: &mut AgentTable,
+    ) {
         let previous_deadlines = std::mem::take(&mut self.deadlines);
         let is_settled = self.settles_at <= now;
-        for (reason, change) in list_changes(app_count, agent_table) {
+        for (reason, change) in list_changes(workload_counts, agent_table) {
             let deadline = previous_deadlines.get(&reason).copied();
             let deadline = deadline.unwrap_or_else(|| now + self.draw_delay(now, reason));
             if is_settled && deadline <= now {
@@ -95,21 +104,30 @@ impl PlacementPolicy {
 }
 
 /// Returns the changes that the current loads justify.
-fn list_changes(app_count: usize, agent_table: &AgentTable) -> Vec<(Reason, Change)> {
+fn list_changes(workload_counts: &[u64], agent_table: &AgentTable) -> Vec<(Reason, Change)> {
     let links = &agent_table.links;
-    let find_spread_change = |app| {
+    let find_spread_change = |(app, workload_count): (AppId, &u64)| {
         let spread = agent_table.get_spread(app);
+        let mut min_spread = agent_table.config.min_spread;
+        if *workload_count > MAX_SINGLE_OWNER_WORKLOAD_COUNT
+            && list_owners(links, Spread::Zone).count() > 1
+        {
+            min_spread = min_spread.max(Spread::Zone);
+        }
+        if spread < min_spread {
+            return Some((Reason::Full(app), Change::SetSpread(app, min_spread)));
+        }
         if let Some(wider) = spread.get_wider()
             && should_widen(links, app, spread, wider)
         {
             return Some((Reason::Full(app), Change::SetSpread(app, wider)));
         }
         let narrower = spread.get_narrower()?;
-        (narrower >= agent_table.config.min_spread && can_narrow(links, spread, narrower))
+        (narrower >= min_spread && can_narrow(links, spread, narrower))
             .then_some((Reason::Idle(app), Change::SetSpread(app, narrower)))
     };
     let mut changes: Vec<_> =
-        (0..app_count as u32).map(AppId).filter_map(find_spread_change).collect();
+        (0..).map(AppId).zip(workload_counts).filter_map(find_spread_change).collect();
     if !changes.iter().any(|(reason, _)| matches!(reason, Reason::Full(_))) {
         changes.extend(select_move(links).map(|change| (Reason::HotWorkload, change)));
     }
@@ -207,8 +225,9 @@ mod tests {
         table: &mut AgentTable,
         seconds: std::ops::Range<u64>,
     ) -> [Spread; 2] {
-        seconds
-            .for_each(|second| policy.tick(MonotonicTime(second * 1_000_000), APPS.len(), table));
+        seconds.for_each(|second| {
+            policy.tick(MonotonicTime(second * 1_000_000), &[0; APPS.len()], table)
+        });
         APPS.map(|app| table.get_spread(app))
     }
 
@@ -225,6 +244,18 @@ mod tests {
         table.links[1].channel.utilization.fold_time = ResourceUse::default();
         assert_eq!(run_ticks(&mut policy, &mut table, 100..220)[1], Spread::Shard);
         assert_eq!(run_ticks(&mut policy, &mut table, 220..221)[1], Spread::Lane);
+    }
+
+    #[test]
+    fn many_workloads_use_the_whole_zone_before_they_fill_an_agent() {
+        let (mut policy, mut table) = (PlacementPolicy::new(0), create_table());
+        let counts = [MAX_SINGLE_OWNER_WORKLOAD_COUNT, MAX_SINGLE_OWNER_WORKLOAD_COUNT + 1];
+        for (second, other_spread) in
+            [(0, Spread::Shard), (1, Spread::Shard), (500, Spread::Lane), (1000, Spread::Lane)]
+        {
+            policy.tick(MonotonicTime(second * 1_000_000), &counts, &mut table);
+            assert_eq!(APPS.map(|app| table.get_spread(app)), [other_spread, Spread::Zone]);
+        }
     }
 
     #[test]

@@ -26,7 +26,10 @@ impl Dispatcher {
         }
         self.router.set_time(now);
         if is_tick {
-            self.placement_policy.tick(now, state.deployments.len(), &mut self.router.agent_table);
+            let apps = (0..state.deployments.len() as u32).map(tailfold_protocol::AppId);
+            let workload_counts =
+                Vec::from_iter(apps.map(|app| state.workloads.count_workloads(app)));
+            self.placement_policy.tick(now, &workload_counts, &mut self.router.agent_table);
         }
         let is_changed = self.router.agent_table.update_statuses(now);
         if is_changed {
