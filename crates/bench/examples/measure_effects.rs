@@ -281,7 +281,11 @@ async fn main() -> anyhow::Result<()> {
     let subscriber = tokio::spawn(record_latencies(transfers.clone(), latencies.clone()));
     let mut driver = Driver { arguments, cluster, transfers, latencies };
     let run_scenarios = async {
-        driver.send_to_all_accounts(Request::CancelTimer { id: 0 }).await?;
+        let create_accounts = async || {
+            driver.send_to_all_accounts(Request::Echo(read_wall_time_us())).await?;
+            Ok([driver.arguments.accounts as i64, 0, 0])
+        };
+        driver.measure_phase("creation", create_accounts).await?;
         driver.measure_live_traffic("warm-up", 0).await?;
         for scenario in driver.arguments.scenarios.clone() {
             driver.run_scenario(scenario).await?;
