@@ -5,6 +5,9 @@
 //! the flow with the fewest running jobs is next. A queue holds workloads, not jobs, so a workload
 //! that is released, paused or discarded while it waits costs nothing more.
 //!
+//! A short job can take less time than one pass of the event loop, so each thread of that tier has
+//! [`SHORT_JOBS_PER_THREAD`] admitted jobs. They wait in their flow's [`JobQueue`].
+//!
 //! A job also needs credit for the memory that it is expected to allocate. An application always gets
 //! [`MIN_SHARE_BYTES`] or one job, because an instance becomes idle and evictable only after its migration.
 
@@ -13,12 +16,19 @@ use std::{
     time::Duration,
 };
 
-use tailfold_protocol::{AppId, GroupId, MonotonicTime, WorkloadIndex, machine::JobClass};
+use tailfold_protocol::{
+    AppId, GroupId, MonotonicTime, WorkloadIndex,
+    machine::{Executor, Job, JobClass},
+};
 
-use crate::{application_table::ApplicationTable, memory::MIN_SHARE_BYTES, priority::Priority};
+use crate::{
+    application_table::ApplicationTable, job_queue::JobQueue, memory::MIN_SHARE_BYTES,
+    priority::Priority,
+};
 
 /// Restores are so short that threads would otherwise wait for the event loop.
 const MAX_RESTORE_JOBS: usize = 64;
+const SHORT_JOBS_PER_THREAD: usize = 8;
 /// A flow in which no job starts or ends for this long may be stuck, so it does not count as busy.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A flow is throttled while its first workload has waited for longer.
@@ -68,6 +78,8 @@ struct Flow {
     running_count: usize,
     waiting: VecDeque<Waiter>,
     progress_at: MonotonicTime,
+    /// Of the short tier.
+    queue: Option<JobQueue>,
 }
 
 pub struct GuestPool {
@@ -93,7 +105,7 @@ impl GuestPool {
     fn has_thread(&self, key: FlowKey, flow: &Flow) -> bool {
         let limit = match key.tier {
             Tier::Restore => MAX_RESTORE_JOBS,
-            Tier::Short => self.thread_count,
+            Tier::Short => self.thread_count * SHORT_JOBS_PER_THREAD,
             Tier::Long => self.thread_count / 2,
         };
         let follows_live_flow = || {
@@ -126,7 +138,7 @@ impl GuestPool {
 
     /// A thread that wakes up waits for one with a higher nice value, but not for one of the idle
     /// class. That class can starve on a saturated machine, so only a large backlog gets it.
-    pub fn select_job_class(&self, key: FlowKey) -> JobClass {
+    fn select_job_class(&self, key: FlowKey) -> JobClass {
         let long_flow = self.flows.get(&FlowKey { tier: Tier::Long, ..key });
         match key.tier {
             Tier::Restore => JobClass::Restore,
@@ -136,6 +148,21 @@ impl GuestPool {
             Tier::Short => JobClass::Guest,
             Tier::Long => JobClass::LongGuest,
         }
+    }
+
+    /// Runs a job after its [`Self::record_start`]. Flows share the short tier's threads equally.
+    pub fn submit_job(&mut self, executor: &dyn Executor, key: FlowKey, job: Job) {
+        let class = self.select_job_class(key);
+        if key.tier != Tier::Short {
+            return executor.spawn(class, job);
+        }
+        let is_active =
+            |(key, flow): &(&FlowKey, &Flow)| key.tier == Tier::Short && flow.running_count > 0;
+        let thread_limit = self.thread_count.div_ceil(self.flows.iter().filter(is_active).count());
+        let queue = &mut self.flows.get_mut(&key).expect("the flow has a running job").queue;
+        queue.take_if(|queue| queue.class != class);
+        let queue = queue.get_or_insert_with(|| JobQueue::new(class));
+        queue.submit_job(executor, thread_limit.max(1), job);
     }
 
     pub fn add_waiter(
@@ -259,6 +286,14 @@ mod tests {
         }
         let waiting_counts = [bulk, live].map(|request| pool.flows[&request.flow].waiting.len());
         assert_eq!(waiting_counts, [92, 93]);
+    }
+
+    #[test]
+    fn short_jobs_are_admitted_beyond_the_thread_count() {
+        let mut pool = GuestPool::new(2);
+        let request =
+            JobRequest { flow: FlowKey { tier: Tier::Short, ..to_key(0) }, credit_bytes: 0 };
+        assert_eq!(submit_requests(&mut pool, request, 100), 2 * SHORT_JOBS_PER_THREAD);
     }
 
     #[test]

@@ -10,13 +10,13 @@ use metrics::{Counter, counter};
 use tailfold_protocol::{
     AppId, Digest, GroupId, WorkloadIndex,
     deployment::Deployment,
-    machine::{Executor, JobClass},
+    machine::{Executor, Job, JobClass},
 };
 use tailfold_runtime::{EncodedSnapshot, Program, Runtime, RuntimeError};
 
 use crate::{
     AgentConfig,
-    guest_pool::{GuestPool, JobRequest},
+    guest_pool::{FlowKey, GuestPool, JobRequest},
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
     loop_time::LoopTime,
@@ -125,10 +125,25 @@ impl Host {
         class: JobClass,
         job: impl FnOnce() -> Completion + Send + 'static,
     ) {
+        let job = self.track_job(job);
+        self.executor.spawn(class, job);
+    }
+
+    /// Runs a job that the guest pool has admitted for `flow`.
+    pub fn spawn_guest_job(
+        &mut self,
+        flow: FlowKey,
+        job: impl FnOnce() -> Completion + Send + 'static,
+    ) {
+        let job = self.track_job(job);
+        self.guest_pool.submit_job(&*self.executor, flow, job);
+    }
+
+    fn track_job(&mut self, job: impl FnOnce() -> Completion + Send + 'static) -> Job {
         self.running_job_count += 1;
         let sender = self.sender.clone();
         // The receiver is gone if the agent has stopped.
-        self.executor.spawn(class, Box::new(move || drop(sender.send(job()))));
+        Box::new(move || drop(sender.send(job())))
     }
 
     pub fn take_completion(&mut self) -> Option<Completion> {

@@ -11,6 +11,7 @@ mod guest_pool;
 mod host;
 mod inputs;
 mod instance;
+mod job_queue;
 mod loop_time;
 mod machine;
 mod memory;

@@ -53,7 +53,7 @@ impl Slot {
             InstanceState::InJob { job_id, end, committed_at_start: self.committed.offset };
         self.account_bytes(scope);
         scope.host.guest_pool.record_start(scope.now, request);
-        scope.host.spawn_job(scope.host.guest_pool.select_job_class(request.flow), move || {
+        scope.host.spawn_guest_job(request.flow, move || {
             let result = JobResult::Returned { job_id, request, result: job() };
             Completion::Workload { shard, workload, result }
         });
