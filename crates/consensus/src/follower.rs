@@ -162,6 +162,11 @@ impl RaftNode {
         self.handle_committed_membership();
     }
 
+    /// Call after [`Self::install_checkpoint`]. See [`crate::LogTail::restore_term_starts`].
+    pub fn restore_term_starts(&mut self, starts: Vec<LogPosition>) {
+        self.log.restore_term_starts(starts);
+    }
+
     fn suspect_conflict(&mut self, index: LogIndex) {
         let term = self.voting.term;
         self.conflict =

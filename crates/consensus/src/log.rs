@@ -66,6 +66,10 @@ impl Log {
         }
     }
 
+    pub fn restore_term_starts(&mut self, starts: Vec<LogPosition>) {
+        self.tail.restore_term_starts(starts);
+    }
+
     pub fn get_tail(&self) -> &LogTail {
         &self.tail
     }

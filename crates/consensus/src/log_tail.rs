@@ -43,6 +43,32 @@ impl LogTail {
         &self.term_starts
     }
 
+    /// Returns the first known position of each recent term up to `index`, which the log contains.
+    pub fn list_term_starts(&self, index: LogIndex) -> Vec<LogPosition> {
+        let (mut starts, mut term) = (self.term_starts.clone(), self.base.term);
+        while let entry_count = self.entries.partition_point(|(entry, _)| entry.term <= term)
+            && let Some(start) = self.get_position(self.base.index + entry_count as u64 + 1)
+            && start.index <= index
+        {
+            starts.push(start);
+            term = start.term;
+        }
+        starts.split_off(starts.len().saturating_sub(MAX_TERM_START_COUNT))
+    }
+
+    /// Adopts the result of [`Self::list_term_starts`] for the base, if it reaches further back.
+    pub fn restore_term_starts(&mut self, starts: Vec<LogPosition>) {
+        if starts.first().is_some_and(|first| first.index < self.term_starts[0].index) {
+            let last = starts[starts.len() - 1];
+            assert!(
+                last.term == self.base.term && last.index <= self.base.index,
+                "{last:?} does not start the term of {:?}",
+                self.base
+            );
+            self.term_starts = starts;
+        }
+    }
+
     pub fn get_last_position(&self) -> LogPosition {
         let term = self.entries.back().map_or(self.base.term, |(entry, _)| entry.term);
         LogPosition { term, index: self.base.index + self.entries.len() as u64 }
@@ -216,6 +242,18 @@ mod tests {
         let mut log = create_log(&[2; 3]);
         log.replace_suffix(LogIndex(2), entries.iter().cloned());
         assert!(log.list_entries_after(LogIndex(1)).eq(&entries));
+    }
+
+    #[test]
+    fn a_log_that_starts_at_a_checkpoint_knows_the_earlier_terms() {
+        let mut log = create_log(&[1, 2, 2, 4, 4, 5]);
+        log.compact(LogIndex(3), |_| 0);
+        let expected = [create_position(1, 1), create_position(2, 3), create_position(4, 5)];
+        assert_eq!(log.list_term_starts(LogIndex(4)), expected[..2]);
+        let mut restarted = LogTail::new(create_position(4, 6));
+        restarted.restore_term_starts(log.list_term_starts(LogIndex(6)));
+        restarted.restore_term_starts(Vec::new());
+        assert_eq!(restarted.get_term_starts(), expected);
     }
 
     #[test]

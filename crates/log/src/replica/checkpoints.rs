@@ -13,12 +13,16 @@ use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime,
     codec::DecodeError,
-    replication::{EntryKind, GroupMessage, LogPosition, Membership},
+    replication::{EntryKind, GroupMessage, LogPosition},
+    version::FormatVersion,
 };
 use tailfold_service::Service;
 use tailfold_storage::{Checkpoint, CheckpointExport, GroupStore};
 
-use super::{hard_state::INITIAL_POSITION, recovery::decode_checkpoint};
+use super::{
+    hard_state::INITIAL_POSITION,
+    recovery::{ConsensusState, decode_checkpoint},
+};
 use crate::{
     lane_io::{LaneInfo, Peers},
     node::{NodeError, encode_versioned},
@@ -29,6 +33,8 @@ const REWRITE_DELAY_TICKS: u64 = 3 * TICKS_PER_SECOND;
 
 pub struct Checkpoints {
     group: GroupId,
+    /// Of the cluster, at the last tick.
+    active_version: FormatVersion,
     tick_count: u64,
     sealed_index: LogIndex,
     sealed_at: MonotonicTime,
@@ -48,18 +54,20 @@ pub struct Checkpoints {
     /// process restarts.
     decode_failure: Option<String>,
     /// A peer's checkpoint that the service has adopted and that is not durable yet.
-    installing: Option<(LogPosition, Membership)>,
+    installing: Option<(LogPosition, ConsensusState)>,
 }
 
 impl Checkpoints {
     pub fn new(
         group: GroupId,
+        active_version: FormatVersion,
         sealed_index: LogIndex,
         now: MonotonicTime,
         decode_failure: Option<String>,
     ) -> Self {
         Self {
             group,
+            active_version,
             tick_count: 0,
             sealed_index,
             sealed_at: now,
@@ -131,7 +139,10 @@ impl Checkpoints {
         decode_failure: Option<String>,
     ) -> Result<(), NodeError> {
         let installing = Some(decode_checkpoint(self.group, checkpoint)?);
-        *self = Self { installing, ..Self::new(self.group, checkpoint.index, now, decode_failure) };
+        *self = Self {
+            installing,
+            ..Self::new(self.group, self.active_version, checkpoint.index, now, decode_failure)
+        };
         Ok(())
     }
 
@@ -144,8 +155,12 @@ impl Checkpoints {
     ) {
         assert!(raft.is_applied_index_durable(), "the WAL lacks entry {index} of its checkpoint");
         self.due_seal = None;
-        let consensus_state = encode_versioned(raft.get_applied_membership()).into();
-
+        let term_starts = match self.active_version >= FormatVersion::V3 {
+            true => raft.get_log().list_term_starts(index),
+            false => Vec::new(),
+        };
+        let membership = raft.get_applied_membership().clone();
+        let consensus_state = encode_versioned(&ConsensusState { membership, term_starts }).into();
         let service_state = service.encode_state().into();
         service.get_store().seal(Checkpoint { index, term, consensus_state, service_state });
         (self.sealed_index, self.sealed_at) = (index, now);
@@ -204,7 +219,7 @@ impl Checkpoints {
         lane: &LaneInfo,
         peers: &mut Peers,
     ) {
-        self.tick_count += 1;
+        (self.tick_count, self.active_version) = (self.tick_count + 1, lane.map.active_version);
         if let Some(conflict_index) = raft.get_conflict_index() {
             return self.seal_conflicting_history(
                 raft,
@@ -249,11 +264,12 @@ impl Checkpoints {
         let deadline = store.poll(lane.now.monotonic)?;
         let durable_index = store.get_durable_index();
         let installing = &mut self.installing;
-        if let Some((position, membership)) =
+        if let Some((position, ConsensusState { membership, term_starts })) =
             installing.take_if(|(position, _)| position.index <= durable_index)
         {
             tracing::info!(group = %self.group, index = %position.index, "installed a checkpoint");
             raft.install_checkpoint(position, membership);
+            raft.restore_term_starts(term_starts);
             return Ok(Some(lane.now.monotonic));
         }
         // Entries that conflict with the checkpoint are discarded, not released.

@@ -103,6 +103,7 @@ impl Replica {
             apply_stall: ApplyStall::default(),
             checkpoints: Checkpoints::new(
                 group,
+                lane.map.active_version,
                 raft.get_applied_index(),
                 lane.now.monotonic,
                 decode_failure,

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tailfold_consensus::{HardState, LogTail, Mark, RaftNode, Startup};
 use tailfold_metadata::Metadata;
 use tailfold_protocol::{
@@ -81,10 +82,20 @@ pub(super) fn restore_service(
     }
 }
 
+/// Raft's part of a checkpoint. Without `term_starts`, its encoding is that of the membership.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ConsensusState {
+    pub membership: Membership,
+    /// They let a leader that has restarted prove to a lagging follower that its last entries are
+    /// committed. Those can be the only intact copy.
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub term_starts: Vec<LogPosition>,
+}
+
 pub(super) fn decode_checkpoint(
     group: GroupId,
     checkpoint: &Checkpoint,
-) -> Result<(LogPosition, Membership), NodeError> {
+) -> Result<(LogPosition, ConsensusState), NodeError> {
     let describe = || format!("the checkpoint of group {group}");
     let position = LogPosition { term: checkpoint.term, index: checkpoint.index };
     Ok((position, decode_versioned(&checkpoint.consensus_state, describe)?))
@@ -149,6 +160,8 @@ pub(super) fn restore_raft(
         (opened, stored);
     let start =
         checkpoint.as_ref().map(|checkpoint| decode_checkpoint(group, checkpoint)).transpose()?;
+    let (start, term_starts) =
+        start.map(|(position, state)| ((position, state.membership), state.term_starts)).unzip();
     let recovered = wal_state.filter(|_| !is_damaged).and_then(|(state, entries)| {
         // An initial replica that rejoined under a new id still has its initial log.
         let is_initial = state.voting.replica.incarnation == ReplicaId::INITIAL_INCARNATION
@@ -163,10 +176,11 @@ pub(super) fn restore_raft(
         }
         Some((Some(state), membership, recovered_log?))
     });
-    let (state, membership, (log, has_stale_entries)) = recovered.unwrap_or_else(|| {
+    let (state, membership, (mut log, has_stale_entries)) = recovered.unwrap_or_else(|| {
         let (base, membership) = start.unwrap_or_default();
         (None, membership, (LogTail::new(base), true))
     });
+    log.restore_term_starts(term_starts.unwrap_or_default());
     let startup = Startup {
         node: node.config.node,
         state,

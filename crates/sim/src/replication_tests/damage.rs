@@ -58,6 +58,29 @@ fn a_follower_catches_up_from_a_leader_with_damaged_workload_runs_and_modules() 
     });
 }
 
+#[test]
+fn a_restarted_leader_names_the_term_of_a_lagging_followers_last_entry() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.create_lagging_majority(nodes)?;
+        let term = simulation.fetch_status(nodes[1])?.unwrap().term;
+        simulation.start_node(nodes[2])?;
+        // The second restart is from a checkpoint of a later term.
+        for _ in 0..2 {
+            for node in [nodes[0], nodes[2]] {
+                simulation.world.kill_process(node);
+                simulation.start_node(node)?;
+            }
+            simulation.measure_append_latency(5 * SECOND)?;
+        }
+        simulation.heal_network();
+        simulation.wait_for_message(nodes[1], |body| {
+            matches!(body, RaftBody::Compacted { position, term_starts }
+                if position.term > term && term_starts.iter().any(|start| start.term == term))
+        })?;
+        simulation.require_convergence()
+    });
+}
+
 /// Damages the leader's newest segment, which only the dead node has intact, and resumes output.
 fn resume_with_damaged_segment(
     simulation: &mut Simulation,
