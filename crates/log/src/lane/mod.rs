@@ -185,7 +185,8 @@ impl Lane {
         let lane = &mut self.state;
         // Heartbeats must not wait for agents.
         lane.replication_delay.end_delay(lane.info.now.monotonic);
-        lane.writes.tick();
+        lane.writes
+            .tick(self.replicas.values_mut().any(|replica| replica.get_store().is_backlogged()));
         let config = &lane.info.node.config.replication;
         lane.proposal_interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
         let input_rate = lane.proposal_interval.get_input_rate();

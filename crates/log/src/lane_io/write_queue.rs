@@ -120,10 +120,11 @@ impl WriteQueue {
         self.peak_latency
     }
 
-    /// Lets the average decay, so that one slow write does not describe an idle disk for long.
-    pub fn tick(&mut self) {
+    /// Lets the average decay, so that one slow write does not describe an idle disk for long. A disk
+    /// with a backlog of flushes is not idle: its leaders admit no inputs, and so measure no writes.
+    pub fn tick(&mut self, has_flush_backlog: bool) {
         self.peak_latency -= self.peak_latency / PEAK_DECAY_TICKS;
-        if self.in_flight.is_empty() {
+        if self.in_flight.is_empty() && !has_flush_backlog {
             self.average_latency /= 2;
         }
     }
