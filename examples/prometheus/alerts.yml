@@ -24,7 +24,7 @@ groups:
           summary: "An agent computed other outputs than the committed ones. Run `tailfold verify`."
 
       - alert: TailfoldDiskFilling
-        expr: predict_linear(tailfold_disk_available_bytes[1h], 4 * 3600) < 0 or tailfold_disk_available_bytes < 2 * 1024 ^ 3
+        expr: predict_linear(tailfold_disk_available_bytes[1h], 4 * 3600) < 0 or tailfold_disk_available_bytes < 2 * 1024 ^ 3 or tailfold_wal_disk_available_bytes < 2 * 1024 ^ 3
         for: 10m
         labels: { severity: page }
         annotations:

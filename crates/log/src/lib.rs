@@ -21,7 +21,7 @@ mod stored_inputs;
 
 pub use lane::Lane;
 pub use node::{
-    HostMonitor, LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY,
+    DirectoryPair, HostMonitor, LogConfig, NodeError, ReplicationConfig, Resources, WAL_DIRECTORY,
     get_group_directory, list_stored_groups, read_stored_map, write_bootstrap_marker,
 };
 pub use server::{

@@ -50,6 +50,8 @@ pub struct NodeConfig {
     pub advertised_address: String,
     /// In the file, a relative path is relative to `directory`.
     pub data_dir: PathBuf,
+    /// The directory of a log node's WAL, instead of `wal/` in `data_dir`. Relative like `data_dir`.
+    pub wal_dir: Option<PathBuf>,
     /// The object store for a log node's sealed segments.
     pub archive: Option<ArchiveConfig>,
     /// The backup from which the cluster was created. Only log nodes have it.
@@ -76,6 +78,7 @@ impl NodeConfig {
             listen_address: address.to_owned(),
             advertised_address: address.to_owned(),
             data_dir: directory.join("data"),
+            wal_dir: None,
             archive: None,
             restore: None,
             metrics_address: None,
@@ -93,13 +96,17 @@ impl NodeConfig {
         files::check_format_version(&path, config.format_version, FORMAT_VERSION)?;
         config.directory = path.parent().expect("a file has a parent directory").to_owned();
         config.data_dir = config.directory.join(&config.data_dir);
+        config.wal_dir = config.wal_dir.map(|path| config.directory.join(path));
         Ok(config)
     }
 
     /// Writes `node.toml`. The directory stays valid when it is copied to another machine.
     pub fn save(&self) -> Result<(), TransportError> {
-        let data_dir = self.data_dir.strip_prefix(&self.directory).unwrap_or(&self.data_dir);
-        let text = toml::to_string(&Self { data_dir: data_dir.to_owned(), ..self.clone() })
+        let make_relative =
+            |path: &Path| path.strip_prefix(&self.directory).unwrap_or(path).to_owned();
+        let (data_dir, wal_dir) =
+            (make_relative(&self.data_dir), self.wal_dir.as_deref().map(make_relative));
+        let text = toml::to_string(&Self { data_dir, wal_dir, ..self.clone() })
             .map_err(|error| TransportError::from_invalid_file(self.get_path(), error))?;
         files::replace_file(&self.get_path(), &text)
     }

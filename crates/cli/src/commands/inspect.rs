@@ -9,7 +9,7 @@ use std::{
 use anyhow::{anyhow, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
-use tailfold_log::{WAL_DIRECTORY, get_group_directory, list_stored_groups};
+use tailfold_log::{DirectoryPair, WAL_DIRECTORY, get_group_directory, list_stored_groups};
 use tailfold_protocol::{GroupId, LogIndex};
 use tailfold_storage::{
     FileReport, StoreReport,
@@ -28,6 +28,9 @@ use crate::{
 pub struct Arguments {
     /// The `data_dir` of a log node that is not running
     data_directory: PathBuf,
+    /// The WAL's directory, if it is no longer where the node last used it
+    #[arg(long)]
+    wal_dir: Option<PathBuf>,
     /// Inspect only this shard, or `metadata`, and list its files
     #[arg(long)]
     group: Option<String>,
@@ -69,9 +72,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         );
     }
     let mut report = Report::default();
-    let wal = inspect_wal(&data_directory.join(WAL_DIRECTORY), &OsFileSystem).and_then(|wal| {
+    let wal_directory = &arguments.wal_dir.unwrap_or_else(|| data_directory.join(WAL_DIRECTORY));
+    let pair = DirectoryPair { file_system: &OsFileSystem, data_directory, wal_directory };
+    let wal = pair.find_wal().and_then(|path| {
+        let wal = inspect_wal(&path, &OsFileSystem)?;
         report.wal_files = wal.files;
-        wal.recovery
+        Ok(wal.recovery?)
     });
     let recovery = wal.map_err(|error| report.errors.push(error.to_string())).unwrap_or_default();
     report.has_ambiguous_wal_tail = recovery.has_ambiguous_tail;

@@ -26,3 +26,4 @@ mod startup;
 mod stored_formats;
 mod support;
 mod transfers;
+mod wal_directory;

@@ -1,10 +1,10 @@
 //! The layout of a log node's data directory.
 //!
 //! ```text
-//! identity      the node and cluster that the directory belongs to
+//! identity      the node and cluster that the directory belongs to, and the location of its WAL
 //! bootstrap     present from `init` until the initial replicas are durable
 //! cluster-map   the newest map that the node has seen
-//! wal/          the write-ahead log of all groups
+//! wal/          the write-ahead log of all groups, unless `wal_dir` is set
 //! groups/ID/    the store of one shard, or of `metadata`
 //! ```
 
@@ -18,19 +18,20 @@ use serde::Serialize;
 use tailfold_protocol::{GroupId, cluster::ClusterMap};
 use tailfold_storage::fs::{FileSystem, WriteMode};
 
-use super::{NodeError, encode_checksummed, read_checksummed};
+use super::{DirectoryPair, LogConfig, NodeError, encode_checksummed, read_checksummed};
 
-const IDENTITY_FILE: &str = "identity";
+pub(super) const IDENTITY_FILE: &str = "identity";
 const BOOTSTRAP_FILE: &str = "bootstrap";
 const MAP_FILE: &str = "cluster-map";
 const GROUPS_DIRECTORY: &str = "groups";
 const METADATA_DIRECTORY: &str = "metadata";
-/// The directory of the write-ahead log, relative to the data directory.
+/// The default directory of the write-ahead log, relative to the data directory.
 pub const WAL_DIRECTORY: &str = "wal";
 
 pub struct DataDirectory {
     file_system: Arc<dyn FileSystem>,
     path: PathBuf,
+    wal_path: PathBuf,
 }
 
 /// Returns the directory of a group's store.
@@ -62,14 +63,14 @@ pub fn read_stored_map(
     read_checksummed(file_system, &data_directory.join(MAP_FILE))
 }
 
-fn sync_directory(file_system: &dyn FileSystem, path: &Path) -> Result<(), NodeError> {
+pub(super) fn sync_directory(file_system: &dyn FileSystem, path: &Path) -> Result<(), NodeError> {
     file_system
         .sync_directory(path)
         .map_err(|cause| NodeError::SyncFailed { path: path.into(), cause })
 }
 
 /// Atomically and durably replaces the file `name` in `directory`.
-fn replace_file(
+pub(super) fn replace_file(
     file_system: &dyn FileSystem,
     directory: &Path,
     name: &str,
@@ -101,28 +102,25 @@ pub fn write_bootstrap_marker(file_system: &dyn FileSystem, path: &Path) -> Resu
 }
 
 impl DataDirectory {
-    /// Creates the directory if necessary, and checks that it belongs to `owner`.
+    /// Creates the directory if necessary, checks that it belongs to the node of `config`, and moves
+    /// the WAL to the configured directory. `seed` must be random.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
-        path: &Path,
-        owner: String,
+        config: &LogConfig,
+        seed: u64,
     ) -> Result<Self, NodeError> {
+        let (path, wal_path) = (config.data_directory.clone(), config.wal.directory.clone());
         let groups_path = path.join(GROUPS_DIRECTORY);
         file_system
             .create_directory(&groups_path)
             .map_err(NodeError::map_io("create", &groups_path))?;
-        match read_checksummed::<String>(&*file_system, &path.join(IDENTITY_FILE))? {
-            Some(actual) if actual != owner => {
-                return Err(NodeError::ForeignDirectory {
-                    path: path.into(),
-                    expected: owner,
-                    actual,
-                });
-            }
-            Some(_) => {}
-            None => replace_file(&*file_system, path, IDENTITY_FILE, &owner)?,
+        DirectoryPair {
+            file_system: &*file_system,
+            data_directory: &path,
+            wal_directory: &wal_path,
         }
-        Ok(Self { file_system, path: path.into() })
+        .prepare_wal(format!("{} of cluster {}", config.node, config.cluster_id), seed)?;
+        Ok(Self { file_system, path, wal_path })
     }
 
     pub fn get_group_path(&self, group: GroupId) -> PathBuf {
@@ -154,9 +152,11 @@ impl DataDirectory {
         replace_file(&*self.file_system, &self.path, MAP_FILE, map)
     }
 
-    pub fn get_available_bytes(&self) -> Result<u64, NodeError> {
-        self.file_system
-            .get_available_bytes(&self.path)
-            .map_err(NodeError::map_io("measure", &self.path))
+    /// Returns the free space of the data's device and of the WAL's.
+    pub fn get_available_bytes(&self) -> Result<(u64, u64), NodeError> {
+        let measure_device = |path| {
+            self.file_system.get_available_bytes(path).map_err(NodeError::map_io("measure", path))
+        };
+        Ok((measure_device(&self.path)?, measure_device(&self.wal_path)?))
     }
 }

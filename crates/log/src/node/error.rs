@@ -27,10 +27,26 @@ pub enum NodeError {
     Undecodable { name: String, source: DecodeError },
     #[error("{0} is not a log node; run it with the command of its role")]
     WrongRole(NodeId),
-    #[error("{path} is in use by another process; stop it, or correct data_dir")]
+    #[error("{path} is in use by another process; stop it, or correct data_dir or wal_dir")]
     DirectoryLocked { path: PathBuf },
     #[error("{path} belongs to {actual}, not to {expected}; correct data_dir")]
     ForeignDirectory { path: PathBuf, expected: String, actual: String },
+    #[error(
+        "the WAL of {data_directory} is missing from {wal_directory}; mount its volume, or correct \
+         wal_dir. If that disk is lost, delete {data_directory}/identity, and the node catches up \
+         from its peers"
+    )]
+    MissingWal { data_directory: PathBuf, wal_directory: PathBuf },
+    #[error(
+        "{wal_directory} holds a WAL that does not belong to {data_directory}; mount both volumes, \
+         or correct data_dir and wal_dir. If the data's disk is lost, empty both directories, and \
+         the node catches up from its peers"
+    )]
+    ForeignWal { data_directory: PathBuf, wal_directory: PathBuf },
+    #[error(
+        "wal_dir and data_dir are both {path}; give the WAL its own directory, or remove wal_dir"
+    )]
+    SharedWalDirectory { path: PathBuf },
     #[error("{path} must be a directory that user {user_id} owns; remove it")]
     ForeignMarkDirectory { path: PathBuf, user_id: u32 },
     #[error("{path} already holds a node's data; a new cluster needs an empty data_dir")]

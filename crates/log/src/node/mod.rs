@@ -6,6 +6,7 @@ mod encoding;
 mod error;
 mod state;
 mod time_floor;
+mod wal_directory;
 
 pub use self::{
     config::{HostMonitor, LogConfig, ReplicationConfig, Resources},
@@ -14,6 +15,7 @@ pub use self::{
         write_bootstrap_marker,
     },
     error::NodeError,
+    wal_directory::DirectoryPair,
 };
 pub(crate) use self::{
     data_directory::DataDirectory,

@@ -115,14 +115,21 @@ impl NodeState {
 
     /// Updates the free space and whether the disk is full. Blocks.
     pub fn measure_disk_space(&self) -> Result<(), NodeError> {
-        let available_bytes = self.directory.get_available_bytes()?;
+        let (data_available_bytes, wal_available_bytes) = self.directory.get_available_bytes()?;
+        let available_bytes = data_available_bytes.min(wal_available_bytes);
         self.available_bytes.store(available_bytes, Ordering::Relaxed);
-        metrics::gauge!("tailfold_disk_available_bytes").set(available_bytes as f64);
+        metrics::gauge!("tailfold_disk_available_bytes").set(data_available_bytes as f64);
+        metrics::gauge!("tailfold_wal_disk_available_bytes").set(wal_available_bytes as f64);
         let min_available_bytes = self.config.replication.min_available_bytes;
         let is_full = available_bytes < min_available_bytes || self.wal.is_out_of_space();
         match (self.is_disk_full.swap(is_full, Ordering::Relaxed), is_full) {
             (false, true) => {
-                tracing::error!(available_bytes, min_available_bytes, "the disk is full")
+                tracing::error!(
+                    data_available_bytes,
+                    wal_available_bytes,
+                    min_available_bytes,
+                    "the disk is full"
+                )
             }
             (true, false) => tracing::info!(available_bytes, "the disk is no longer full"),
             _ => {}

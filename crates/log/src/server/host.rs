@@ -1,15 +1,17 @@
 //! A node's host: the directories of its data and its marks, and the events that invalidate marks.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, TryLockError},
     os::unix::fs::{MetadataExt, symlink},
     path::{Path, PathBuf},
 };
 
+use tailfold_storage::fs::OsFileSystem;
 use tailfold_transport::{NodeConfig, files::create_private_directory};
 
 use super::vm_generation::VmGeneration;
-use crate::node::{HostMonitor, NodeError};
+use crate::node::{DirectoryPair, HostMonitor, NodeError};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
@@ -54,6 +56,23 @@ pub fn lock_directory(path: &Path) -> Result<(), NodeError> {
     })?;
     std::mem::forget(directory);
     Ok(())
+}
+
+/// Locks the data directory, the WAL's configured directory and the one from which the WAL moves.
+pub fn lock_node_directories(data_directory: &Path, wal_directory: &Path) -> Result<(), NodeError> {
+    let resolve_path = |path: &Path| path.canonicalize().map_err(NodeError::map_io("open", path));
+    lock_directory(data_directory)?;
+    let current_directory =
+        DirectoryPair { file_system: &OsFileSystem, data_directory, wal_directory }.find_wal()?;
+    let mut paths = BTreeSet::new();
+    for path in [wal_directory, &current_directory] {
+        create_private_directory(path)?;
+        paths.insert(resolve_path(path)?);
+    }
+    if paths.contains(&resolve_path(data_directory)?) {
+        return Err(NodeError::SharedWalDirectory { path: data_directory.into() });
+    }
+    paths.iter().try_for_each(|path| lock_directory(path))
 }
 
 /// Returns the locked directory of the node's marks. Its name includes the boot id and the VM

@@ -79,9 +79,7 @@ pub fn open_node(
         return Err(NodeError::WrongRole(config.node));
     }
     assert_eq!(resources.executors.len(), usize::from(config.initial_map.lane_count) + 1);
-    let owner = format!("{} of cluster {}", config.node, config.cluster_id);
-    let directory =
-        DataDirectory::open(resources.file_system.clone(), &config.data_directory, owner)?;
+    let directory = DataDirectory::open(resources.file_system.clone(), &config, resources.seed)?;
     let stored_map = directory.read_map()?.filter(|map| map.version > config.initial_map.version);
     let map = stored_map.unwrap_or_else(|| config.initial_map.clone());
     let (wal, recovery) = open_wal(&config, &resources, &directory, &map)?;

@@ -22,7 +22,7 @@ use tailfold_transport::{
 };
 
 use super::{
-    host::{OsHost, lock_directory, prepare_mark_directory},
+    host::{OsHost, lock_node_directories, prepare_mark_directory},
     open::open_node,
 };
 use crate::{
@@ -69,7 +69,9 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     if config.id.role != Role::Log {
         return Err(NodeError::WrongRole(config.id));
     }
-    lock_directory(&config.data_dir)?;
+    let wal_directory =
+        config.wal_dir.clone().unwrap_or_else(|| config.data_dir.join(WAL_DIRECTORY));
+    lock_node_directories(&config.data_dir, &wal_directory)?;
     let replication: ReplicationConfig = config.get_tuning("replication")?;
     let host = OsHost::new(&config.directory.join(&replication.vmclock_path));
     let log_config = LogConfig {
@@ -78,7 +80,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         data_directory: config.data_dir.clone(),
         mark_directory: prepare_mark_directory(&config, &host)?,
         initial_map: Arc::new(config.load_cluster_map()?),
-        wal: WalConfig::new(config.data_dir.join(WAL_DIRECTORY)),
+        wal: WalConfig::new(wal_directory),
         replication,
         dispatch: config.get_tuning("dispatch")?,
     };

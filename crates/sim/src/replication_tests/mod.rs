@@ -10,6 +10,7 @@ mod leader_orders;
 mod membership;
 mod reboots;
 mod restart;
+mod wal_directory;
 mod wal_size;
 
 use std::time::Duration;

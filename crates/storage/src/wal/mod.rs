@@ -188,10 +188,21 @@ impl Wal {
         Ok((Self(Arc::new(shared)), recovery))
     }
 
-    /// Durably deletes a corrupt WAL, so that [`Self::open`] creates an empty one. An interrupted
+    /// Returns the paths of the WAL's files in `directory`.
+    pub fn list_files(
+        directory: &Path,
+        file_system: &dyn FileSystem,
+    ) -> Result<Vec<PathBuf>, WalError> {
+        Ok(recovery::list_wal_files(directory, file_system)?
+            .into_iter()
+            .map(|(_, path)| path)
+            .collect())
+    }
+
+    /// Durably deletes a WAL, so that [`Self::open`] creates an empty one. An interrupted
     /// call can leave a WAL that looks like an older image of itself.
     pub fn discard(directory: &Path, file_system: &dyn FileSystem) -> Result<(), WalError> {
-        for (_, path) in recovery::list_wal_files(directory, file_system)? {
+        for path in Self::list_files(directory, file_system)? {
             file_system.remove_file(&path).map_err(attach_path(&path))?;
         }
         file_system.sync_directory(directory).map_err(attach_path(directory))
