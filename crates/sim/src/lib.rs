@@ -124,8 +124,9 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.wait_for_delayed_packets()?;
     simulation.require_progress()?;
     simulation.verify_histories()?;
-    // The pauses have ended. A subscriber that is still behind would need the archive.
     simulation.require_progress()?;
+    // A subscriber that is still behind would need the archive.
+    simulation.wait_for_subscribers()?;
     simulation.require_convergence()?;
     simulation.require_health()?;
 

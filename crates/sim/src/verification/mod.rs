@@ -83,6 +83,18 @@ impl Simulation {
         }
     }
 
+    /// Lets the subscribers receive the known outputs, also those of paused workloads.
+    pub fn wait_for_subscribers(&mut self) -> Result<(), Violation> {
+        let have_received = |simulation: &Self| {
+            let mut workloads = simulation.history.workloads.iter().enumerate();
+            workloads.all(|(workload, history)| {
+                simulation.traffic.has_delivered(workload, history.tails.output)
+            })
+        };
+        // Outputs that were trimmed never arrive.
+        self.run_until(MAX_STALL, have_received).map(drop)
+    }
+
     pub fn fetch_cluster_map(&mut self) -> Result<Option<ClusterMap>, Violation> {
         let request = Request::Metadata(MetadataRequest::GetClusterMap);
         Ok(
