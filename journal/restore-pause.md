@@ -35,8 +35,27 @@ keys' lifetime it would have predicted a save for a duplicate, which fails an as
 The reverse risk remains: a capture that was really late also precedes its expiry if it arrives during the pause. The cluster cannot tell it
 from a resend, so the runbook admits only resends.
 
-A message that a resent input sends is saved after the resumption, so it follows its receiver's overdue timers. Holding those until
-every such message has arrived needs a second phase that ends on all shards together, and is not built.
+## The drain
+
+The first version ended the pause in one step. A message that a resent input sent was then saved after the resumption, and followed
+its receiver's overdue timers: 36 of 40 acknowledged, forwarded captures expired on a real cluster.
+
+| Option | Verdict |
+|---|---|
+| A message inherits the mark of its cause | The receiver's timer input is appended first, and fires the timer before the message arrives |
+| Fold during the whole pause | Producers could no longer resend in any order, and an end still needs a termination test |
+| Hold the timers for a fixed time | Wrong for any backlog that takes longer |
+| Refuse appends during the drain | Guarantees an end under traffic, but one endless chain of messages would stop every producer |
+| A drain that ends after two idle rounds with equal activity counts | Chosen |
+
+One round is not enough: a message can leave a shard that is read late for one that was read early. The counts omit the inputs of paused
+workloads, so `pause APP` is the way out of an endless chain and no option to force the end is needed.
+
+The first design appended no timer input during the drain. A timer that was due before the restored time can send a message too, so those
+timers fire in the drain.
+
+The test is stateless and runs in the client. Gateways run it as well, because `init --resume` leaves no command running. The metadata
+leader could run it instead, but it has no connections to shards.
 
 ## Evidence
 
@@ -48,3 +67,5 @@ Failing seeds of `tailfold-sim --variant restored-payments --count 16`, with one
 | Holding idempotency keys | 9 | A resent input was saved twice |
 | Holding timers | 6 | A captured payment expired |
 | Suspending the prediction | 7 | The leader's assertion failed |
+
+With forwarded captures in that variant, 9 of 16 seeds expire a captured payment if the pause ends without the drain.

@@ -28,7 +28,8 @@ pub struct RestoreArguments {
     /// The region of the backup's bucket [default: --archive-region]
     #[arg(long, value_name = "REGION", requires = "restore_from")]
     restore_region: Option<String>,
-    /// Do not start paused. Timers then fire before producers can resend the lost inputs
+    /// Do not wait for `resume --all`. Timers then fire as soon as the backup's inputs and messages
+    /// are processed, before producers can resend the lost inputs
     #[arg(long, requires = "restore_from")]
     pub resume: bool,
 }
@@ -118,7 +119,10 @@ impl RestoreReport {
                 "The cluster starts paused: it saves appends, and processes no input or timer.\n\
                      Have producers resend the lost period, and then run `tailfold resume --all`.\n"
             }
-            false => "",
+            false => {
+                "Timers fire once the backup's inputs and messages are processed.\n\
+                     Admit traffic after `tailfold status --check` passes.\n"
+            }
         };
         format!(
             "Restored cluster {source_cluster_id} as of {restored_time}.\n\

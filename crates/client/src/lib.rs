@@ -52,6 +52,7 @@ mod portable_producer;
 mod producer;
 mod reads;
 mod releases;
+mod restore_pause;
 mod subscription;
 mod subscription_budget;
 
@@ -71,6 +72,7 @@ pub use live_query::{LiveState, QueryError};
 pub use portable_producer::PortableProducer;
 pub use producer::{PendingAppend, Producer};
 pub use releases::CopyOptions;
+pub use restore_pause::{DRAIN_REMEDY, RestoreProgress, describe_drain, list_app_names};
 pub use subscription::{Start, SubscribeOptions, Subscription};
 
 pub use self::core::OutputChunk;

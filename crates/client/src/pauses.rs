@@ -35,24 +35,6 @@ impl Client {
         self.issue_directive(app_name, key, DirectiveAction::Resume, actor).await
     }
 
-    /// Ends the pause in which a restored cluster starts, and no other pause. Returns once every
-    /// shard has done so, with whether the cluster had that pause before the call.
-    pub async fn resume_cluster(&self, actor: Option<String>) -> Result<bool, Error> {
-        let map = self.fetch_cluster_map().await?;
-        if map.active_version < FormatVersion::V3 {
-            return Ok(false);
-        }
-        self.apply_change(Change::EndRestorePause, actor).await?;
-        let find_resumption = |response| {
-            let status = expect_variant!(response, ShardResponse::Status)?;
-            Ok((status.restore_pause.is_none() && !status.has_pending_review).then_some(()))
-        };
-        let shards = map.list_shards().collect();
-        self.wait_for_shards("the request", shards, ShardRequest::GetStatus, find_resumption)
-            .await?;
-        Ok(map.restore_pause.is_some())
-    }
-
     /// Like [`Self::resume_workloads`], and rejects the input or timer at which `key` is paused.
     /// Without a key, rejects each one whose fault caused a pause.
     pub async fn skip_inputs(

@@ -20,6 +20,7 @@ use tailfold_protocol::{
     backup::RestoreConfig,
     cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
+    restore_pause::RestorePhase,
     version::FormatVersion,
 };
 use tailfold_transport::{
@@ -316,9 +317,12 @@ fn build_cluster_map(
             ));
         }
         map = map.succeed_map(source_map);
-        if !settings.skips_restore_pause {
-            map.start_restore_pause(config.time);
-        }
+        let phase = if settings.skips_restore_pause {
+            RestorePhase::Draining
+        } else {
+            RestorePhase::Paused
+        };
+        map.start_restore_pause(config.time, phase);
         map.origin_cluster_id.get_or_insert_with(|| config.sources[0].cluster_id.clone());
     }
     map.nodes = nodes.iter().map(describe_node).collect();

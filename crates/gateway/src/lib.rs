@@ -20,6 +20,7 @@ mod limits;
 pub mod lines;
 mod node;
 mod record_search;
+mod restore_drain;
 mod routes;
 mod server;
 pub mod tokens;

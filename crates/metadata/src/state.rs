@@ -9,6 +9,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     limits::MAX_NAME_BYTES,
     metadata::Change,
+    restore_pause::RestorePhase,
     text::format_duration,
     version::FormatVersion,
 };
@@ -85,6 +86,12 @@ impl MetadataState {
             }
             Change::ActivateVersion { version, map_version } => {
                 activate_version(&mut map, *version, *map_version)?
+            }
+            Change::StartRestoreDrain => {
+                if let Some(pause) = &mut map.restore_pause {
+                    pause.phase = RestorePhase::Draining;
+                }
+                "started to process the inputs of the restored cluster".into()
             }
             Change::EndRestorePause => {
                 map.restore_pause = None;

@@ -11,6 +11,7 @@ use crate::{
     AppId, DeploymentId, Digest, DirectiveId, Error, GroupId, LaneId, NodeId, Role, Timestamp,
     access::{Action, Grant, Scope},
     machine::Target,
+    restore_pause::{RestorePause, RestorePhase},
     version::{FormatVersion, since_v2},
 };
 
@@ -47,9 +48,9 @@ pub struct ClusterMap {
     /// After a restore, the id of the cluster that began this history. Cursors name that one.
     #[serde(default, with = "since_v2")]
     pub origin_cluster_id: Option<String>,
-    /// The restored time, until an operator ends the pause in which a restored cluster starts.
+    /// The pause in which a restored cluster starts, until its drain is complete.
     #[serde(default, with = "crate::version::since_v3")]
-    pub restore_pause: Option<Timestamp>,
+    pub restore_pause: Option<RestorePause>,
 }
 
 /// For how long history and idempotency keys are kept.
@@ -144,11 +145,11 @@ impl ClusterMap {
         }
     }
 
-    /// Makes the cluster that is restored to `restored_time` start paused. That needs format
-    /// version 3, which every node of a new cluster supports.
-    pub fn start_restore_pause(&mut self, restored_time: Timestamp) {
+    /// Makes the cluster that is restored to `restored_time` start in `phase`. That needs
+    /// format version 3, which every node of a new cluster supports.
+    pub fn start_restore_pause(&mut self, restored_time: Timestamp, phase: RestorePhase) {
         self.active_version = self.active_version.max(FormatVersion::V3);
-        self.restore_pause = Some(restored_time);
+        self.restore_pause = Some(RestorePause { restored_time, phase });
     }
 
     /// Returns the shard whose hash range contains the workload.

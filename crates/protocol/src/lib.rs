@@ -31,6 +31,7 @@ pub mod records;
 pub mod relay;
 pub mod release;
 pub mod replication;
+pub mod restore_pause;
 pub mod shard;
 pub mod snapshot_points;
 pub mod step;

@@ -125,8 +125,11 @@ pub enum Change {
         name: String,
         allow_non_idempotent: bool,
     },
-    /// Ends the pause in which a restored cluster starts. Has no effect on any other pause.
+    /// Ends the pause in which a restored cluster starts, once the sender has found its drain
+    /// complete. Has no effect on any other pause.
     EndRestorePause,
+    /// Lets a restored cluster process its inputs and messages while it still holds its timers.
+    StartRestoreDrain,
 }
 
 /// The result of a [`MetadataRequest`].

@@ -303,12 +303,9 @@ pub struct ShardStatus {
     pub waits: Option<Vec<Wait>>,
     #[serde(default, with = "crate::version::since_v3")]
     pub producer_warnings: crate::kafka::warnings::ProducerWarnings,
-    /// The restored time, while the pause in which a restored cluster starts lasts in this shard.
+    /// Present while the pause in which a restored cluster starts lasts in this shard.
     #[serde(default, with = "crate::version::since_v3")]
-    pub restore_pause: Option<Timestamp>,
-    /// Whether a resumption or a deployment has yet to reach some paused workloads.
-    #[serde(default, with = "crate::version::since_v3")]
-    pub has_pending_review: bool,
+    pub restore_pause: Option<crate::restore_pause::RestoreStatus>,
 }
 
 /// The length of [`ShardStatus::latency_counts`].

@@ -9,6 +9,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
+    restore_pause::RestorePhase,
     version::FormatVersion,
 };
 use tailfold_service::Context;
@@ -39,6 +40,7 @@ pub struct ConfigurationSync {
     /// The shard time at which a review of pauses was last proposed.
     review_proposed_at: Timestamp,
     proposed_retention_version: u64,
+    has_proposed_drain: bool,
     has_proposed_resumption: bool,
     /// The map version and the count of stored applications with which the directory was compared.
     compared_directory: (u64, usize),
@@ -68,11 +70,18 @@ impl ConfigurationSync {
             proposals.push_command(Command::SetRetention { map_version, retention });
         }
         // No node has a map that is older than the restored cluster's first one.
-        if state.restore_pause.is_some()
-            && map.restore_pause.is_none()
-            && !std::mem::replace(&mut self.has_proposed_resumption, true)
-        {
-            proposals.push_command(Command::EndRestorePause { map_version: map.version });
+        let map_version = map.version;
+        match (state.restore_pause, map.restore_pause.map(|pause| pause.phase)) {
+            (Some(_), None) if !std::mem::replace(&mut self.has_proposed_resumption, true) => {
+                proposals.push_command(Command::EndRestorePause { map_version });
+            }
+            (Some(pause), Some(RestorePhase::Draining))
+                if pause.phase == RestorePhase::Paused
+                    && !std::mem::replace(&mut self.has_proposed_drain, true) =>
+            {
+                proposals.push_command(Command::StartRestoreDrain { map_version });
+            }
+            _ => {}
         }
         if let Some(app) = state.find_pending_review()
             && std::mem::replace(&mut self.review_proposed_at, state.time) != state.time

@@ -20,6 +20,7 @@ mod proposals;
 mod reads;
 mod recovery_report;
 mod relay;
+mod restore_status;
 mod scans;
 mod status;
 mod step_wait;

@@ -115,8 +115,7 @@ impl Describer<'_, '_> {
             throttles: self.list_throttles(),
             lagging_workloads: self.list_lagging(),
             waits: Some(self.list_waits()),
-            restore_pause: state.restore_pause,
-            has_pending_review: state.find_pending_review().is_some(),
+            restore_pause: self.describe_restore_pause(),
         }
     }
 

@@ -37,19 +37,19 @@ impl TimerScheduler {
     ) -> Option<MonotonicTime> {
         let Credit { now, state, .. } = *credit;
         let table = &state.workloads.effect_rows.timers;
-        table.list_next_deadlines().next().filter(|_| state.restore_pause.is_none())?;
+        state.list_unheld_deadlines().next()?;
         let Some(time) = context.consensus.get_majority_time(context.now) else {
             return Some(now + RETRY_INTERVAL);
         };
         // A due timer needs no wake time: the entry that applies a batch or returns credit causes a poll.
-        let wake_times = table.list_next_deadlines().filter_map(|(app, deadline)| {
+        let wake_times = state.list_unheld_deadlines().filter_map(|(app, deadline)| {
             if deadline > time {
                 return Some(now + deadline.duration_since(time).min(MAX_WAIT));
             }
             let unapplied = self.0.entry(app).or_default();
             let count = credit.get_timer_credit(app).saturating_sub(unapplied.timers.len());
             if !proposals.has_queued_timers(app) {
-                let due = table.list_due_timers(app, time);
+                let due = table.list_due_timers(app, state.get_timer_cutoff(time));
                 let new =
                     Vec::from_iter(due.filter(|timer| unapplied.timers.insert(*timer)).take(count));
                 for timers in new.chunks(MAX_BATCH_COUNT).map(<[_]>::to_vec) {

@@ -44,7 +44,7 @@ impl Describer<'_, '_> {
             .collect()
     }
 
-    fn list_input_waits(&self) -> impl Iterator<Item = Wait> {
+    pub fn list_input_waits(&self) -> impl Iterator<Item = Wait> {
         self.summary.progress.iter().filter_map(|(&app, progress)| {
             let (_, index) = progress.oldest_input?;
             let InputWait { duration, blocker, .. } =
@@ -62,9 +62,8 @@ impl Describer<'_, '_> {
 
     fn list_timer_waits(&self) -> impl Iterator<Item = Wait> {
         let (timers, time) = (&self.state.workloads.effect_rows.timers, self.get_shard_time());
-        timers.list_next_deadlines().filter_map(move |(app, deadline)| {
-            let (index, _) = (timers.list_due_timers(app, time).next())
-                .filter(|_| self.state.restore_pause.is_none())?;
+        self.state.list_unheld_deadlines().filter_map(move |(app, deadline)| {
+            let (index, _) = timers.list_due_timers(app, time).next()?;
             Some(Wait {
                 app,
                 kind: WaitKind::Timer,

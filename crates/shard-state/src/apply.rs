@@ -178,6 +178,7 @@ impl ShardState {
                 Command::Directives { app, previous, last, directives } => {
                     self.apply_directives(app, (previous, last), &directives, observer);
                 }
+                Command::StartRestoreDrain { .. } => self.start_restore_drain(observer),
                 Command::EndRestorePause { .. } => self.end_restore_pause(observer),
                 Command::ReviewPauses { app } => self.review_pauses(app, observer),
                 Command::InvalidModule { workload, revision, deployment, reason } => {
@@ -388,7 +389,7 @@ impl ShardState {
         self.admit_input(index, observer);
         let mut marked_cause = Vec::new();
         let cause = match self.restore_pause {
-            Some(restored_time) => cause.mark_restored(restored_time, &mut marked_cause),
+            Some(pause) => cause.mark_restored(pause.restored_time, &mut marked_cause),
             None => cause,
         };
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");

@@ -146,6 +146,10 @@ pub enum Command {
         workload: WorkloadIndex,
         revision: Revision,
     },
+    /// The restore pause of the cluster map `map_version` is draining.
+    StartRestoreDrain {
+        map_version: u64,
+    },
 }
 
 impl Command {
@@ -169,6 +173,7 @@ impl Command {
             Self::Deploy { deployment, .. } => Some(deployment.created_at),
             // From format version 2, these are at least the time of their change.
             Self::Directives { last: DirectiveId(micros), .. }
+            | Self::StartRestoreDrain { map_version: micros }
             | Self::EndRestorePause { map_version: micros }
             | Self::SetRetention { map_version: micros, .. }
             | Self::SetDirectory { map_version: micros, .. } => {

@@ -103,6 +103,7 @@ impl SpeculativeInputs {
             | Command::Kafka(_)
             | Command::Directives { .. }
             | Command::ReviewPauses { .. }
+            | Command::StartRestoreDrain { .. }
             | Command::EndRestorePause { .. }
             | Command::InvalidModule { .. }
             | Command::BeginBranch { .. }
@@ -141,7 +142,7 @@ impl SpeculativeInputs {
                 }
                 _ => self.predict_append(state, entry.time, append, &mut visit),
             };
-            // The pause of a restore folds nothing, and its end expires idempotency keys.
+            // The pause of a restore marks inputs, and its end expires idempotency keys.
             if state.restore_pause.is_some()
                 || !(entry.appends.iter().all(predict_append) && entry.is_certain)
             {

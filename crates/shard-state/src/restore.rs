@@ -4,11 +4,15 @@
 //!
 //! While `restore_pause` is set:
 //!
-//! - No step commits, no timer fires and no idempotency key expires.
-//! - Each saved input has a mark with the restored time, so that it precedes the timers that became
-//!   due after that time.
+//! - No idempotency key expires, and no timer that became due after the restored time fires.
+//! - Each saved input has a mark with the restored time, so that it precedes those timers.
+//! - Before the drain, no step commits and no timer fires.
 
-use tailfold_protocol::{AppId, cluster::ClusterMap};
+use tailfold_protocol::{
+    AppId, Timestamp,
+    cluster::ClusterMap,
+    restore_pause::{RestorePause, RestorePhase},
+};
 
 use crate::{apply::ApplyObserver, state::ShardState};
 
@@ -19,19 +23,56 @@ impl ShardState {
     /// have reached.
     pub fn adopt_cluster(&mut self, map: &ClusterMap) -> u32 {
         self.placement = Default::default();
-        if let Some(restored_time) = map.restore_pause {
+        if let Some(pause) = map.restore_pause {
             self.activate_version(map.active_version);
-            // A source that was itself paused has fired no timer since its own restored time.
-            self.restore_pause.get_or_insert(restored_time);
+            // A source that was itself paused has held the timers after its own restored time.
+            let restored_time = self.restore_pause.unwrap_or(pause).restored_time;
+            self.restore_pause = Some(RestorePause { restored_time, phase: RestorePhase::Paused });
         }
         self.history.get_override_count() + 1
     }
 
-    pub(crate) fn end_restore_pause(&mut self, observer: &mut impl ApplyObserver) {
-        if self.restore_pause.take().is_some() {
+    #[inline]
+    pub fn is_in_restore_phase(&self, phase: RestorePhase) -> bool {
+        self.restore_pause.is_some_and(|pause| pause.phase == phase)
+    }
+
+    /// Returns the latest deadline of the timers that can fire at `time`.
+    pub fn get_timer_cutoff(&self, time: Timestamp) -> Timestamp {
+        match self.restore_pause {
+            None => time,
+            Some(RestorePause { phase: RestorePhase::Paused, .. }) => Timestamp(i64::MIN),
+            Some(RestorePause { restored_time, .. }) => time.min(restored_time),
+        }
+    }
+
+    /// Returns each application's earliest deadline, unless a restore's pause holds that timer.
+    pub fn list_unheld_deadlines(&self) -> impl Iterator<Item = (AppId, Timestamp)> {
+        let deadlines = self.workloads.effect_rows.timers.list_next_deadlines();
+        deadlines.filter(|(_, deadline)| *deadline <= self.get_timer_cutoff(*deadline))
+    }
+
+    /// Counts a step of `app` that has sent messages, or an input that `app` can process.
+    #[inline]
+    pub(crate) fn record_drain_activity(&mut self, app: AppId) {
+        if self.is_in_restore_phase(RestorePhase::Draining) {
+            *self.drain_activity_counts.entry(app).or_default() += 1;
+        }
+    }
+
+    pub(crate) fn start_restore_drain(&mut self, observer: &mut impl ApplyObserver) {
+        if let Some(RestorePause { phase: phase @ RestorePhase::Paused, .. }) =
+            &mut self.restore_pause
+        {
+            *phase = RestorePhase::Draining;
             for app in (0..self.deployments.len() as u32).map(AppId) {
                 self.start_review(app, observer);
             }
         }
+    }
+
+    pub(crate) fn end_restore_pause(&mut self, observer: &mut impl ApplyObserver) {
+        self.start_restore_drain(observer);
+        (self.restore_pause, self.drain_activity_counts) = Default::default();
     }
 }

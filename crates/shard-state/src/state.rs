@@ -1,9 +1,12 @@
 //! A shard's replicated state, apart from the records in its store.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex, agent::Placement,
-    cluster::Retention, deployment::Deployment, records::WorkloadRefusal, version::FormatVersion,
+    cluster::Retention, deployment::Deployment, records::WorkloadRefusal,
+    restore_pause::RestorePause, version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -50,9 +53,12 @@ pub struct ShardState {
     /// By application id. An application without an entry has the default.
     pub applications: Vec<ApplicationControl>,
     pub channels: Channels,
-    /// The restored time, while the pause in which a restored cluster starts lasts.
+    /// The pause in which a restored cluster starts.
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
-    pub restore_pause: Option<Timestamp>,
+    pub restore_pause: Option<RestorePause>,
+    /// Empty outside that pause. See `RestoreStatus::activity_counts`.
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub drain_activity_counts: BTreeMap<AppId, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

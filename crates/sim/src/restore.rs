@@ -11,7 +11,10 @@ mod status;
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
-use tailfold_protocol::{NodeId, Role, Timestamp, backup::BackupRequest, cluster::ClusterMap};
+use tailfold_protocol::{
+    NodeId, Role, Timestamp, backup::BackupRequest, cluster::ClusterMap,
+    restore_pause::RestorePhase,
+};
 
 use self::{
     points::{RestorePoint, convert_error, prepare_restore},
@@ -178,10 +181,10 @@ impl Simulation {
         configure_backup(&mut config, bucket, &mut scheduler);
         let mut map = ClusterMap::clone(&config.initial_map).succeed_map(&restore.source_map);
         if self.profile.variant.has_payments() {
-            map.start_restore_pause(restore.config.time);
+            map.start_restore_pause(restore.config.time, RestorePhase::Paused);
             self.payments.record_restore(restore.config.time);
         } else if self.profile.variant.has_transfers() {
-            map.start_restore_pause(restore.config.time);
+            map.start_restore_pause(restore.config.time, RestorePhase::Paused);
         }
         config.initial_map = map.into();
         (config.restore, self.restores.initial_objects) = (Some(restore.config), objects);

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tailfold_client::ClusterStatus;
+use tailfold_client::{ClusterStatus, DRAIN_REMEDY, describe_drain, list_app_names};
 use tailfold_protocol::{
     cluster::ClusterMap,
     fault::FaultKind,
     pause::{ApplicationStatus, Pause, PauseCause},
     relay::UndeliveredMessage,
+    restore_pause::RestorePhase,
     shard::WorkloadInfo,
 };
 use utoipa::ToSchema;
@@ -251,7 +252,14 @@ pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> 
 }
 
 pub(super) fn diagnose_restore_pause(status: &ClusterStatus) -> Option<Problem> {
-    let restored_time = status.shards.iter().flatten().find_map(|shard| shard.restore_pause)?;
+    let shards = status.shards.iter().flatten();
+    let pauses = Vec::from_iter(shards.filter_map(|shard| shard.restore_pause.as_ref()));
+    let restored_time = pauses.first()?.pause.restored_time;
+    if status.cluster_map.restore_pause.is_none_or(|pause| pause.phase == RestorePhase::Draining) {
+        let busy_apps = pauses.iter().flat_map(|pause| pause.busy_apps.iter().copied());
+        let cause = describe_drain(&list_app_names(&status.cluster_map, busy_apps));
+        return Some(Problem::new(cause, DRAIN_REMEDY));
+    }
     let cause = format!(
         "The cluster was restored to {restored_time} and is paused: it saves appends, and \
          processes no input or timer."

@@ -45,7 +45,7 @@ pub struct ClusterReport {
     pub format_version: VersionReport,
     /// Null without an archive, before format version 2, and while a group has no leader.
     pub backup: Option<BackupReport>,
-    /// Whether the cluster was restored and waits for `tailfold resume --all`.
+    /// Whether the cluster was restored, and `tailfold resume --all` has not ended its pause.
     pub has_restore_pause: bool,
     /// After a restore, the files that replicas have not yet copied to their disks.
     pub remote_file_count: u64,

@@ -173,7 +173,11 @@ class Client:
         send_request("POST", _build_path(app, None, "/resume", key=key, skip_input=skip_input))
 
     def resume_cluster(self) -> None:
-        """Ends the pause in which a restored cluster starts. Other pauses remain."""
+        """Ends the pause in which a restored cluster starts. Other pauses remain.
+
+        The pending inputs and their messages are processed before the overdue timers. If some are
+        still pending at the timeout, the error names their applications, and the pause ends later.
+        """
         self._send_request("POST", "/v1/resume")
 
     def get_pause(self, app: str, key: str) -> Pause | None:

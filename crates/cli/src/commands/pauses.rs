@@ -2,7 +2,11 @@
 
 use serde::Serialize;
 use tailfold_client::Client;
-use tailfold_protocol::pause::{Incident, PauseCause};
+use tailfold_protocol::{
+    AppId, Error,
+    pause::{Incident, PauseCause},
+    restore_pause::RestorePhase,
+};
 
 use crate::{
     connection::ClusterArguments,
@@ -30,7 +34,7 @@ pub struct ResumeArguments {
     /// The workload [default: all of the application]
     key: Option<String>,
     /// End the pause in which a restored cluster starts, after producers have resent the lost
-    /// inputs. Other pauses remain
+    /// inputs. Those and their messages precede the overdue timers. Other pauses remain
     #[arg(long, conflicts_with_all = ["app", "skip_input"])]
     all: bool,
     /// Reject the input or timer at which the workload is paused. Without a key, reject each one whose
@@ -50,11 +54,7 @@ struct Confirmation<'a> {
     is_paused: bool,
 }
 
-pub async fn note_absent_workload(
-    client: &Client,
-    app: &str,
-    key: &str,
-) -> Result<(), tailfold_protocol::Error> {
+pub async fn note_absent_workload(client: &Client, app: &str, key: &str) -> Result<(), Error> {
     if client.describe_workload(client.find_application(app).await?, key).await?.is_none() {
         print_note(&format!("workload {key:?} has no inputs yet"));
     }
@@ -89,8 +89,33 @@ struct ClusterConfirmation {
     was_paused: bool,
 }
 
+/// Names the applications whose inputs or messages the drain has not waited for.
+async fn note_undrained_work(client: &Client) -> anyhow::Result<()> {
+    let map = client.fetch_cluster_map().await?;
+    for (app, application) in (0..).map(AppId).zip(&map.applications) {
+        let status = match client.describe_application(app).await {
+            Err(Error::UnknownApplication(_)) => continue,
+            status => status?,
+        };
+        let (name, input_count) = (&application.name, status.paused_input_count);
+        let message_count: u64 =
+            status.effects.undelivered.iter().map(|message| message.waiting_count).sum();
+        if input_count + message_count > 0 {
+            print_note(&format!(
+                "{name} has {input_count} inputs in paused workloads and {message_count} \
+                 undeliverable messages; its messages can follow their receivers' overdue timers"
+            ));
+        }
+    }
+    Ok(())
+}
+
 async fn resume_cluster(cluster: &ClusterArguments, output: OutputArguments) -> anyhow::Result<()> {
-    let was_paused = cluster.connect_client().await?.resume_cluster(None).await?;
+    let client = cluster.connect_client().await?;
+    let was_paused = client.resume_cluster(None).await?;
+    if was_paused {
+        note_undrained_work(&client).await?;
+    }
     output.print_result(&ClusterConfirmation { was_paused }, |_| {
         let result = if was_paused {
             "Ended the restored cluster's pause."
@@ -108,7 +133,7 @@ async fn describe_remaining_pause(
     key: Option<&str>,
 ) -> anyhow::Result<Option<String>> {
     let map = client.fetch_cluster_map().await?;
-    if map.restore_pause.is_some() {
+    if map.restore_pause.is_some_and(|pause| pause.phase == RestorePhase::Paused) {
         return Ok(Some(format!("no input is processed yet: {}", PauseCause::Restore)));
     }
     let app_id = map.find_application(app)?;

@@ -136,17 +136,25 @@ pub(super) async fn resume_workloads(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Shorter than the timeouts of clients, so that they receive the error that names the pending work.
+const DRAIN_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// End the pause in which a restored cluster starts
 #[utoipa::path(
     post, path = "/v1/resume", tag = "administration",
-    responses((status = 200, body = Object, description = "`was_paused`. Other pauses remain"))
+    responses((status = 200, body = Object, description = "`was_paused`, once the pending inputs and messages are processed. Other pauses remain"))
 )]
 pub(super) async fn resume_cluster(
     caller: Caller,
     _: Query<NoParameters>,
 ) -> Result<Json<serde_json::Value>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
-    let was_paused = caller.gateway.client.resume_cluster(caller.get_actor()).await?;
+    let was_paused = caller
+        .gateway
+        .client
+        .with_timeout(DRAIN_TIMEOUT)
+        .resume_cluster(caller.get_actor())
+        .await?;
     Ok(Json(serde_json::json!({"was_paused": was_paused})))
 }
 

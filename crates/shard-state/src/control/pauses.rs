@@ -5,6 +5,7 @@ use tailfold_protocol::{
     fault::SKIP_REASON,
     pause::{Directive, DirectiveAction, Incident, Pause, PauseCause, Revision, Skip},
     release::Releases,
+    restore_pause::RestorePhase,
     timer::FoldPoint,
 };
 
@@ -22,7 +23,7 @@ impl ShardState {
         pause.cloned().or_else(|| {
             let cause = self.find_imposed_pause(workload)?;
             let paused_at = match cause {
-                PauseCause::Restore => self.restore_pause?,
+                PauseCause::Restore => self.restore_pause?.restored_time,
                 _ => self.find_control(workload.app)?.paused_at,
             };
             Some(Pause { paused_at, ..self.build_pause(workload, cause) })
@@ -42,7 +43,7 @@ impl ShardState {
         if control.is_some_and(|app| app.is_paused_by_operator(&workload.key)) {
             return Some(PauseCause::Operator);
         }
-        self.restore_pause.map(|_| PauseCause::Restore)
+        self.is_in_restore_phase(RestorePhase::Paused).then_some(PauseCause::Restore)
     }
 
     fn is_pause_over(&self, workload: &Workload, pause: &Pause) -> bool {
@@ -66,7 +67,9 @@ impl ShardState {
         let workload = &self.workloads[index];
         let app = workload.app;
         if !workload.is_paused() {
-            let Some(cause) = self.find_imposed_pause(workload) else { return };
+            let Some(cause) = self.find_imposed_pause(workload) else {
+                return self.record_drain_activity(app);
+            };
             self.set_pause(index, Some(cause), observer);
         }
         self.counters.paused_input_count += 1;
@@ -131,7 +134,7 @@ impl ShardState {
         }
     }
 
-    /// Lets the paused workloads of `app` see a new deployment, or the end of a restore's pause.
+    /// Lets the paused workloads of `app` see a new deployment, or the start of a restore's drain.
     pub(crate) fn start_review(&mut self, app: AppId, observer: &mut impl ApplyObserver) {
         if self.workloads.incidents.count_paused(app) > 0 {
             self.get_control_mut(app).review_cursor = Some(WorkloadIndex(0));

@@ -113,6 +113,7 @@ impl ShardState {
         let earlier = workload.timers.as_ref().filter(|_| step.expected.timer_count > 0);
         let mut next_message = (0, earlier.map_or(0, |timers| timers.sent_count));
         let mut cause = Vec::with_capacity(EncodedCause::MAX_BYTES);
+        let mut has_sent = false;
         for (input_index, effect) in step.effects.decode().flatten() {
             let offset = step.expected.next_input_offset + u64::from(input_index);
             match effect {
@@ -143,8 +144,12 @@ impl ShardState {
                     let id = MessageId { sent_at: self.time, index: 0 };
                     let message = GuestMessage { id, key, cause: EncodedCause(&cause), data };
                     self.channels.outbox.push_message(&mut rows.messages, app, receiver, message);
+                    has_sent = true;
                 }
             }
+        }
+        if has_sent {
+            self.record_drain_activity(app);
         }
         if let Some(timers) = step.timers {
             let sent_count = if next_message.0 == step.input_count { next_message.1 } else { 0 };
@@ -163,17 +168,18 @@ impl ShardState {
 
     /// Removes the timer from the table if it is due.
     fn take_due_timer(&mut self, index: WorkloadIndex, timer_id: TimerId) -> Option<NextTimer> {
+        let cutoff = self.get_timer_cutoff(self.time);
         let table = &mut self.workloads.effect_rows.timers;
         if let Some(&Timer { deadline, set_by, .. }) = table.find_timer(index, timer_id) {
-            return (deadline <= self.time).then(|| {
+            return (deadline <= cutoff).then(|| {
                 table.remove_timer(index, timer_id);
                 NextTimer { timer_id, deadline, set_by }
             });
         }
         let WorkloadTimers { summary, sent_count } =
             **self.workloads.get(index)?.timers.as_ref()?;
-        let due = (summary.next)
-            .filter(|next| next.timer_id == timer_id && next.deadline <= self.time)?;
+        let due =
+            (summary.next).filter(|next| next.timer_id == timer_id && next.deadline <= cutoff)?;
         let summary = TimerSummary { next: None, ..summary };
         self.set_timers(index, WorkloadTimers { summary, sent_count });
         Some(due)
@@ -186,9 +192,6 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) {
-        if self.restore_pause.is_some() {
-            return;
-        }
         let mut cause = Vec::new();
         for &(index, timer_id) in timers {
             if let Some(NextTimer { deadline, set_by, .. }) = self.take_due_timer(index, timer_id) {

@@ -101,7 +101,7 @@ fn a_restore_pause_holds_steps_and_keys_until_it_ends_and_ends_no_other_pause() 
     cluster.deploy_module(2);
     cluster.shard.append_inputs(1);
     let mut map = cluster::ClusterMap::new(1, 1, Default::default());
-    map.start_restore_pause(cluster.shard.state.time);
+    map.start_restore_pause(cluster.shard.state.time, restore_pause::RestorePhase::Paused);
     // A checkpoint of version 2, as in a backup of release 0.2, cannot hold the pause.
     cluster.shard.state.active_version = FormatVersion::V2;
     cluster.shard.state.adopt_cluster(&map);
@@ -118,9 +118,13 @@ fn a_restore_pause_holds_steps_and_keys_until_it_ends_and_ends_no_other_pause() 
     cluster.apply_directive(Some("other"), DirectiveAction::Pause);
     assert_eq!(cluster.count_paused(), [2, 3, 0]);
 
-    cluster.shard.apply_command(Command::EndRestorePause { map_version: 2 });
+    cluster.shard.apply_command(Command::StartRestoreDrain { map_version: 2 });
+    cluster.shard.restart_from_checkpoint();
     assert_eq!((cluster.count_paused(), cluster.list_pending()), ([1, 1, 2], vec![(2, 1)]));
     assert_eq!(cluster.fold_inputs(1), StepVerdict::Committed);
+    assert_eq!(cluster.shard.append_record("merchant", b"first", b"input"), resend);
+
+    cluster.shard.apply_command(Command::EndRestorePause { map_version: 3 });
     let reuse = cluster.shard.append_record("merchant", b"first", b"input");
     assert_eq!(reuse, AppendOutcome::Saved { offset: InputOffset(2) });
 }

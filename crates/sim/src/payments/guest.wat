@@ -1,6 +1,7 @@
 ;; An input has three 32-bit fields: an action, a payment id, and a duration in microseconds.
 ;; Action 1 authorizes a payment for that duration, and action 2 captures it, which sends a message
 ;; with action 3 to another account. That account rejects the message at every third offset.
+;; Action 4 forwards a capture to its account, through as many other workloads as its third field says.
 ;;
 ;; Memory: 0 one status for each payment, as in mod.rs; 4096 the input; 4112 the sender; 4500 a key.
 (module
@@ -21,10 +22,22 @@
     (i32.store8 (local.get $id) (i32.or (i32.or (call $get_status (local.get $id)) (local.get $flag))
       (select (i32.const 128) (i32.const 0) (i32.and (call $get_status (local.get $id)) (local.get $flag))))))
 
+  (func $forward_capture (param $id i32) (param $hop_count i32)
+    (if (local.get $hop_count)
+      (then
+        (i32.store (i32.const 4104) (i32.sub (local.get $hop_count) (i32.const 1)))
+        (i32.store8 (i32.const 4500) (i32.add (i32.const 112) (local.get $hop_count))))
+      (else
+        (i32.store (i32.const 4096) (i32.const 2))
+        (i32.store8 (i32.const 4500) (i32.add (i32.const 97) (i32.and (local.get $id) (i32.const 3))))))
+    (call $send (i32.const 4512) (i32.const 8) (i32.const 4500) (i32.const 1) (i32.const 4096) (i32.const 12)))
+
   (func (export "apply") (param i32) (param $offset i64) (param $time i64)
     (local $id i32)
     (call $read (i32.const 4096))
     (local.set $id (i32.load (i32.const 4100)))
+    (if (i32.eq (i32.load (i32.const 4096)) (i32.const 4))
+      (then (call $forward_capture (local.get $id) (i32.load (i32.const 4104))) (return)))
     (block $receive (block $capture (block $authorize
       (br_table $authorize $authorize $capture $receive (i32.load (i32.const 4096))))
       (call $set_flag (local.get $id) (i32.const 1))

@@ -1,5 +1,6 @@
-//! The variants `payments` and `restored-payments`: authorizations that expire, captures that send
-//! messages, receivers that reject some of them, and an operator who redrives at any time.
+//! The variants `payments` and `restored-payments`: authorizations that expire, direct and forwarded
+//! captures that send messages, receivers that reject some of them, and an operator who redrives
+//! at any time.
 //!
 //! Producers and operators are tasks on the production `Client`. Once every fault is redriven, each
 //! captured payment must be credited exactly once, with its sender. After a restore and the
@@ -41,6 +42,9 @@ const APP: AppId = AppId(1);
 const APP_NAME: &str = "payments";
 /// A payment belongs to the account at its id modulo this length.
 const KEYS: [&str; 4] = ["a", "b", "c", "d"];
+/// The action of a capture that reaches its account as a message, and the workload that receives it.
+const FORWARD: u32 = 4;
+const FORWARDER_KEY: &str = "z";
 const MAX_PAYMENT_COUNT: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A copy can be rejected again, so a message can need several redrives.
@@ -105,7 +109,8 @@ pub fn adapt_profile(profile: &mut Profile) {
 /// Retries the input with its idempotency key until it is acknowledged.
 async fn send_input(client: &Client, fields: [u32; 3], sent_inputs: &Mutex<Vec<SentInput>>) {
     let data = &fields.map(u32::to_le_bytes).concat();
-    let key = KEYS[fields[1] as usize % KEYS.len()];
+    let key =
+        if fields[0] == FORWARD { FORWARDER_KEY } else { KEYS[fields[1] as usize % KEYS.len()] };
     loop {
         match client.append(&AppendRecord { app: APP, key, idempotency_key: data, data }).await {
             Ok(receipt) => {
@@ -178,13 +183,17 @@ impl Simulation {
             });
             let (has_capture, sent_inputs) =
                 (scheduler.random.random_bool(0.8), payments.sent_inputs.clone());
+            let capture = match scheduler.random.random_bool(0.5) {
+                true => [FORWARD, id as u32, scheduler.random.random_range(0..4)],
+                false => [2, id as u32, 0],
+            };
             payments.has_capture.push(has_capture);
             self.spawn_client_task(async move |client| {
                 send_input(&client, [1, id as u32, validity.as_micros() as u32], &sent_inputs)
                     .await;
                 if has_capture {
                     sleep(capture_delay).await;
-                    send_input(&client, [2, id as u32, 0], &sent_inputs).await;
+                    send_input(&client, capture, &sent_inputs).await;
                 }
             })
         };

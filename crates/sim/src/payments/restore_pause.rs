@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use tailfold_client::{Client, RestoreProgress};
 use tailfold_protocol::{
     GroupId, Timestamp,
     message::{Request, Response},
     metadata::Change,
     shard::{ShardRequest, ShardResponse},
 };
+use tokio::time::sleep;
 
-use super::{KEYS, Payments, send_input};
+use super::{KEYS, Payments, SETTLEMENT_TIMEOUT, send_input};
 use crate::{
     check::{Violation, ensure, fail},
     simulation::Simulation,
@@ -19,10 +21,18 @@ use crate::{
 const RESEND_OVERLAP: Duration = Duration::from_secs(2);
 /// Exceeds the lifetime of idempotency keys.
 const LONG_PAUSE: Duration = Duration::from_secs(26 * 60 * 60);
+/// Short, so that rounds overlap the messages in flight.
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 impl Payments {
     pub fn record_restore(&mut self, time: Timestamp) {
         self.restored_time = Some(self.restored_time.map_or(time, |earlier| earlier.min(time)));
+    }
+}
+
+async fn wait_for_drain(client: Client) {
+    while !matches!(client.advance_restore_pause(None).await, Ok(RestoreProgress::Ended)) {
+        sleep(DRAIN_POLL_INTERVAL).await;
     }
 }
 
@@ -49,8 +59,26 @@ impl Simulation {
             Conservation,
             "a paused cluster has processed {actual_count} inputs, expected {expected_count}"
         );
-        let request = self.build_change_request(Change::EndRestorePause);
+        self.start_restore_drain()?;
+        // Like a gateway, this task tests for the end of the drain while leaders and agents fail.
+        let task = self.spawn_client_task(wait_for_drain);
+        self.payments.tasks.push(task);
+        self.start_faults();
+        self.run_for(self.profile.fault_duration / 4)?;
+        self.stop_faults()?;
+        self.complete_restore_drain()
+    }
+
+    pub fn start_restore_drain(&mut self) -> Result<(), Violation> {
+        let request = self.build_change_request(Change::StartRestoreDrain);
         self.require_response(GroupId::METADATA, request).map(drop)
+    }
+
+    pub fn complete_restore_drain(&mut self) -> Result<(), Violation> {
+        let task = self.spawn_client_task(wait_for_drain);
+        let has_ended = self.run_until(SETTLEMENT_TIMEOUT, |_| task.is_finished())?;
+        ensure!(has_ended, Liveness, "the drain of the restored cluster does not end");
+        Ok(())
     }
 
     /// Resends each account's inputs after `start` in their order.

@@ -184,8 +184,8 @@ impl Simulation {
             self.start_transfer_operation();
             self.run_for(POLL_INTERVAL / 4)?;
         }
-        let request = self.build_change_request(Change::EndRestorePause);
-        self.require_response(GroupId::METADATA, request).map(drop)
+        self.start_restore_drain()?;
+        self.complete_restore_drain()
     }
 
     /// Redrives or dismisses the open faults. Each redriven input or timer traps again.

@@ -21,8 +21,33 @@ const PAYMENTS: &str = r#"(module
       (else (call $cancel_timer (i64.const 1)) (call $emit (i32.const 0) (i32.const 8)))))
   (func (export "handle_timer") (param i64 i64 i64) (call $emit (i32.const 8) (i32.const 7))))"#;
 
+/// Sends an input whose first byte is `r` on to `forwarder/relay` without that byte, and any other
+/// to `payments/shop`.
+const FORWARDER: &str = r#"(module
+  (import "tailfold" "read" (func $read (param i32)))
+  (import "tailfold" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
+  (memory (export "memory") 1) (data (i32.const 0) "forwarderrelaypaymentsshop")
+  (func (export "apply") (param $size i32) (param i64 i64)
+    (call $read (i32.const 64))
+    (if (i32.eq (i32.load8_u (i32.const 64)) (i32.const 114))
+      (then (call $send (i32.const 0) (i32.const 9) (i32.const 9) (i32.const 5)
+        (i32.const 65) (i32.sub (local.get $size) (i32.const 1))))
+      (else (call $send (i32.const 14) (i32.const 8) (i32.const 22) (i32.const 4)
+        (i32.const 64) (local.get $size))))))"#;
+
+/// Each input sends a message to `echo/echo`, so the messages never stop.
+const ECHO: &str = r#"(module
+  (import "tailfold" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
+  (memory (export "memory") 1) (data (i32.const 0) "echo")
+  (func (export "apply") (param i32 i64 i64)
+    (call $send (i32.const 0) (i32.const 4) (i32.const 0) (i32.const 4) (i32.const 0) (i32.const 1))))"#;
+
 async fn append_action(fixture: &Fixture, key: &str, action: &str) -> Value {
-    let request = fixture.build_request(&format!("POST /v1/apps/payments/workloads/{key}/inputs"));
+    append_input(fixture, "payments", key, action).await
+}
+
+async fn append_input(fixture: &Fixture, app: &str, key: &str, action: &str) -> Value {
+    let request = fixture.build_request(&format!("POST /v1/apps/{app}/workloads/{key}/inputs"));
     Reply::fetch(request.header("Idempotency-Key", action).body(action.to_owned()))
         .await
         .parse_json()
@@ -87,10 +112,10 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
         }
     }
 
-    assert_eq!(
-        fixture.run_command("resume --all --json", "").await.parse_json(),
-        json!({"was_paused": true})
-    );
+    append_action(&fixture, "held", "capture").await;
+    let reply = fixture.run_command("resume --all --json", "").await;
+    assert_eq!(reply.parse_json(), json!({"was_paused": true}));
+    assert!(reply.stderr.contains("inputs in paused workloads"), "{reply:?}");
     wait_until("the restored timer fires", async || has_expired(&fixture).await).await.unwrap();
     // The latest state follows every saved input, which can include one for the cancelled timer.
     fixture.run_checked("state payments shop").await;
@@ -104,4 +129,46 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
     fixture.run_checked("verify payments").await;
     assert!(fixture.run_checked("resume --all").await.contains("has no pause from a restore"));
     assert_eq!(fixture.run_checked("admin-log").await.matches("ended the pause").count(), 1);
+}
+
+#[tokio::test]
+async fn forwarded_resends_precede_overdue_timers_and_endless_messages_are_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Some(create_directory_archive(directory.path()));
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
+    fixture.send("PUT /v1/apps/payments", PAYMENTS).await.parse_json();
+    fixture.send("PUT /v1/apps/forwarder?send_to=payments", FORWARDER).await.parse_json();
+    fixture.send("PUT /v1/apps/echo", ECHO).await.parse_json();
+    wait_for_backup(&fixture).await;
+    for key in ["shop", "abandoned"] {
+        append_action(&fixture, key, "authorize").await;
+    }
+    let time = Timestamp(jiff::Timestamp::now().as_microsecond());
+    let has_expired =
+        async |fixture: &Fixture| read_outputs(fixture, "abandoned").await == "expired\n";
+    wait_until("the source's timer fires", async || has_expired(&fixture).await).await.unwrap();
+    wait_for_backup(&fixture).await;
+
+    fixture.restore_paused_cluster(Some(time), None);
+    append_input(&fixture, "forwarder", "front", "rrrcapture").await;
+    append_input(&fixture, "echo", "echo", "start").await;
+    let reply = fixture.run_command("resume --all --timeout 3s", "").await;
+    reply.assert_command_failure("echo");
+    reply.assert_command_failure("tailfold pause APP");
+    let is_captured = async || read_outputs(&fixture, "shop").await == "captured\n";
+    wait_until("the forwarded capture arrives", is_captured).await.unwrap();
+    for node in fixture.cluster.list_nodes(Role::Log) {
+        fixture.cluster.kill_node(node).unwrap();
+    }
+    fixture.cluster.start_nodes().unwrap();
+    fixture.cluster.wait_until_ready().unwrap();
+    fixture.assert_problem("holds its timers", "tailfold_restore_paused{} 1").await;
+    assert_eq!(read_outputs(&fixture, "abandoned").await, "");
+
+    // The gateway completes the drain that the failed command has started.
+    fixture.run_checked("pause echo").await;
+    wait_until("the restored timer fires", async || has_expired(&fixture).await).await.unwrap();
+    fixture.run_checked("state payments shop").await;
+    assert_eq!(read_outputs(&fixture, "shop").await, "captured\n");
+    fixture.run_checked("verify payments").await;
 }

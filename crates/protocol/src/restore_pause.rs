@@ -1,0 +1,44 @@
+//! The pause in which a restored cluster starts. docs/internals/backup.md has the rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AppId, Timestamp};
+
+/// In both phases, each saved input precedes the timers that became due after the restored time,
+/// those timers do not fire, and no idempotency key expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestorePhase {
+    /// No step commits and no timer fires, so that producers can resend in any order.
+    Paused,
+    /// Workloads fold their inputs, the timers up to the restored time and the resulting messages.
+    Draining,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestorePause {
+    pub restored_time: Timestamp,
+    pub phase: RestorePhase,
+}
+
+/// A shard's part in the decision to end the phase [`RestorePhase::Draining`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreStatus {
+    pub pause: RestorePause,
+    /// Whether the shard is draining and has no input, message or timer that can make progress.
+    pub is_idle: bool,
+    /// The applications that are known to have such work.
+    pub busy_apps: BTreeSet<AppId>,
+    /// Each application's steps with messages and inputs of running workloads, during the drain.
+    pub activity_counts: BTreeMap<AppId, u64>,
+}
+
+impl RestoreStatus {
+    /// Returns the applications that have had work since the shard's `earlier` status.
+    pub fn list_active_apps<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = AppId> + 'a {
+        let counts = self.activity_counts.iter();
+        let changed = counts.filter(|(app, count)| earlier.activity_counts.get(app) != Some(count));
+        changed.map(|(app, _)| app).chain(&earlier.busy_apps).chain(&self.busy_apps).copied()
+    }
+}

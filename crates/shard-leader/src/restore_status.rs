@@ -1,0 +1,45 @@
+//! Reports the work that keeps a restored shard from ending its drain.
+
+use std::collections::BTreeSet;
+
+use tailfold_protocol::{
+    Error,
+    restore_pause::{RestorePhase, RestoreStatus},
+};
+use tailfold_shard_state::Destination;
+
+use crate::status::Describer;
+
+impl Describer<'_, '_> {
+    /// Omits the work that waits for an operator: the inputs of paused workloads, and the messages
+    /// to a missing application or beyond a quota.
+    pub fn describe_restore_pause(&self) -> Option<RestoreStatus> {
+        let state = self.state;
+        let (pause, counters) = (state.restore_pause?, state.counters);
+        let is_deliverable = |destination: &&Destination| match destination {
+            // The shard's directory can lag behind the cluster map.
+            Destination::UnknownApplication { receiver, .. } => {
+                self.context.cluster_map.find_application(receiver).is_ok()
+            }
+            Destination::Channel(_) => {
+                !matches!(self.relay.find_last_error(destination), Some(Error::QuotaExceeded(_)))
+            }
+        };
+        let destinations =
+            state.channels.outbox.list_channels().map(|(destination, _)| destination);
+        let mut busy_apps: BTreeSet<_> =
+            destinations.filter(is_deliverable).map(Destination::get_sender).collect();
+        busy_apps.extend(state.list_unheld_deadlines().map(|(app, _)| app));
+        let has_runnable_inputs =
+            counters.processed_input_count + counters.paused_input_count < counters.input_count;
+        if has_runnable_inputs {
+            busy_apps.extend(self.list_input_waits().map(|wait| wait.app));
+        }
+        let is_idle = pause.phase == RestorePhase::Draining
+            && !has_runnable_inputs
+            && busy_apps.is_empty()
+            && state.find_pending_review().is_none();
+        let activity_counts = state.drain_activity_counts.clone();
+        Some(RestoreStatus { pause, is_idle, busy_apps, activity_counts })
+    }
+}
