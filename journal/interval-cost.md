@@ -71,10 +71,29 @@ authorization, so it was not built. Copies (9%), applying (7%), LZ4 compression 
 | 0.1.0 | 17.9 GB | 37 |
 | No huge pages in agents | 29.2 GB | 481, while workloads moved |
 | And `min_spread = "all"` | 21.8 GB | 83 |
+| Instead, spreading over the zone from 3,000 workloads, on a slower host | 26.3 GB, of which agents have 20.4 | 112 |
 
 The allocator asks for huge pages at its first allocation, so the process suspends them before it parses its arguments. With 12
 agents that changed nothing measurable: CPU 13.9 with them, 14.1 without. Starting every application wide would cost a
-cluster of 300 agents half as much CPU again, so only one with over 3,000 workloads in a shard spreads early.
+cluster of 300 agents half as much CPU again, so only one with over 3,000 workloads in a shard spreads early. That recovers less than
+half of what the widest spread does, and neither reaches 0.1.0. The remaining memory was not traced.
+
+## The result
+
+Three alternating runs of each release, in order. The host became slower after the first, and no run had a violation.
+
+| Inputs/s | 0.2: CPU | Now | 0.2: p99 ms | Now |
+|---|---|---|---|---|
+| 25,000 | 122, 151, 142 | 93, 118, 111 | 4.8, 5.9, 5.4 | 5.8, 7.3, 7.0 |
+| 250,000 | 23.0, 28.6, 27.4 | 15.6, 22.9, 22.1 | 7.4, 11.1, 9.7 | 9.8, 11.9, 12.5 |
+| 1,250,000 | 10.7, 12.3, 11.6 | 13.2, 14.1, 13.9 | 42, 218, 177 | 22, 122, 52 |
+
+On that host 2,000,000 inputs/s were not sustained: the p99 was 733 ms over 4 s, with a lane's thread at 89% and an agent at
+77%, and a run of a minute left a fifth of the inputs unsent. The fixed layout had reached 52 ms on a faster host; the two were
+not compared on one. An input costs 9.6 CPU there against 7.6 in 0.1.0, and that difference is what remains to remove.
+
+A start at 1,250,000 inputs/s had a p99 of 104 ms in the second of the transfers, and 34 to 39 ms afterwards. A leader that froze
+for 1 s at 250,000 inputs/s stalled output for 402 and 462 ms, against 404 and 390 ms in 0.2, and for 465 ms at 1,250,000.
 
 ## Failover
 
