@@ -19,6 +19,10 @@ separate machines was always.
 Records now cost by size alone up to 64 KiB, instead of 1 KiB. The old bound held 4 KiB records to 1,300 a second on a node beside
 any busy application. The price is that a flood of such records can write 64 MiB/s beside the ledger.
 
+In 5 s beside 250,000 inputs/s, the neighbor loads saved as much as under release 0.2: 63 large records against 61, and 225,000 new
+keys against 230,000. Beside 2,000 inputs/s they saved 522 large records against 60, and the ledger's p99 was several times higher.
+Each is one run on a busy host. `MAX_RATE_FACTOR` sets that trade-off, and no quiet machine has measured it.
+
 ## Messages
 
 These options were rejected by argument, each with the load that breaks it.
@@ -49,3 +53,6 @@ Backpressure reaches one hop. In a chain, the messages of a middle workload wait
 - Holding an application's timers at its share of memory did not suffice while format version 2 is active. That version refuses
   new keys of the applications with the most workloads, which in the simulator was the bystander with 53. The leader now reports
   full memory there only if the largest application is the one above its share.
+- The first version decoded every held step again at each check, every 20 ms. It now keeps what the step needs.
+- The result was expected to be smaller than the limits that it replaced. Those shrank from 1,794 to about 1,690 lines, and the held
+  steps, the receivers' reports and the shares of memory added about 500.
