@@ -87,7 +87,12 @@ impl Auditor {
         StateSelection { app, key_prefix, time, query_argument }: StateSelection<'a>,
     ) -> Result<StateScan<'a>, AuditError> {
         let admission = self.admit_scan(app).await?;
-        finalize_time(client, app, key_prefix, time).await?;
+        let finalization = finalize_time(client, app, key_prefix, time).await;
+        if let Err(Error::PermissionDenied(_)) = finalization {
+            // That refusal names a generated key, while the listing's names `key_prefix`.
+            client.stream_workloads(app, key_prefix).boxed().next().await.transpose()?;
+        }
+        finalization?;
         let parameters = Arc::new(ScanParameters {
             time,
             key_prefix: key_prefix.to_owned(),
