@@ -63,7 +63,7 @@ impl Client {
     /// processes its pending inputs and their messages, and then fires its overdue timers. Returns
     /// once every shard can fire them, with whether the cluster had that pause before the call.
     ///
-    /// Fails with [`Error::Unavailable`] if work is still pending at the client's timeout. A gateway
+    /// Fails with [`Error::OutcomeUnknown`] if work is pending at the client's timeout. A gateway
     /// or another call then ends the pause later.
     pub async fn resume_cluster(&self, actor: Option<String>) -> Result<bool, Error> {
         let deadline = Instant::now() + self.retry_policy.timeout;
@@ -79,7 +79,7 @@ impl Client {
                 }
                 if Instant::now() >= deadline {
                     let cause = describe_drain(&app_names);
-                    return Err(Error::Unavailable(format!("{cause} {DRAIN_REMEDY}")));
+                    return Err(Error::OutcomeUnknown(format!("{cause} {DRAIN_REMEDY}")));
                 }
                 futures_timer::Delay::new(POLL_INTERVAL).await;
             }
