@@ -59,6 +59,8 @@ impl Simulation {
             Conservation,
             "a paused cluster has processed {actual_count} inputs, expected {expected_count}"
         );
+        // The next faults can destroy other disks, so the replicas must have recovered from these.
+        self.require_convergence()?;
         self.start_restore_drain()?;
         // Like a gateway, this task tests for the end of the drain while leaders and agents fail.
         let task = self.spawn_client_task(wait_for_drain);
