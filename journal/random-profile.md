@@ -40,3 +40,13 @@ takes milliseconds while other applications fold on it.
 | Admit eight for each thread, into a queue of their flow | An instance stays in its job for longer |
 
 The last one keeps the thread count and the rule that each flow can start a job at once.
+
+| Seed | Longest stall before and after, ms | p99 before and after, ms |
+|---|---|---|
+| 3881828114 | 1,948 to 2,639; 973 | 1,679 to 2,195; 281 |
+| 2596361459 | 1,188 to 2,165; 1,010 | 317 to 909; 144 |
+| 3782331778 | 484 to 575; 635 | 322 to 375; 725 |
+
+There are two runs before and one after, and other changes lie between them. The third seed's inputs take 72 µs, so they run on the
+event loop, where the queue does not apply. Of 32 further seeds, one exceeded 500 ms: 872752856, with 643 ms. What remains of
+these four stalls is unexplained.
