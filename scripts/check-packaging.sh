@@ -1,45 +1,34 @@
 #!/usr/bin/env bash
-# Validates the Dockerfile, the Helm chart, the alert rules and the dashboard's queries, and runs the
-# chart's init script. It needs micromamba and Node.js, and no container engine.
+# Validates the Dockerfile, the Helm chart, the alert rules and the dashboard's queries, and installs
+# the chart. It needs root, micromamba and Node.js, and no container engine.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 prefix=$(realpath -m "${CARGO_TARGET_DIR:-target}/packaging-tools")
-if [[ ! -x $prefix/venv/bin/kubernetes-validate ]]; then
+if [[ ! -x $prefix/bin/kube-apiserver || ! -x $prefix/venv/bin/kubernetes-validate ]]; then
+    rm -rf "$prefix"
     micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge \
-        kubernetes-helm >/dev/null
+        etcd kubernetes-client kubernetes-helm kubernetes-server >/dev/null
     python3 -m venv "$prefix/venv"
     "$prefix/venv/bin/pip" install --quiet kubernetes-validate promql-parser
+fi
+if ! command -v ip >/dev/null || ! command -v pgrep >/dev/null; then
+    apt-get --quiet=2 update
+    DEBIAN_FRONTEND=noninteractive apt-get --quiet=2 --option DPkg::Lock::Timeout=300 install \
+        --no-install-recommends iproute2 procps >/dev/null
 fi
 PATH=$prefix/bin:$prefix/venv/bin:$PATH
 
 npx --yes dockerfile-utils@0.16 lint Dockerfile
 for bootstrap in true false; do
-    helm lint --quiet --strict --set "bootstrap=$bootstrap" packaging/helm/tailfold
+    helm lint --quiet --strict --set "bootstrap=$bootstrap,podMonitor.enabled=true" packaging/helm/tailfold
     helm template --set "bootstrap=$bootstrap" packaging/helm/tailfold >"$prefix/manifests.yaml"
     kubernetes-validate --quiet --strict "$prefix/manifests.yaml"
 done
 
 [[ -n "${TAILFOLD_BINARY:-}" ]] || cargo build --locked --quiet
-work=$(mktemp --directory)
-trap 'rm -r "$work"' EXIT
-"${TAILFOLD_BINARY:-$prefix/../debug/tailfold}" init "$work/prod" \
-    --log=tf-log-{0..4}.tf-log --gateway=tf-gateway-{0..1}.tf-gateway >/dev/null
-for role in log gateway; do
-    (cd "$work/prod/nodes" && tar -c "$role"-*) >"$work/nodes.tar"
-    init_script=$(helm template tf --set bootstrap=true packaging/helm/tailfold | python3 -c '
-import sys, yaml
-for manifest in yaml.safe_load_all(sys.stdin):
-    if (manifest["kind"], manifest["metadata"]["name"]) == ("StatefulSet", sys.argv[1]):
-        print(manifest["spec"]["template"]["spec"]["initContainers"][0]["command"][-1])
-' "tf-$role")
-    for source in "$work/prod/nodes/$role"-*; do
-        pod=tf-${source##*/}
-        mkdir "$work/$pod"
-        (cd "$work/$pod" && HOSTNAME=$pod sh -ec "${init_script//\/secret/$work}")
-        cmp "$source/cluster-map.json" "$work/$pod/cluster-map.json"
-    done
-done
+export TAILFOLD_BINARY=${TAILFOLD_BINARY:-$prefix/../debug/tailfold}
+unshare --net --mount-proc --pid --fork --kill-child python3 scripts/test-helm-chart.py
 
 python3 - <<'PYTHON'
 import json, promql_parser, yaml

@@ -237,17 +237,14 @@ impl ManagedCluster {
         Ok(self.local.lock().get_config(node)?.data_dir.clone())
     }
 
-    /// Returns the Prometheus metrics of `node`. A gateway serves them on its API port.
+    /// Returns the Prometheus metrics of `node`.
     pub async fn fetch_metrics(&self, node: NodeId) -> anyhow::Result<String> {
-        let access = self.get_access();
-        let (gateway_url, token) = access.get_gateway(0)?;
-        let url = match self.local.lock().get_config(node)?.metrics_address {
-            Some(address) => format!("http://{address}"),
-            None if node == NodeId::new(Role::Gateway, 0) => gateway_url.to_owned(),
-            None => bail!("{node} has no metrics_address"),
+        let Some(address) = self.local.lock().get_config(node)?.metrics_address else {
+            bail!("{node} has no metrics_address");
         };
-        let request = reqwest::Client::builder().no_proxy().build()?.get(format!("{url}/metrics"));
-        Ok(request.bearer_auth(&token.0).send().await?.error_for_status()?.text().await?)
+        let url = format!("http://{address}/metrics");
+        let request = reqwest::Client::builder().no_proxy().build()?.get(url);
+        Ok(request.send().await?.error_for_status()?.text().await?)
     }
 
     pub fn measure_disk_bytes(&self) -> u64 {

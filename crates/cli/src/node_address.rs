@@ -63,8 +63,7 @@ impl NodeAddress {
             _ if self.host == "localhost" => "127.0.0.1",
             _ => "[::]",
         };
-        let metrics_port =
-            port.checked_add(METRICS_PORT_OFFSET).filter(|_| id.role != Role::Gateway);
+        let metrics_port = port.checked_add(METRICS_PORT_OFFSET);
         NodeSpec {
             id,
             zone: self

@@ -114,10 +114,8 @@ pub(crate) fn assign_metrics_ports(
     ports: &mut PortAllocator,
 ) -> Result<(), ClusterError> {
     for config in configs {
-        if matches!(config.id.role, Role::Log | Role::Agent)
-            && config.id.index < METRICS_NODES_PER_ROLE
-        {
-            config.metrics_address = Some(ports.allocate_automatic_address()?);
+        if config.id.role != Role::Client && config.id.index < METRICS_NODES_PER_ROLE {
+            config.metrics_address = Some(ports.allocate_address()?);
             config.save()?;
         }
     }

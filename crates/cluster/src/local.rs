@@ -111,8 +111,6 @@ impl LocalCluster {
                 configs.iter().min_by_key(|config| (config.id.role != Role::Gateway, config.id));
             if first.is_some_and(|config| config.listen_address != format!("127.0.0.1:{port}")) {
                 move_nodes(&mut configs, &mut ports)?;
-            } else {
-                ports = PortAllocator::new(None);
             }
         }
         configs.iter().for_each(|config| ports.exclude_address(&config.listen_address));

@@ -68,7 +68,7 @@ impl PortAllocator {
         self.allocate_automatic_address()
     }
 
-    pub(crate) fn allocate_automatic_address(&mut self) -> Result<SocketAddr, ClusterError> {
+    fn allocate_automatic_address(&mut self) -> Result<SocketAddr, ClusterError> {
         loop {
             match self.automatic_ports.next().map(|port| self.claim_port(port)) {
                 Some(Some(address)) => return Ok(address),
@@ -81,6 +81,7 @@ impl PortAllocator {
     /// Excludes the port of an existing node's `address`.
     pub(crate) fn exclude_address(&mut self, address: &str) {
         self.assigned_ports.extend(address.parse::<SocketAddr>().map(|address| address.port()));
+        self.base_port.take_if(|port| self.assigned_ports.contains(port));
     }
 
     fn claim_port(&mut self, port: u16) -> Option<SocketAddr> {

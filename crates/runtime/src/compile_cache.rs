@@ -30,7 +30,9 @@ const MAX_FILE_COUNT: usize = 512;
 
 pub fn get_default_directory() -> PathBuf {
     let read_path = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
-    match read_path("XDG_CACHE_HOME").or_else(|| Some(read_path("HOME")?.join(".cache"))) {
+    // A container runtime sets `HOME=/` for a user without a home directory.
+    let home = read_path("HOME").filter(|home| home != Path::new("/"));
+    match read_path("XDG_CACHE_HOME").or_else(|| Some(home?.join(".cache"))) {
         Some(cache_home) => cache_home.join("tailfold/compiled"),
         None => env::temp_dir().join(format!("tailfold-compiled-{}", geteuid().as_raw())),
     }

@@ -56,7 +56,7 @@ pub struct NodeConfig {
     pub archive: Option<ArchiveConfig>,
     /// The backup from which the cluster was created. Only log nodes have it.
     pub restore: Option<RestoreConfig>,
-    /// Where a log node or an agent serves metrics and health checks.
+    /// Where the node serves metrics and health checks.
     pub metrics_address: Option<SocketAddr>,
     /// Addresses to dial instead of those in the cluster map, such as a tunnel or a proxy.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

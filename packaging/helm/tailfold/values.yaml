@@ -3,6 +3,11 @@ image: tailfold:0.3.0
 # data from its peers.
 bootstrap: false
 
+# For the Prometheus Operator. Every pod also has the prometheus.io annotations.
+podMonitor:
+  enabled: false
+  labels: {}
+
 log:
   replicas: 5
   storage: 500Gi

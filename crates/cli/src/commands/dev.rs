@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Gateways [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100))]
     gateways: Option<u32>,
-    /// The HTTP port; the other nodes use the next free ports [default: 7400 if free]
+    /// The HTTP port; the other nodes and the metrics use the next free ports [default: 7400 if free]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     #[command(flatten)]

@@ -75,6 +75,10 @@ async fn dev_reopens_its_directory_and_stops_its_nodes() -> Result<()> {
         file.url == format!("http://127.0.0.1:{}", base_ports[0]) && file.nodes.len() == 5,
         "{file:?}"
     );
+    for node in &file.nodes {
+        let port = node.metrics_address.context("no metrics_address")?.port();
+        ensure!((base_ports[0]..base_ports[0] + 16).contains(&port), "{file:?}");
+    }
     ensure!(path.join("cluster.json").metadata()?.permissions().mode() & 0o777 == 0o600);
     ensure!(process_input(path).await? == 0);
     let refusal = run_json_command(&format!("dev --data-dir {}", path.display()))

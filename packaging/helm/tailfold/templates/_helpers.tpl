@@ -1,4 +1,4 @@
-{{/* The argument of each template is a list of the release name and the role. */}}
+{{/* The argument of the first two templates is a list of the release name and the role. */}}
 {{- define "tailfold.labels" -}}
 {{ dict "app.kubernetes.io/name" "tailfold" "app.kubernetes.io/instance" (first .) "app.kubernetes.io/component" (last .) | toJson }}
 {{- end }}
@@ -16,4 +16,11 @@ topologySpreadConstraints:
     whenUnsatisfiable: ScheduleAnyway
     labelSelector:
       matchLabels: {{ include "tailfold.labels" . }}
+{{- end }}
+
+{{- define "tailfold.container" -}}
+securityContext:
+  readOnlyRootFilesystem: true
+  allowPrivilegeEscalation: false
+  capabilities: { drop: [ALL] }
 {{- end }}

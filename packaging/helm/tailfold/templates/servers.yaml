@@ -3,6 +3,20 @@
 {{- $labels := include "tailfold.labels" (list $.Release.Name $role) }}
 {{- $values := index $.Values $role }}
 {{- $isLog := eq $role "log" }}
+{{- $metricsPort := add $port 2000 }}
+{{- range $index := until (int $values.replicas) }}
+---
+# Its cluster IP outlives the pod's address, so no DNS cache delays a reconnection.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}-{{ $index }}
+spec:
+  # A log node becomes ready only after it has reached its peers.
+  publishNotReadyAddresses: true
+  selector: { statefulset.kubernetes.io/pod-name: {{ $name }}-{{ $index }} }
+  ports: [{ name: {{ $role }}, port: {{ $port }} }]
+{{- end }}
 ---
 apiVersion: v1
 kind: Service
@@ -10,7 +24,6 @@ metadata:
   name: {{ $name }}
 spec:
   clusterIP: None
-  # A log node becomes ready only after it has reached its peers.
   publishNotReadyAddresses: true
   selector: {{ $labels }}
   ports: [{ name: {{ $role }}, port: {{ $port }} }]
@@ -37,6 +50,7 @@ spec:
   template:
     metadata:
       labels: {{ $labels }}
+      annotations: { prometheus.io/scrape: "true", prometheus.io/port: "{{ $metricsPort }}" }
     spec:
       {{- include "tailfold.pod" (list $.Release.Name $role) | nindent 6 }}
       {{- if $isLog }}
@@ -51,6 +65,7 @@ spec:
       initContainers:
         - name: configure
           image: {{ $.Values.image | quote }}
+          {{- include "tailfold.container" . | nindent 10 }}
           workingDir: /node
           command:
             - sh
@@ -60,27 +75,29 @@ spec:
               {{- if and $isLog $.Values.bootstrap }}
               [ -d data ] || tar -xf /secret/nodes.tar --strip-components 1 "log-${HOSTNAME##*-}/data"
               {{- end }}
-              sed -i '/^metrics_address/s/127.0.0.1/0.0.0.0/' node.toml
+              sed -i -e '1i metrics_address = "0.0.0.0:{{ $metricsPort }}"' -e '/^metrics_address/d' node.toml
           volumeMounts:
             - { name: node, mountPath: /node }
             - { name: secret, mountPath: /secret }
       containers:
         - name: {{ $role }}
           image: {{ $.Values.image | quote }}
+          {{- include "tailfold.container" . | nindent 10 }}
           args: [{{ $role }}, --config, /node]
           resources: {{ toJson $values.resources }}
-          volumeMounts: [{ name: node, mountPath: /node }]
+          volumeMounts: [{ name: node, mountPath: /node }, { name: tmp, mountPath: /tmp }]
           {{- if $isLog }}
           envFrom: {{ toJson $values.envFrom }}
-          ports: [{ name: metrics, containerPort: 9401 }]
           {{- end }}
+          ports: [{ name: metrics, containerPort: {{ $metricsPort }} }]
           readinessProbe:
-            httpGet: { path: /readyz, port: {{ ternary "metrics" (print $port ", scheme: HTTPS") $isLog }} }
-            # A rollout must wait 30 s for DNS caches before it stops the next pod. Kubernetes 1.31
-            # ignores minReadySeconds for parallel pods.
+            httpGet: { path: /readyz, port: metrics }
+            # A rollout waits 30 s before it stops the next pod, so that leaderships return and
+            # clients find this one. Kubernetes 1.31 ignores minReadySeconds for parallel pods.
             periodSeconds: 5
             successThreshold: 7
       volumes:
+        - { name: tmp, emptyDir: {} }
         - { name: secret, secret: { secretName: {{ $name }} } }
   {{- if $isLog }}
   volumeClaimTemplates:
